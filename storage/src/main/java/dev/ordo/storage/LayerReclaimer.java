@@ -168,13 +168,15 @@ final class LayerReclaimer {
         long pinnedBytes = 0;
         boolean isSpillPending = false;
         for (Layers layers : retired.reversed()) {
-            boolean addsLargeEntry = Arrays.stream(layers.getPinnedGenerations())
-                    .anyMatch(generation -> generation.previousSeqno < minBaseSeqno
-                            && generation.getSizeBytes() > maxPinnedBytes
-                            && !counted.contains(generation));
+            long addedBytes = Arrays.stream(layers.getPinnedGenerations())
+                    .filter(generation -> generation.previousSeqno < minBaseSeqno && !counted.contains(generation))
+                    .mapToLong(Generation::getSizeBytes)
+                    .sum();
+            long minLargeBytes = maxPinnedBytes / MIN_RETAINED_GENERATION_COUNT;
+            boolean addsLargeEntry = addedBytes > minLargeBytes && pinnedBytes + addedBytes > maxPinnedBytes;
             // The newest retired layers never expire, so that one huge transaction does not fail all readers.
-            boolean mayExpire =
-                    pinnedBytes > maxPinnedBytes && (addsLargeEntry || counted.size() > MIN_RETAINED_GENERATION_COUNT);
+            boolean mayExpire = (addsLargeEntry && pinnedBytes > minLargeBytes)
+                    || (pinnedBytes > maxPinnedBytes && counted.size() > MIN_RETAINED_GENERATION_COUNT);
             if (mayExpire || addsLargeEntry) {
                 isSpillPending |= unpinGenerations(layers, minBaseSeqno, mayExpire);
             }

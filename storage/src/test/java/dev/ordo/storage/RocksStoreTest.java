@@ -356,6 +356,32 @@ class RocksStoreTest {
         }
     }
 
+    /** Each entry is just below the bound on pinned generations. With range deletions, they cannot be spilled. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void boundsTheMediumEntriesThatSnapshotsPin(boolean deletesRanges) {
+        try (RocksStore store = openStore("store", Duration.ZERO)) {
+            List<Snapshot> snapshots = new ArrayList<>();
+            for (long seqno = 2; seqno <= 8; seqno += 2) {
+                if (deletesRanges) {
+                    store.getWriter().beginEntry(seqno - 1);
+                    store.getWriter().deleteRange(Longs.toByteArray(50), Longs.toByteArray(60));
+                }
+                writeEntry(store, seqno, new byte[900 << 10]);
+                snapshots.add(store.acquireSnapshot());
+                awaitReclamation(store);
+            }
+            long pinnedBytes = store.getOverlayBytes();
+            for (Snapshot snapshot : deletesRanges ? snapshots.subList(3, 4) : snapshots) {
+                assertThat(snapshot.get(Longs.toByteArray(2), ReadMode.BLOCKING))
+                        .isNotNull();
+            }
+            snapshots.forEach(Snapshot::close);
+
+            assertThat(pinnedBytes).isLessThan(1 << 20);
+        }
+    }
+
     @Test
     void countsAPinnedEntryThatCannotBeSpilled() {
         try (RocksStore store = openStore("store", Duration.ZERO)) {
