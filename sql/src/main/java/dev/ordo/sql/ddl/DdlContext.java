@@ -184,6 +184,11 @@ final class DdlContext {
         return support.bindExpression(getCatalog(), table, expression.expression(), kind, targetType);
     }
 
+    /** Returns whether the search path is empty, as it is while a dump is restored. */
+    boolean isRestore() {
+        return searchPath.stream().allMatch(String::isEmpty);
+    }
+
     /** Checks {@code expression}, and returns it as stored: objects with their schema, columns without their table. */
     SourceExpression prepareForStorage(
             Table table, SourceExpression source, ExpressionKind kind, @Nullable SqlType targetType) {
@@ -209,7 +214,13 @@ final class DdlContext {
                 bind(table, Parser.parseExpression(text), lenientKind, targetType)
                         .getDateTimeLiterals());
         SourceExpression bare = Parser.parseExpression(literalEditor.getText());
-        bind(table, bare, kind, targetType);
+        // Earlier releases accepted that cast, so a dump can have it.
+        if (bind(table, bare, kind, targetType).parsesInterval() && kind == ExpressionKind.IMMUTABLE && !isRestore()) {
+            throw new SqlException(
+                            SqlState.INVALID_OBJECT_DEFINITION,
+                            "a cast from text to interval in an index or generation expression is not IMMUTABLE")
+                    .withHint("It depends on IntervalStyle. Use make_interval, or multiply an interval constant.");
+        }
         ExpressionVersions.checkSupported(bare, this);
 
         return kind == ExpressionKind.TRIGGER_CONDITION

@@ -128,8 +128,9 @@ final class TriggerCommands {
                         checkRecordExists(Objects.requireNonNullElse(column.table(), column.name()), statement));
         // A dump, which is restored with an empty search path, can have such a trigger from before the column or from
         // release 0.2.0.
-        boolean isRestore = context.searchPath.stream().allMatch(String::isEmpty);
-        if (!isRestore && statement.timing() == TriggerTiming.BEFORE && readsNewGeneratedColumn(condition, table)) {
+        if (!context.isRestore()
+                && statement.timing() == TriggerTiming.BEFORE
+                && readsNewGeneratedColumn(condition, table)) {
             throw new SqlException(
                     SqlState.INVALID_OBJECT_DEFINITION,
                     "BEFORE trigger's WHEN condition cannot reference NEW generated columns");

@@ -59,6 +59,9 @@ final class Coercions {
     /** The types of each date or time literal in the statement's text, by its source offset. */
     final Map<Integer, List<SqlType>> dateTimeLiterals = new TreeMap<>();
 
+    /** Whether a text is cast to an interval at run time, which depends on IntervalStyle. Stored definitions may do so. */
+    boolean parsesInterval;
+
     private long discardedBytes;
     private boolean allowsParameterCasts;
 
@@ -126,6 +129,8 @@ final class Coercions {
             return value;
         }
         binder.isImmutable &= Casts.isImmutable(source, target);
+        parsesInterval |=
+                source.scalarType().category() == 'S' && target.scalarType().kind() == TypeKind.INTERVAL;
         return evaluateOnce(Construct.createCast(value, target, cast));
     }
 
@@ -232,6 +237,13 @@ final class Coercions {
             return null;
         }
         if (!isLiteral && !Casts.isImmutable(constant.getType(), target)) {
+            return null;
+        }
+        if (!isLiteral
+                && value instanceof String text
+                && binder.isInStatementText()
+                && mayDependOnStyles(target, text)
+                && !binder.usesOldBehavior("a constant text that is cast to an interval")) {
             return null;
         }
         long allowedBytes = isLiteral ? ((String) value).length() * VALUE_BYTES_PER_LITERAL_CHARACTER : 0;

@@ -113,7 +113,11 @@ public final class TableCompiler {
                 null);
         Scalar value = bindDefinitionExpression(binder, table, expression, kind, targetType);
         return new BoundExpression(
-                value, List.copyOf(binder.dependencies), binder.coercions.dateTimeLiterals, execution);
+                value,
+                List.copyOf(binder.dependencies),
+                binder.coercions.dateTimeLiterals,
+                binder.coercions.parsesInterval,
+                execution);
     }
 
     /** As {@link DdlSupport#resolveExpressionNames}. */
@@ -165,6 +169,7 @@ public final class TableCompiler {
             Scalar value,
             List<View.Dependency> dependencies,
             Map<Integer, List<SqlType>> dateTimeLiterals,
+            boolean parsesInterval,
             Execution execution)
             implements DdlSupport.RowExpression {
         @Override
