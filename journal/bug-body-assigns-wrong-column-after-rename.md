@@ -10,4 +10,6 @@ Cause: the columns of a statement's target were not rewritten.
 
 Fix: that of [the body that deleted every row](bug-renamed-column-makes-body-delete-all-rows.md).
 
+Cost: that of the same fix: a change after which the body cannot be rewritten gets 0A000.
+
 Test: `stored_definitions.sql` in `ScriptedComparisonTest`.

@@ -10,4 +10,6 @@ Cause: [the fix of a restore](bug-restore-omits-unique-index.md) let a body call
 
 Fix: a routine whose defaults name an object needs USAGE again.
 
+Cost: a body calls such a routine only if its caller or its owner has USAGE on that schema. A restore grants USAGE last.
+
 Test: `RestoreOrderTest.standardBodyNeedsUsageForAFunctionWithOtherPrivileges`.

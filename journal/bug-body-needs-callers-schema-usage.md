@@ -10,4 +10,6 @@ Cause: each call resolves the names again. PostgreSQL resolves them once, for th
 
 Fix: in such a body, the USAGE of the routine's owner suffices. A role that marks its own body gains nothing.
 
+Cost: until the upgrade is finalized, a call that relies on the owner's USAGE is not replayed.
+
 Test: `StoredNamesTest.callerOfAStandardBodyNeedsPrivilegesButNoSchemaUsage`.

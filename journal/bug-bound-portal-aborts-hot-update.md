@@ -10,4 +10,6 @@ Cause: [opening that query at Bind](bug-portal-returns-later-and-rolled-back-row
 
 Fix: a short query without side effects is run before the update, as an ordinary statement.
 
+Cost: that query runs, and its result is held and certified, even if the client never executes it.
+
 Test: `CursorStateTest.updateIsReplayedBesideABoundQueryOfAnotherTable`.

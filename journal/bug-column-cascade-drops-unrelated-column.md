@@ -10,4 +10,6 @@ Cause: any CASCADE in the statement turned a refusal into a drop.
 
 Fix: only a body that uses the dropped column is dropped. If other objects depend on that routine, the statement gets 2BP01.
 
+Cost: some statements that dropped too much are now refused. Drop the dependent objects first.
+
 Test: `StoredNamesTest.cascadeFromAnUnrelatedColumnDropsNoRoutine`.

@@ -10,4 +10,6 @@ Cause: an online change stores its constraints at its start.
 
 Fix: the catalog that pg_dump sees omits them.
 
+Cost: a dump that is taken during a change that then succeeds lacks its indexes and constraints.
+
 Test: `RestoreOrderTest.dumpOmitsTheConstraintsOfAnUnfinishedSchemaChange`.

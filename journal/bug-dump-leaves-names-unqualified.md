@@ -10,4 +10,6 @@ Cause: names were qualified by their syntax, which missed these forms.
 
 Fix: definitions are qualified by what the binder has resolved, and the standard cast is recognized.
 
+Cost: DDL binds each new definition once more, and the catalog shows schemas that its text did not have.
+
 Test: `RestoreOrderTest.dumpedDefinitionsNameTheirSchemas`.

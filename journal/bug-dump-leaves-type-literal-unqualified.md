@@ -10,4 +10,6 @@ Cause: only `regclass` literals were qualified.
 
 Fix: `NameRewriter` qualifies and renames an enum in a `regtype` literal too.
 
+Cost: none known.
+
 Test: `RestoreOrderTest.dumpedTypeLiteralNamesItsSchema`.

@@ -10,4 +10,6 @@ Cause: Ordo has that function without an extension, so the dump created none.
 
 Fix: a dump's table definitions call `gen_random_uuid()` instead.
 
+Cost: the restored definition names another function, which gives the same kind of UUID.
+
 Test: `RestoreOrderTest.dumpedDefaultNeedsNoExtension`.

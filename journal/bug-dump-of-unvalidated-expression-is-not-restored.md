@@ -11,4 +11,6 @@ does not exist.
 
 Fix: under a restore's empty search path, the table's owner can COPY into a generated column. Dropping that trigger does nothing.
 
+Cost: with an empty search path, a table's owner can store values that the expression would not give.
+
 Test: `RestoreOrderTest.ownerRestoresDumpedValuesIntoATableThatHasTheExpression` and `cleanRestoreDropsTheTriggerThatStandsForAnExpression`.

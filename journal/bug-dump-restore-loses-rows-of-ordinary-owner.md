@@ -10,4 +10,6 @@ Cause: stored expressions were bound with the owner's USAGE on the function's sc
 
 Fix: as in PostgreSQL, USAGE is checked when the definition is created. Replay below cluster version 4 keeps the check.
 
+Cost: revoking USAGE no longer stops an existing definition. Until the upgrade is finalized, a statement that relies on that is not replayed.
+
 Test: `RestoreOrderTest`.

@@ -10,4 +10,6 @@ Cause: [the fix for Debezium](bug-debezium-replaces-null-values.md) printed that
 
 Fix: a cast without a modifier keeps the name `bpchar`.
 
+Cost: none known.
+
 Test: `ColumnDefaultTest.constantDefaultsAreShownAsTypedLiterals`.

@@ -10,4 +10,6 @@ Cause: the planner denied replay for each such index that it considered.
 
 Fix: it does so only if the index fits the statement, and only one of the first execution and the replay would use it.
 
+Cost: a statement that such an index fits can still lose replay, and so get 40001.
+
 Test: `IndexConfirmationTest.verifiedIndexDoesNotPreventReplayBeforeTheFinalization`.

@@ -11,4 +11,6 @@ Cause: [earlier releases stored such a body like a string](bug-earlier-body-is-c
 Fix: a dump qualifies the names in a body of that form, unless another schema has an object of the same name. Such a body, and a
 BEGIN ATOMIC body with FROM, must still be defined again before the dump.
 
+Cost: an earlier quoted body of that form is qualified too, so after a restore it no longer follows its caller's search path.
+
 Test: `EarlierDefinitionsTest.dumpQualifiesABodyInTheFormOfReturnAndARegprocLiteral`.

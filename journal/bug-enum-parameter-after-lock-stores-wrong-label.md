@@ -10,4 +10,6 @@ Cause: Bind decoded the label in the old snapshot, which only Execute moved.
 
 Fix: Bind uses the labels of the lock's previous holder.
 
+Cost: none known.
+
 Test: `StatementDescriptionTest.enumParameterUsesTheLabelsOfTheLocksPreviousHolder`.

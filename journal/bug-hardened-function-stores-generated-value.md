@@ -10,4 +10,6 @@ Cause: it was taken for [a restore](bug-data-only-inserts-are-not-restored.md), 
 
 Fix: the plan raises 428C9 when it runs under a routine's own role or search path.
 
+Cost: none known.
+
 Test: `GeneratedColumnMigrationTest.functionWithAnEmptySearchPathCannotStoreAGeneratedValue`.

@@ -10,4 +10,6 @@ Cause: every sequence that an identity column owns counted as its identity seque
 
 Fix: only the one that the column's default names does.
 
+Cost: none known. DROP IDENTITY now leaves the former default's sequence.
+
 Test: `ColumnDefaultTest.sequenceOfAFormerSerialDefaultIsNoIdentitySequence`.

@@ -10,4 +10,6 @@ Cause: only the data's context got the option.
 
 Fix: the schema's context gets it too.
 
+Cost: with that option, a schema's ambiguous dates are read differently than before.
+
 Test: `BulkImportTest.readsTheDatesOfTheSchemaInTheGivenOrder`.

@@ -10,4 +10,6 @@ Cause: the import's SQL engine had no site functions.
 
 Fix: it has a site's signatures. Calling one for an imported row still gets 0A000.
 
+Cost: none known.
+
 Test: `BulkImportTest.readsTheRowsOfASchemaThatNamesSiteFunctions`.

@@ -10,4 +10,6 @@ Cause: the check for a reordered header compared the names exactly.
 
 Fix: it also compares them without case, spaces, underscores and hyphens.
 
+Cost: such a file is now refused, also by COPY, where PostgreSQL ignores the header. List the columns in its order.
+
 Test: `CopyTest.refusesAReorderedHeaderInAnotherSpelling`.

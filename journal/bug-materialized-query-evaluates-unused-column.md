@@ -10,4 +10,6 @@ Cause: a shared WITH query is planned with its body, before the outer query has 
 
 Fix: as an item of FROM, it is planned again with only the columns that are read.
 
+Cost: such a subquery is planned twice.
+
 Test: `names_and_records.sql` in `ScriptedComparisonTest`.

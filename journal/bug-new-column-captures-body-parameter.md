@@ -10,4 +10,6 @@ Cause: the body was bound again by name, and ALTER TABLE was exempt from the che
 
 Fix: parameters are stored as `$n`, by [the same fix](bug-renamed-column-makes-body-delete-all-rows.md) as for renamed columns.
 
+Cost: a rewritten body shows `$n` in place of its parameter names.
+
 Test: `stored_definitions.sql` in `ScriptedComparisonTest`.

@@ -10,4 +10,6 @@ Cause: only literals with certain casts counted as names.
 
 Fix: for the dump's order and qualification, `LiteralReferences` considers every literal that spells an object's name.
 
+Cost: a literal that only spells a name can count as a dependency, which [broke another restore](bug-text-literal-breaks-restore.md).
+
 Test: `StoredNamesTest.defaultDependsOnTheTableInItsUncastLiteral`, `EarlierDefinitionsTest.dumpQualifiesABodyInTheFormOfReturnAndARegprocLiteral`.

@@ -10,4 +10,6 @@ Cause: only some spellings of the cast were recognized, by their tokens.
 
 Fix: the binder records these literals, as it does those of `regclass`.
 
+Cost: none known.
+
 Test: `StoredNamesTest.literalFollowsItsRenamedObject`.

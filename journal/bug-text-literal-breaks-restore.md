@@ -10,4 +10,6 @@ Cause: every literal that spells a name counted as a dependency, and pg_dump bro
 
 Fix: literals count only in an expression that involves `regclass` or a similar type.
 
+Cost: in an expression that does involve such a type, a text that spells a name still counts.
+
 Test: `StoredNamesTest.textLiteralThatSpellsANameIsNoDependency`.

@@ -10,4 +10,6 @@ Cause: [such names](bug-dump-leaves-names-unqualified.md) were qualified only in
 
 Fix: `DumpedDefinitions` qualifies them in the catalog that pg_dump sees.
 
+Cost: pg_dump parses each stored definition, and binds those with such names.
+
 Test: `EarlierDefinitionsTest.dumpQualifiesRowTypesSequencesAndOverloadsOfBuiltInFunctions`.

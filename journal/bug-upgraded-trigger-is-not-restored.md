@@ -10,4 +10,6 @@ Cause: [CREATE TRIGGER refuses it](bug-k10-invalid-statements-accepted.md), but 
 
 Fix: it is accepted under the empty search path of a restore.
 
+Cost: any session with an empty search path can create such a trigger. PostgreSQL refuses it in a restore too.
+
 Test: `RestoreOrderTest.triggerFromBeforeAGeneratedColumnIsRestored`.

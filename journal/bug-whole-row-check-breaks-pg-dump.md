@@ -10,4 +10,6 @@ Cause: `conkey` took the table's name for a column.
 
 Fix: it shows 0, as PostgreSQL does.
 
+Cost: none known.
+
 Test: `RestoreOrderTest.checkOnTheWholeRowHasColumnNumberZero`.

@@ -10,4 +10,6 @@ Cause: a view keeps its meaning through column aliases. They renamed the fields 
 
 Fix: such a whole row has the names of its row type, like that of a table. No replay has whole-row references.
 
+Cost: an existing query or view that converts such a row to JSON now gets the names of the row type as keys.
+
 Test: `names_and_records.sql` in `ScriptedComparisonTest`.
