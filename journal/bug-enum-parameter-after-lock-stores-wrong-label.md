@@ -10,6 +10,6 @@ Cause: Bind decoded the label in the old snapshot, which only Execute moved.
 
 Fix: Bind uses the labels of the lock's previous holder.
 
-Cost: a Bind with an enum parameter can wait for the site, and get the 40001 that Execute would have got.
+Cost: a Bind with an enum parameter can get the 40001 that Execute would have got.
 
 Test: `StatementDescriptionTest.enumParameterUsesTheLabelsOfTheLocksPreviousHolder`.
