@@ -296,7 +296,13 @@ public final class Recovery implements AutoCloseable {
         public OrderState createCheckpoint(Path directory) throws IOException {
             store.createCheckpoint(directory);
             Lineage.writeOrigin(directory, repair.getLineageSiteId());
-            return readStoredOrderState(directory);
+            OrderState state = readStoredOrderState(directory);
+            // The log has that entry with its messages, and the joiner has no record of the skip.
+            if (new SkippedEntries(directories.dataDirectory()).hasEntryAfter(state)) {
+                throw new StorageException(
+                        "its checkpoint at seqno=%d precedes a skipped entry".formatted(state.getSeqno()));
+            }
+            return state;
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.ordo.recovery;
 
 import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.OrderState;
 import dev.ordo.broadcast.Payload;
 import dev.ordo.log.StateFile;
 import dev.ordo.sql.codec.ByteWriter;
@@ -42,6 +43,12 @@ public final class SkippedEntries {
 
     public boolean containsEntry(Entry entry) {
         return !viewsBySeqno.isEmpty() && viewsBySeqno.getOrDefault(entry.seqno(), -1L) == entry.view();
+    }
+
+    /** Returns whether a skipped entry may follow state. An entry of an earlier view cannot. */
+    boolean hasEntryAfter(OrderState state) {
+        return viewsBySeqno.entrySet().stream()
+                .anyMatch(entry -> entry.getKey() > state.getSeqno() && entry.getValue() >= state.getView());
     }
 
     public Set<Long> getSeqnos() {

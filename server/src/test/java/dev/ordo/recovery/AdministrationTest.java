@@ -424,6 +424,23 @@ class AdministrationTest {
     }
 
     @Test
+    void refusesACheckpointThatPrecedesASkippedEntry() throws Exception {
+        startSites(3);
+        sites.stopSite(3);
+        Path dataDirectory = sites.getConfiguration(1).getDataDirectory();
+        Files.createFile(dataDirectory.resolve("skipped-2-1"));
+        // View 0 stands for a history that a forced view has replaced.
+        Files.createFile(dataDirectory.resolve("skipped-1000000-0"));
+        await().atMost(TestSites.TIMEOUT).ignoreExceptions().until(() -> requestCheckpoint(3, 1) != null);
+
+        Files.createFile(dataDirectory.resolve("skipped-1000001-1000"));
+
+        await().atMost(TestSites.TIMEOUT)
+                .untilAsserted(() -> assertThatThrownBy(() -> requestCheckpoint(3, 1))
+                        .hasMessageContaining("precedes a skipped entry"));
+    }
+
+    @Test
     void aRemovedSiteServesNoCheckpointAfterItsRestart() throws Exception {
         startSites(2);
         execute(sites.getConfiguration(1), "SELECT ordo_remove_site(2)");
