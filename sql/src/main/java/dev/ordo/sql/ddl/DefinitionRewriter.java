@@ -95,8 +95,10 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
             long oid = (Long) literal.value();
             if (literal.type().isSameAs(Types.REGPROCEDURE)
                     && catalog.findObject((int) oid) instanceof Routine routine
-                    && routine.getInputTypes().contains(Types.RECORD)) {
-                return null; // Its printed name has record in place of a row type, and cannot be parsed.
+                    && routine.getInputParameters().stream()
+                            .anyMatch(parameter ->
+                                    parameter.type().equals(Types.RECORD) && parameter.relationOid() == 0)) {
+                return null; // Its printed name has the type record, and cannot be parsed.
             }
             SqlType named = catalog.findType((int) oid);
             boolean isUserDefined =

@@ -12,7 +12,6 @@ import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.NameRewriter;
-import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
@@ -22,7 +21,6 @@ import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.TextEditor;
-import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -253,11 +251,7 @@ final class DefinitionFormatter {
 
     private String formatParameter(Routine.Parameter parameter) {
         return (parameter.name() == null ? "" : Identifiers.quote(parameter.name()) + " ")
-                + formatType(parameter.type(), parameter.relationOid());
-    }
-
-    private String formatType(SqlType type, int relationOid) {
-        return relationOid != 0 ? names.format(catalog.getObject(relationOid, Relation.class)) : names.formatType(type);
+                + names.formatType(parameter.type(), parameter.relationOid());
     }
 
     @Nullable
@@ -273,7 +267,7 @@ final class DefinitionFormatter {
             return "TABLE(" + columns + ")";
         }
         return (routine.returnsSet() ? "SETOF " : "")
-                + formatType(
+                + names.formatType(
                         routine.returnType(),
                         routine.getOutputParameters().size() == 1
                                 ? routine.getOutputParameters().getFirst().relationOid()

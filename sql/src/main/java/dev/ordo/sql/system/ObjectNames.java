@@ -142,9 +142,10 @@ public final class ObjectNames {
                         ? format(routine) + "("
                                 + String.join(
                                         ",",
-                                        routine.getInputTypes().stream()
-                                                .map(this::formatType)
-                                                .toList()) + ")"
+                                        routine.getInputParameters().stream()
+                                                .map(parameter -> formatType(parameter.type(), parameter.relationOid()))
+                                                .toList())
+                                + ")"
                         : null;
             default -> null;
         };
@@ -183,6 +184,11 @@ public final class ObjectNames {
         return catalog.findObject(element.oid()) instanceof EnumDefinition definition
                 ? format(definition) + (type.isArray() ? "[]" : "")
                 : type.toString();
+    }
+
+    /** Returns the name of the row type of relationOid, or of type if that is 0. */
+    String formatType(SqlType type, int relationOid) {
+        return relationOid != 0 ? format(catalog.getObject(relationOid, Relation.class)) : formatType(type);
     }
 
     /** Returns the name of type for a cast that cuts no value. {@code character} would mean {@code character(1)}. */

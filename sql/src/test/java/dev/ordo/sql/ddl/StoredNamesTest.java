@@ -65,6 +65,22 @@ class StoredNamesTest {
     }
 
     @Test
+    void regprocedureLiteralKeepsItsRowTypeParameter() {
+        database.executeScript("""
+                CREATE TABLE trips (id int); CREATE FUNCTION get_id(trips, text) RETURNS int RETURN 1;
+                CREATE VIEW names AS SELECT 'get_id(trips, text)'::regprocedure::text AS name""");
+        assertThat(database.query("SELECT name FROM names")).containsExactly("get_id(trips,text)");
+        assertThat(database.query("SELECT pg_get_viewdef('names')").getFirst())
+                .contains("public.get_id(public.trips,text)");
+
+        database.executeScript("""
+                ALTER TABLE trips RENAME TO "Tours"; ALTER FUNCTION get_id RENAME TO get_key;
+                CREATE SCHEMA past; ALTER TABLE "Tours" SET SCHEMA past""");
+
+        assertThat(database.query("SELECT name FROM names")).containsExactly("get_key(past.\"Tours\",text)");
+    }
+
+    @Test
     void defaultDependsOnTheTableInItsUncastLiteral() {
         database.executeScript(
                 "CREATE TABLE orders (id int); CREATE TABLE comments (subject regclass DEFAULT 'orders', note text DEFAULT '\"a b')");
