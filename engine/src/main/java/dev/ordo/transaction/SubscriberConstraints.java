@@ -282,13 +282,22 @@ final class SubscriberConstraints {
         return hasher.hash().asLong();
     }
 
+    /** The length keeps an element's text from imitating a separator, NULL or an empty array. */
+    private static String formatElement(@Nullable Object element) {
+        if (element == null) {
+            return "null";
+        }
+        String text = formatValue(element);
+        return text.length() + ":" + text;
+    }
+
     private static String formatValue(@Nullable Object value) {
         return switch (value) {
             case BigDecimal number -> number.stripTrailingZeros().toPlainString();
             case byte[] bytes -> HexFormat.of().formatHex(bytes);
             case List<?> elements ->
                 elements.stream()
-                        .map(SubscriberConstraints::formatValue)
+                        .map(SubscriberConstraints::formatElement)
                         .toList()
                         .toString();
             case null, default -> String.valueOf(value);

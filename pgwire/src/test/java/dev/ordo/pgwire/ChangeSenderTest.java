@@ -283,6 +283,23 @@ class ChangeSenderTest extends ServerFixture {
         assertThat(readTransaction()).map(message -> message.substring(0, 3)).containsExactly("U 2", "U 1");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {}     | {""}
+            {NULL} | {"null"}
+            {a,b}  | {"a, b"}
+            """)
+    void swapDistinguishesArraysWithSimilarTexts(String first, String second) throws IOException {
+        createReferencingRow();
+        runTransactions(
+                "ALTER TABLE seats ADD code text[] NOT NULL DEFAULT '%s' UNIQUE".formatted(first),
+                "INSERT INTO seats VALUES (2, 0, '%s')".formatted(second),
+                "ALTER TABLE seats ALTER code TYPE text[] USING (CASE id WHEN 1 THEN '%s' ELSE '%s' END)::text[]"
+                        .formatted(second, first));
+        readTransaction();
+        assertThat(readTransaction()).map(message -> message.substring(0, 3)).containsExactly("U 1", "U 2", "U 1");
+    }
+
     @Test
     void deletionsPrecedeTheTruncationOfARewrite() throws IOException {
         runTransactions(
