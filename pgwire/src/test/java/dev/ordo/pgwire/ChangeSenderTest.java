@@ -300,6 +300,30 @@ class ChangeSenderTest extends ServerFixture {
         assertThat(readTransaction()).map(message -> message.substring(0, 3)).containsExactly("U 1", "U 2", "U 1");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            text   | #         | ((code::boolean))
+            text[] | {#}       | ((code[1]::boolean))
+            jsonb  | {"a":"#"} | (id) WHERE (code ->> 'a')::boolean
+            """)
+    void temporaryValueSuitsTheExpressionsOfOtherIndexes(String type, String pattern, String index) throws IOException {
+        createReferencingRow();
+        String first = pattern.replace("#", "t");
+        String second = pattern.replace("#", "no");
+        runTransactions(
+                "ALTER TABLE seats ADD code %s NOT NULL DEFAULT '%s' UNIQUE".formatted(type, first),
+                "CREATE INDEX ON seats " + index,
+                "INSERT INTO seats VALUES (2, 0, '%s')".formatted(second),
+                "ALTER TABLE seats ALTER code TYPE %1$s USING (CASE id WHEN 1 THEN '%2$s' ELSE '%3$s' END)::%1$s"
+                        .formatted(type, second, first));
+        readTransaction();
+        String temporaryValue = readTransaction().getFirst().substring("U 1 0 ".length());
+
+        runTransactions("UPDATE seats SET code = '%s' WHERE id = 1".formatted(temporaryValue));
+
+        assertThat(readTransaction()).containsExactly("U 1 0 " + temporaryValue);
+    }
+
     @Test
     void deletionsPrecedeTheTruncationOfARewrite() throws IOException {
         runTransactions(

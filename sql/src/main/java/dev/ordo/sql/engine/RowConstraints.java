@@ -83,7 +83,7 @@ public final class RowConstraints {
                 false);
     }
 
-    /** Returns whether the changed values fit their columns, and changedRow satisfies each check that row does. */
+    /** Returns whether the changed values fit their columns, and changedRow suits each check and index that row does. */
     public boolean acceptsChange(@Nullable Object[] row, @Nullable Object[] changedRow) {
         for (int index = 0; index < row.length; index++) {
             if (!Objects.deepEquals(row[index], changedRow[index])
@@ -93,7 +93,18 @@ public final class RowConstraints {
         }
         return tryEvaluate(
                 () -> writer.get().getChecks().stream()
-                        .allMatch(check -> satisfiesCheck(check, changedRow) || !satisfiesCheck(check, row)),
+                                .allMatch(check -> satisfiesCheck(check, changedRow) || !satisfiesCheck(check, row))
+                        && writer.get().getIndexes().stream()
+                                .allMatch(index -> canEvaluateKeys(index, changedRow) || !canEvaluateKeys(index, row)),
+                false);
+    }
+
+    private boolean canEvaluateKeys(IndexLayout index, @Nullable Object[] row) {
+        return tryEvaluate(
+                () -> {
+                    var _ = index.evaluateKeys(Frame.forRow(execution, row));
+                    return true;
+                },
                 false);
     }
 
