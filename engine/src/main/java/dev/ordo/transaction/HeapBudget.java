@@ -67,7 +67,11 @@ final class HeapBudget {
 
     /** Returns what old snapshots pin beyond their usual bound, because it cannot move to files. */
     private long getExcessPinnedBytes() {
-        return Math.max(0, site.store.getOverlayBytes() - site.store.getReclaimableBytes() - heapBytes / 8);
+        return Math.max(0, getPinnedBytes() - heapBytes / 8);
+    }
+
+    private long getPinnedBytes() {
+        return Math.max(0, site.store.getOverlayBytes() - site.store.getReclaimableBytes());
     }
 
     /** Returns whether entry can be applied now, or waiting would free no heap for it. Apply thread only. */
@@ -78,7 +82,7 @@ final class HeapBudget {
         long reservedBytes = site.memory.getReservedBytes();
         long freeBytes = getLimitBytes() - reservedBytes - site.store.getOverlayBytes();
         long neededBytes = site.stateMachine.limitChunkHeap(entry, freeBytes);
-        awaitedBytes = neededBytes == 0 ? 0 : neededBytes + getExcessPinnedBytes();
+        awaitedBytes = neededBytes == 0 ? 0 : neededBytes + getPinnedBytes();
         // The origins pause their chunks beside one large unwritten entry, so only a backlog makes those wait.
         boolean isSmallAddition = neededBytes == 0 && site.store.getBacklogPressure() == 0;
         boolean isAdmitted = neededBytes <= freeBytes

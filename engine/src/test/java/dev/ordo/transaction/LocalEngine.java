@@ -40,6 +40,7 @@ public final class LocalEngine implements AutoCloseable {
     private volatile boolean hasCaughtUp = true;
     private volatile boolean isCutOff;
     private volatile double writePressure;
+    private volatile long pinnedBytes;
     private final AtomicInteger barrierCount = new AtomicInteger();
     volatile long wallClockOffsetMicros;
 
@@ -51,7 +52,8 @@ public final class LocalEngine implements AutoCloseable {
         Store store = Reflection.newProxy(Store.class, (_, method, arguments) -> {
             try {
                 if (Set.of("getOverlayBytes", "getReclaimableBytes").contains(method.getName())) {
-                    return (long) (writePressure * Runtime.getRuntime().maxMemory() / 2);
+                    return (long) (writePressure * Runtime.getRuntime().maxMemory() / 2)
+                            + (method.getName().equals("getOverlayBytes") ? pinnedBytes : 0);
                 }
                 return method.getName().endsWith("Pressure")
                         ? (Object) writePressure
@@ -89,6 +91,11 @@ public final class LocalEngine implements AutoCloseable {
 
     public void setWritePressure(double writePressure) {
         this.writePressure = writePressure;
+    }
+
+    /** Sets the heap that the store reports for old snapshots. */
+    public void setPinnedBytes(long pinnedBytes) {
+        this.pinnedBytes = pinnedBytes;
     }
 
     /** Reserves all but byteCount of the site's budget for transactions. */

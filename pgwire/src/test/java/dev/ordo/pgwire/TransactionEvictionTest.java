@@ -14,10 +14,12 @@ class TransactionEvictionTest extends ServerFixture {
     private static final String INSERT = "INSERT INTO notes SELECT repeat('x', 10000) FROM generate_series(1, 400)";
 
     @ParameterizedTest
-    @CsvSource({"10, 0", "20, 1"})
-    void endsItsSessionOnlyIfTheHeapCannotHoldBoth(long heapMebibytes, String expectedSessionCount) throws IOException {
+    @CsvSource({"10, 0, 0", "20, 0, 1", "16, 0, 1", "16, 2, 0"})
+    void endsItsSessionOnlyIfTheHeapCannotHoldBoth(
+            long heapMebibytes, long pinnedMebibytes, String expectedSessionCount) throws IOException {
         client.queryRows("CREATE TABLE notes (body text)");
         server.engine.setHeapBytes(heapMebibytes << 20);
+        server.engine.setPinnedBytes(pinnedMebibytes << 20);
         otherClient.queryRows("BEGIN; " + INSERT);
         client.queryRows(INSERT);
 
