@@ -231,7 +231,7 @@ public final class ClientSession implements AutoCloseable {
         });
     }
 
-    /** Handles Execute. {@code isFollowedBySync} may be false if the next message has not arrived. */
+    /** Handles Execute. {@code isFollowedBySync} ignores Close, and may be false if the next message has not arrived. */
     public void execute(String portalName, long maxRowCount, boolean isFollowedBySync) {
         try {
             Portal portal = objects.getPortal(portalName);

@@ -54,7 +54,7 @@ final class MessageDispatcher {
 
     /** Returns whether the current message is an Execute that must wait for the type of its successor. It stays unread. */
     static boolean needsNextMessage(MessageReader reader, ClientSession session) {
-        if (reader.getMessageType() != 'E' || reader.getBufferedLength() > 0 || session.isCopyingIn()) {
+        if (reader.getMessageType() != 'E' || reader.peekTypeAfterClose() != 0 || session.isCopyingIn()) {
             return false;
         }
         try {
@@ -100,7 +100,8 @@ final class MessageDispatcher {
                 String portalName = reader.readString();
                 int maxRowCount = reader.readInt();
                 reader.checkMessageEnd();
-                session.execute(portalName, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, reader.isFollowedBy('S'));
+                session.execute(
+                        portalName, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, reader.peekTypeAfterClose() == 'S');
             }
             case 'S' -> session.sync();
             case 'P' -> dispatchParse(reader, session);

@@ -14,6 +14,7 @@ final class MessageReader {
     private static final int INITIAL_CAPACITY = 256;
     private static final int MAX_IDLE_CAPACITY = 8 << 10;
     private static final int LARGE_MESSAGE_BYTES = 256 << 10;
+    private static final int MAX_LOOKAHEAD_BYTES = 1 << 10;
 
     private final Semaphore largeMessageBudget;
 
@@ -160,6 +161,22 @@ final class MessageReader {
     /** Returns whether the next message has begun to arrive, and is of {@code type}. */
     boolean isFollowedBy(char type) {
         return messageEnd < end && buffer[messageEnd] == type;
+    }
+
+    /** Returns the type of the first later message that is not a short Close, or 0 if that has not begun to arrive. */
+    char peekTypeAfterClose() {
+        int index = messageEnd;
+        while (index < end && buffer[index] == 'C') {
+            if (end - index <= Integer.BYTES) {
+                return 0;
+            }
+            int length = getInt(index + 1);
+            if (length < Integer.BYTES || length > MAX_LOOKAHEAD_BYTES - (index - messageEnd)) {
+                return 'C';
+            }
+            index += 1 + length;
+        }
+        return index < end ? (char) (buffer[index] & 0xff) : 0;
     }
 
     char getMessageType() {

@@ -97,6 +97,23 @@ class ParallelRestoreTest extends ServerFixture {
                 .containsExactly("3");
     }
 
+    /** Only an online change waits for another, and so times out. r2dbc-postgresql sends Close before Sync. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3, 6, 7})
+    void indexBuildIsOnlineIfClosePrecedesSync(int lateByteCount) throws IOException {
+        otherClient.queryRows("SCHEMA CHANGE START ONLINE CREATE INDEX ON seats (sold)");
+        client.queryRows("SET lock_timeout = 1");
+        byte[] request = client.pipeline("CREATE INDEX ON seats (id, sold)")
+                .add('C', 'P', "")
+                .takeOutput();
+
+        client.socket.getOutputStream().write(request, 0, request.length - lateByteCount);
+        otherClient.queryRows("SELECT 1");
+        client.socket.getOutputStream().write(request, request.length - lateByteCount, lateByteCount);
+
+        assertThat(client.sync()).containsExactly("1", "2", "E:55P03", "Z:I");
+    }
+
     @Test
     void concurrentSetvalCallsAllCommit() throws Exception {
         List<Future<List<String>>> results = new ArrayList<>();
