@@ -11,6 +11,11 @@ public interface Scheduler {
     /** Runs task after delayNanos, which may be 0. Tasks are short, never block, and run one at a time. */
     void schedule(Runnable task, long delayNanos);
 
+    /** Returns whether the calling thread is inside one of the tasks. The default suits an engine that has only one thread. */
+    default boolean isInTask() {
+        return true;
+    }
+
     /**
      * As {@link #schedule} without a delay, but it may save a wake-up by running task on the calling thread, if no other
      * task is running. One thread calls it, and its tasks keep their order.

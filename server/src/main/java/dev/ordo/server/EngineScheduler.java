@@ -26,6 +26,11 @@ record EngineScheduler(SystemScheduler timer, ProtocolThread protocolThread) imp
     }
 
     @Override
+    public boolean isInTask() {
+        return timer.isInTask();
+    }
+
+    @Override
     public void dispatch(Runnable task, boolean isCallerIdle) {
         timer.dispatch(task, isCallerIdle);
     }

@@ -50,6 +50,11 @@ final class SystemScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
+    public boolean isInTask() {
+        return taskLock.isHeldByCurrentThread();
+    }
+
+    @Override
     public void dispatch(Runnable task, boolean isCallerIdle) {
         if (isCallerIdle && queuedDispatchCount.get() == 0 && taskLock.tryLock()) {
             runAndUnlock(task);

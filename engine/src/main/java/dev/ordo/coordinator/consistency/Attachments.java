@@ -243,12 +243,17 @@ public final class Attachments {
 
     /**
      * Calls listener once: with true when the client's commit at seqno is visible at every site that may answer the
-     * client, or with false if that is still uncertain at deadlineNanos.
+     * client, or with false if that is still uncertain at deadlineNanos. Thread-safe, since a callback that is registered after its
+     * delivery runs on the submitting thread.
      */
     public void awaitVisibility(LocalClient client, long seqno, long deadlineNanos, Consumer<Boolean> listener) {
         Set<Integer> otherSites = getOtherSites(client);
         if (otherSites.isEmpty()) {
             listener.accept(true);
+            return;
+        }
+        if (!scheduler.isInTask()) {
+            scheduler.schedule(() -> awaitVisibility(client, seqno, deadlineNanos, listener), 0);
             return;
         }
         VisibilityWait wait = new VisibilityWait(otherSites.size(), listener);

@@ -2,7 +2,9 @@ package dev.ordo.coordinator.consistency;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import dev.ordo.coordinator.Counters;
+import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.ExpectedFailure;
@@ -11,6 +13,7 @@ import dev.ordo.storage.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** How long a commit at site 1 waits for another site or replica of its client. */
@@ -69,6 +72,35 @@ class VisibilityWaitTest {
 
         progress.recordAppliedSeqno(2, 11);
         attachments.releaseWaiters(2, 0);
+        assertThat(results).containsExactly(true);
+    }
+
+    /** A session's thread makes this call if its commit is delivered before it has registered its callback. */
+    @Test
+    void otherThreadLeavesTheWaitersToTheScheduler() {
+        List<Runnable> tasks = new ArrayList<>();
+        AtomicBoolean isInTask = new AtomicBoolean();
+        Scheduler scheduler = Reflection.newProxy(Scheduler.class, (_, method, arguments) -> switch (method.getName()) {
+            case "isInTask" -> isInTask.get();
+            case "schedule" -> tasks.add((Runnable) arguments[0]);
+            default -> 0L;
+        });
+        Attachments shared = new Attachments(
+                1,
+                store,
+                progress,
+                scheduler,
+                new Submitter(network, network, Timeouts.DEFAULT, 0, 1, 1),
+                new Counters());
+        shared.handleAttach("seller", 2, 10);
+        progress.recordAppliedSeqno(2, 11);
+        List<Boolean> results = new ArrayList<>();
+
+        shared.awaitVisibility(shared.getLocalClient("seller"), 11, TimeUnit.SECONDS.toNanos(10), results::add);
+        assertThat(results).isEmpty();
+
+        isInTask.set(true);
+        tasks.getFirst().run();
         assertThat(results).containsExactly(true);
     }
 
