@@ -8,11 +8,11 @@ Symptom: two sites sold one seat through a function. The loser got 'sold out', b
 
 Cause: the first execution decided whether the transaction used the id.
 
-Fix: from cluster version 4, a replay aborts if it loses all writes and runs no statement that uses the id. The origin then repeats an
-autocommit statement, which leaves the id in place.
+Fix: from cluster version 4, a replay that loses all writes, and runs no statement that uses the id, commits without recording it. The
+session keeps the id.
 
-Failed attempts: none.
+Failed attempts: aborting that replay gave 40001 to pipelines that had got their answer before.
 
-Cost: a transaction block with a request id gets 40001 in that case.
+Cost: such a transaction also leaves its id if another of its statements, which was not executed again, was DML of no row.
 
 Test: `RequestIdOwnerTest.replayUsesTheIdOnlyIfASerialExecutionWould`.

@@ -420,6 +420,7 @@ final class TransactionBlock {
             discardTransaction();
             throw failure instanceof SqlException error ? error : new IllegalStateException(failure);
         }
+        consumesRequestId &= !connection.hasLeftRequestId(outcome.resultNow());
         try {
             if (retry != null) {
                 retry.replaceHeldResult();

@@ -20,8 +20,10 @@ public sealed interface Outcome {
      * The transaction failed certification at conflictKey, and committed through replay.
      *
      * @param results by step: the new result, or null if the step was not executed again
+     * @param leavesRequestId whether it no longer writes or runs DML, so that its request id stays unused
      */
-    record Replayed(byte[] conflictKey, List<@Nullable BufferedResult> results) implements Outcome {}
+    record Replayed(byte[] conflictKey, List<@Nullable BufferedResult> results, boolean leavesRequestId)
+            implements Outcome {}
 
     /**
      * The transaction aborted because the row or range at key changed, for the given reason.

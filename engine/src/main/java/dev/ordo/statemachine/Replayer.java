@@ -254,21 +254,19 @@ public final class Replayer {
                 sqlEngine.checkDeferredConstraints(transaction, context, true);
             }
             checkKeptWrites(results);
-            checkRequestIdUsed();
-            return new Outcome.Replayed(Objects.requireNonNull(firstConflictKey), Arrays.asList(results));
+            return new Outcome.Replayed(
+                    Objects.requireNonNull(firstConflictKey), Arrays.asList(results), leavesRequestId());
         }
 
-        /** Aborts if the commit would record a request id that a serial execution might leave unused. */
-        private void checkRequestIdUsed() {
-            if (commit.requestKey() != null
+        /** Returns whether replay has taken away the writes or the DML for which the origin sent the request id. */
+        private boolean leavesRequestId() {
+            return commit.requestKey() != null
                     && context.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION
                     && transaction.getWriteCount() == 0
                     && !hasRunModification
                     && (hasRunProcedure
                             || commit.steps().stream()
-                                    .anyMatch(step -> !step.writes().isEmpty()))) {
-                throw new ReplayContext.Abort("it would now write nothing, and so leave its request id unused");
-            }
+                                    .anyMatch(step -> !step.writes().isEmpty()));
         }
 
         /** A step that was not executed again may have a duplicate in a deferrable key that a later one no longer removes. */

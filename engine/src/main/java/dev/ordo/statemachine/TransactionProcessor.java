@@ -84,7 +84,9 @@ final class TransactionProcessor {
         }
         boolean isCommitted = outcome.isCommitted();
         if (isCommitted) {
-            RequestTable.recordCommit(writer, record, commit);
+            if (!(outcome instanceof Outcome.Replayed replayed && replayed.leavesRequestId())) {
+                RequestTable.recordCommit(writer, record, commit);
+            }
             if (indexCatchUp != null) {
                 List<Write> entries = indexCatchUp.getCurrentEntries();
                 indexCatchUp = null;

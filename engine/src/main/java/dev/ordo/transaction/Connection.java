@@ -26,6 +26,8 @@ public final class Connection implements AutoCloseable {
     /** The seqno of the last commit that went through replay. */
     volatile long replayedSeqno = -1;
 
+    volatile boolean hasReplayLeftRequestId;
+
     private Attachments.@Nullable LocalClient localClient;
     private @Nullable AdvisoryLocks locks;
     private CompletableFuture<?> lastSequenceSkip = Futures.DONE;
@@ -80,6 +82,11 @@ public final class Connection implements AutoCloseable {
     /** Returns whether the connection's last commit, at seqno, went through replay. */
     public boolean wasReplayed(long seqno) {
         return seqno == replayedSeqno;
+    }
+
+    /** Returns whether the replay of the connection's last commit, at seqno, has left its request id unused. */
+    public boolean hasLeftRequestId(long seqno) {
+        return wasReplayed(seqno) && hasReplayLeftRequestId;
     }
 
     /** Returns whether the session holds an advisory lock of either scope. */

@@ -234,6 +234,7 @@ final class PendingCommit {
             return;
         }
         if (outcome instanceof Outcome.Replayed replayed) {
+            connection.hasReplayLeftRequestId = replayed.leavesRequestId();
             connection.replayedSeqno = seqno;
             replaceHeldResults(replayed.results());
             transaction.sequenceDraws.applyReplay(replayed.results(), connection);

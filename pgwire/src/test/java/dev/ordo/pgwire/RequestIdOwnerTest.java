@@ -65,7 +65,8 @@ class RequestIdOwnerTest extends ServerFixture {
         otherClient.queryRows("""
                 CREATE FUNCTION sell_seat() RETURNS void LANGUAGE plpgsql AS $$ BEGIN %1$s END $$;
                 CREATE PROCEDURE sell_if_free() LANGUAGE plpgsql AS $$ BEGIN %1$s END $$""".formatted(body));
-        client.pipeline(statement).send();
+        // With two statements, the origin cannot repeat the transaction after an abort.
+        client.pipeline("SELECT 1").pipeline(statement).send();
         await().until(() -> otherClient
                 .queryRows("SELECT count(*) FROM pg_stat_statements WHERE query ~ '^(SELECT sell|CALL sell|UPDATE)'")
                 .contains("1"));
