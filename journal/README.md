@@ -105,10 +105,8 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ### Open
 
-- [(alias).column ignores column aliases](bug-aliased-field-is-not-found.md)
 - [A BEGIN ATOMIC body of an earlier release follows its caller's search path](bug-earlier-body-is-captured.md)
 - [A bridge that has just restarted stalls the sites behind it](bug-k37-restarted-bridge.md)
-- [A cursor returns changed rows of a locking subquery in a join](bug-joined-locking-subquery-returns-changed-rows.md)
 - [A cut-off site serves unmarked reads during its lease](bug-lease-outlives-partition.md)
 - [A forced recovery beside a live majority splits the cluster](bug-forced-recovery-splits-cluster.md)
 - [A generated key column stops a subscriber](bug-generated-key-stops-subscriber.md)
@@ -119,6 +117,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A rewrite of a referenced table stops a subscriber before the upgrade is finalized](bug-parent-rewrite-before-finalization-stops-subscriber.md)
 - [A rollback without a witness loses a commit](bug-rollback-without-witness-loses-commit.md)
 - [A row that changes in memory is served](bug-memory-error-changes-row.md)
+- [A stalled upload holds the budget for large messages for 20 s](bug-stalled-upload-holds-budget.md)
 - [A swap of unique values reset a subscriber's own columns](bug-swap-resets-subscriber-columns.md)
 - [An unstaged large commit delays others](bug-unstaged-large-commit-delays-others.md)
 - [Confirmed transactions are sent again after a failure](bug-change-stream-repeats-confirmed.md)
@@ -132,6 +131,7 @@ One entry for each design decision: the problem, the options with their numbers,
 ### Fixed
 
 - [%ROWTYPE kept the old columns](bug-rows-rowtype-after-alter-table-in-block.md)
+- [(alias).column ignored column aliases](bug-aliased-field-is-not-found.md)
 - [A %ROWTYPE variable lost fields after DDL](bug-rowtype-variable-loses-fields.md)
 - [A BEGIN ATOMIC body assigned the wrong column after a rename](bug-body-assigns-wrong-column-after-rename.md)
 - [A CALL that wrote nothing committed the request id](bug-request-id-taken-by-read-only-call.md)
@@ -152,10 +152,12 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A backup of a site without rows verified](bug-backup-of-empty-site-verifies.md)
 - [A backward clock step stops the cluster](bug-backward-clock-step-stops-cluster.md)
 - [A batch of updates with long IN lists never committed](bug-filtered-updates-never-commit.md)
+- [A block committed with an outdated enum label or row type](bug-catalog-use-escapes-certification.md)
 - [A bound FOR UPDATE portal returned deleted rows](bug-bound-portal-locks-deleted-rows.md)
 - [A bound locking portal with LIMIT returned too few rows](bug-bound-portal-with-limit-returns-too-few-rows.md)
 - [A bound portal made an update of a hot row abort](bug-bound-portal-aborts-hot-update.md)
 - [A bridge that forms or heals stalls commits](bug-k36-bridge-forms-and-heals.md)
+- [A call that wrote nothing in its replay committed the request id](bug-request-id-taken-by-replayed-call.md)
 - [A call that wrote only in replay committed without its request id](bug-request-id-omitted-from-replayed-call.md)
 - [A cap of all links in two steps ends leases](bug-k48-link-cap-in-two-steps.md)
 - [A capitalized CSV header in another order swapped columns](bug-import-swaps-columns-under-capitalized-header.md)
@@ -175,6 +177,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A cursor lost rows under a locking WITH query](bug-locked-with-query-loses-cursor-rows.md)
 - [A cursor omitted rows after a failed FETCH](bug-cursor-skips-rows-after-failed-fetch.md)
 - [A cursor on a locking view returned rows that its transaction had deleted](bug-cursor-on-locking-view-returns-changed-rows.md)
+- [A cursor returned changed rows of a locking subquery in a join](bug-joined-locking-subquery-returns-changed-rows.md)
 - [A cut-off site answered `SHOW ordo.seqno` unmarked](bug-show-seqno-unmarked-at-cut-off-site.md)
 - [A damaged block at start-up causes a crash loop](bug-damaged-block-crash-loop.md)
 - [A data-only dump under SET EXPRESSION ... NOT VALID did not restore](bug-dump-of-unvalidated-expression-is-not-restored.md)
@@ -185,6 +188,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A dump and its restore removed a leading U+FEFF](bug-dump-round-trip-strips-bom.md)
 - [A dump cut a `char(n)` default to one character](bug-dump-truncates-char-default.md)
 - [A dump had the constraints of an unfinished schema change](bug-dump-has-pending-constraints.md)
+- [A failed autocommit statement returned its rows if Close preceded Sync](bug-failed-commit-returns-rows-before-close.md)
 - [A failed fsync damaged the archive](bug-k68-failed-fsync-damages-archive.md)
 - [A fast clock stops a stamper](bug-fast-clock-stops-stamper.md)
 - [A flush on a slow disk could fail the store](bug-flush-during-write-stop-fails-store.md)
@@ -196,6 +200,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A function's result was exempt like an escrow column](bug-function-result-escapes-certification.md)
 - [A function's whole row showed its column aliases](bug-whole-row-of-function-shows-aliases.md)
 - [A joined volatile subquery ran for each row](bug-rows-random-window-recomputed-in-join.md)
+- [A joiner could apply an entry that the sites had skipped](bug-joiner-applies-skipped-entry.md)
 - [A kill during a log write stops a bare majority for 60 s](bug-kill-during-log-write-stops-majority.md)
 - [A large COPY is not staged if Sync arrives late](bug-late-sync-prevents-staged-copy.md)
 - [A large deferred check never committed](bug-deferred-foreign-key-never-commits.md)
@@ -251,11 +256,14 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A removed site's checkpoint causes a false fork](bug-checkpoint-of-removed-site-causes-false-fork.md)
 - [A rename while a view was dropped made a body delete all rows](bug-recreated-view-makes-body-delete-all-rows.md)
 - [A repeated query of DDL ignored statement_timeout](bug-repeated-ddl-has-no-answer.md)
+- [A repeated setval got 40003 without a fault](bug-repeated-setval-gets-40003.md)
 - [A replay over deleted rows stalls all sites](bug-replay-over-deleted-rows-stalls-all-sites.md)
 - [A replay's outcome depended on the plan cache](bug-search-path-plan-cache-diverges-replay.md)
 - [A replayed locking portal was not serializable](bug-replayed-portal-is-not-serializable.md)
+- [A replica copied checkpoints for ever](bug-replica-copies-for-ever.md)
 - [A replica deletes the last copy of commits that a forced recovery has lost](bug-replica-deletes-lost-commits.md)
 - [A replica drops commits while it sends large rows](bug-replica-drops-commits-beside-large-rows.md)
+- [A replica halted at each start after two recoveries with the same view number](bug-replica-halts-after-two-recoveries.md)
 - [A replica stays with an upstream that receives nothing from it](bug-replica-stays-after-one-way-failure.md)
 - [A replica that is ahead of a forced recovery hangs](bug-replica-ahead-after-recovery.md)
 - [A replica that is removed during its copy still receives all rows](bug-removed-replica-keeps-copying.md)
@@ -287,8 +295,10 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A rolled-back site skips the wait for absent voters](bug-rolled-back-site-skips-the-wait.md)
 - [A routine caused the side effects of rows that it never fetched](bug-k15-routine-computes-unfetched-rows.md)
 - [A row with a long text form killed each site that streamed it](bug-wide-text-row-crashes-stream-sites.md)
+- [A schema change waited without a bound beside other schema changes](bug-ddl-starves-beside-other-ddl.md)
 - [A second power loss tears the records that a start writes again](bug-second-power-loss-tears-recovered-records.md)
 - [A serial restore overloaded an idle site](bug-restore-overloads-idle-site.md)
+- [A session's thread could change the queues of visibility waiters](bug-visibility-waiters-race.md)
 - [A setval beside two updates stopped a subscriber](bug-change-stream-order-stops-subscriber.md)
 - [A silent survivor counts as consenting to a forced recovery](bug-silent-survivor-consents-to-recovery.md)
 - [A site served its diverged state after an internal error in replay](bug-k28-local-replay-error-serves-diverged-state.md)
@@ -312,6 +322,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A subscriber's initial copy omitted a generated key column](bug-initial-copy-omits-generated-key.md)
 - [A successful dump did not restore](bug-dump-is-not-restorable.md)
 - [A sudden cap of all links ends leases](bug-k35-sudden-link-cap.md)
+- [A swap's temporary value failed an index expression at a subscriber](bug-temporary-value-fails-index-expression.md)
 - [A table's expressions ignored the search path](bug-rows-definition-ignores-search-path.md)
 - [A text literal made a restore lose a generated column or a view](bug-text-literal-breaks-restore.md)
 - [A torn sector loses a commit](bug-damaged-sector-loses-commit.md)
@@ -361,6 +372,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [An index function changed the administrator's search path](bug-index-build-changes-search-path.md)
 - [An index of 0.1.0 on AT TIME ZONE 'MSK' missed rows](bug-upgrade-invalidates-msk-index.md)
 - [An index on a cast made its column NULL](bug-rows-index-on-identity-cast.md)
+- [An index on text::interval missed rows](bug-interval-cast-counts-as-immutable.md)
 - [An intermediate NULL in a new column stopped a subscriber](bug-migration-order-stops-subscriber.md)
 - [An interrupted restore stops the majority](bug-interrupted-restore-stops-majority.md)
 - [An offline backup to a full disk lacked commits](bug-offline-backup-on-full-disk-lacks-commits.md)
@@ -373,6 +385,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [An upgraded site aborted a replay that passed NULL to `set_config`](bug-upgrade-aborts-replay-with-null-set-config.md)
 - [BETWEEN, IN, OFFSET, DISTINCT and MATERIALIZED evaluated other rows](bug-k15-volatile-evaluation-counts.md)
 - [COPY of a PostgreSQL dump removes a leading U+FEFF](bug-postgres-dump-loses-leading-bom.md)
+- [CREATE INDEX was not online if Close preceded Sync](bug-close-before-sync-prevents-online-change.md)
+- [CREATE TABLE with a key got 40001 beside other DDL](bug-create-table-with-key-is-not-repeated.md)
 - [CURRENT_TIMESTAMP(0) in a RETURN body failed](bug-body-with-timestamp-precision-fails.md)
 - [Certification scanned large rows again](bug-certification-of-large-rows-stalls-all-sites.md)
 - [Chunks on links under 1 Mbit/s end leases](bug-k51-chunks-on-slow-links-end-leases.md)
@@ -397,6 +411,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Draws after ALTER SEQUENCE exhausted a small range](bug-altered-sequence-is-exhausted-early.md)
 - [EXECUTE of a long text exhausted the heap](bug-dynamic-sql-exhausts-heap.md)
 - [Equal expressions in another spelling were not recognized](bug-equal-expressions-are-not-recognized.md)
+- [Equal unique values with different texts stopped a subscriber](bug-equal-values-with-other-texts-stop-subscriber.md)
 - [Escrow reads were attributed to the wrong rows](bug-escrow-read-is-misattributed.md)
 - [Escrow sales were lost under several search paths](bug-escrow-sale-lost-across-schemas.md)
 - [FOR UPDATE with a fetch size returned deleted rows](bug-fetch-size-locks-changed-rows.md)
@@ -406,12 +421,14 @@ One entry for each design decision: the problem, the options with their numbers,
 - [In strict mode, a conflict was reported as a cut-off site](bug-strict-mode-conflict-reports-cut-off.md)
 - [Invalid times and intervals had a value](bug-k9-invalid-time-input-accepted.md)
 - [Keys were processed before AFTER triggers of any name](bug-k16-foreign-keys-precede-triggers.md)
+- [LOCK TABLE let a migration run twice](bug-lock-table-excludes-nothing.md)
 - [Lasting write errors end the process](bug-write-errors-end-the-process.md)
 - [Lock waiters took all workers](bug-lock-waiters-block-unlock.md)
 - [Lost payloads are fetched too slowly from distant peers](bug-lost-payloads-are-fetched-slowly.md)
 - [Many TRUNCATEs in one transaction stalled all sites](bug-many-truncates-stall-all-sites.md)
 - [Many consumers of one large row exhausted the heap](bug-consumers-of-large-rows-crash-site.md)
 - [Many large rows on slow links end leases](bug-large-rows-on-slow-links-end-leases.md)
+- [Many old snapshots beside large commits exhausted a small heap](bug-old-snapshots-exhaust-heap.md)
 - [Mixed releases decided one replay differently](bug-mixed-releases-replay-diverges.md)
 - [Moved data directories stop the cluster](bug-k45-moved-directories-stop-the-cluster.md)
 - [Net changes stopped a subscriber with a partial or expression index](bug-altered-table-order-stops-subscriber.md)
@@ -460,6 +477,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Statements queued for workers without a bound](bug-k44-statements-queue-for-workers.md)
 - [TABLE in a RETURN body blocked migrations](bug-table-command-in-body-blocks-migrations.md)
 - [The LIMIT of a locking cursor counts skipped rows](bug-locking-cursor-limit-counts-changed-rows.md)
+- [The backup in data/discarded lacked the last lost commits](bug-discarded-backup-lacks-last-commits.md)
 - [The backup of a crashed site lacked acknowledged commits](bug-offline-backup-lacks-commits.md)
 - [The backup of a crashed site was refused as damaged](bug-offline-backup-fails-after-crash.md)
 - [The catalog had no limit](bug-large-catalog-halts-all-sites.md)
@@ -482,6 +500,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [USING could not read a column that its statement drops](bug-error-alter-table-subcommand-order.md)
 - [Undoing ALTER SEQUENCE ... CACHE took values back](bug-sequence-repeats-after-undone-alter.md)
 - [Undone escrow writes made a commit exceed the payload limit](bug-escrow-capture-exceeds-payload-limit.md)
+- [Unique arrays with similar texts stopped a subscriber](bug-similar-arrays-stop-subscriber.md)
 - [Unrelated DDL aborted a catalog reader after a locking portal](bug-locking-portal-prevents-reexecution.md)
 - [Unrelated DDL aborted the commit of Flyway's history row](bug-schema-change-overtakes-history-row.md)
 - [Widening a column left an expression index stale](bug-rows-expression-index-after-widening.md)
@@ -504,6 +523,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [`set_config` with NULL kept the setting](bug-set-config-null-keeps-request-id.md)
 - [asyncpg's `fetchval()` aborted on a hot row](bug-fetchval-aborts-on-hot-row.md)
 - [currval followed the aborted attempt of a restarted statement](bug-currval-follows-aborted-attempt.md)
+- [date(ts) was another expression than ts::date](bug-date-call-differs-from-cast.md)
 - [engine.skip_seqno could discard a commit after a power loss](bug-skip-after-power-loss-discards-commit.md)
 - [engine.skip_seqno could not pass two failing entries](bug-second-skip-undoes-first.md)
 - [engine.skip_seqno discarded an acknowledged commit](bug-skip-discards-acknowledged-entry.md)
@@ -514,6 +534,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [nextval repeated values after ALTER SEQUENCE](bug-altered-sequence-repeats-values.md)
 - [ordo import ignored --date-order in the schema](bug-import-ignores-date-order-in-schema.md)
 - [ordo import refused schemas that name session functions](bug-import-refuses-session-functions.md)
+- [ordo_backup on a full disk failed with XX000](bug-backup-on-full-disk-is-internal-error.md)
 - [pg_dump cut a `bpchar` default to one character](bug-dump-truncates-bpchar-default.md)
 - [pg_dump left three more kinds of name unqualified](bug-dump-leaves-names-unqualified.md)
 - [pg_dump omitted the stored values under SET EXPRESSION ... NOT VALID](bug-dump-loses-values-under-unvalidated-expression.md)
@@ -521,5 +542,6 @@ One entry for each design decision: the problem, the options with their numbers,
 - [pgjdbc's CallableStatement failed with an OUT parameter](bug-callable-statement-fails.md)
 - [pgjdbc's own retry lost the request id](bug-request-id-lost-in-driver-retry.md)
 - [recover-majority at two survivors at once split them](bug-concurrent-recover-majority-splits-survivors.md)
+- [regprocedure printed record for a row type, and a dump lost a view](bug-regprocedure-prints-record-for-row-type.md)
 - [reset-password reported success and changed nothing](bug-reset-password-on-replica.md)
 - [search_path did not skip a schema without USAGE](bug-search-path-does-not-skip-unusable-schema.md)
