@@ -131,6 +131,7 @@ public final class ClientSession implements AutoCloseable {
             }
             objects.addStatement(statementName, statement);
             isUnnamedStatementUnused |= statementName.isEmpty();
+            block.heldResults.recordParse(statementName);
             writer.writeParseComplete();
             return null;
         });

@@ -7,7 +7,9 @@ import dev.ordo.sql.type.ValueContext;
 import dev.ordo.transaction.ClientContext;
 import dev.ordo.transaction.QueryResult;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The results of the open transaction that are in the output buffer and that the client has not received. */
@@ -23,12 +25,18 @@ final class HeldResults {
             long end) {}
 
     private final ResponseWriter writer;
+    private final SessionObjects objects;
     private final List<Entry> entries = new ArrayList<>();
+
+    /** The named statements whose ParseComplete follows the first entry. */
+    private final Set<String> laterStatementNames = new HashSet<>();
+
     private long lastResponseStart;
     private long lastResponseEnd = -1;
 
-    HeldResults(ResponseWriter writer) {
+    HeldResults(ResponseWriter writer, SessionObjects objects) {
         this.writer = writer;
+        this.objects = objects;
     }
 
     /** Records that the output from {@code start} on is the response of {@code portal}, which has completed. */
@@ -49,7 +57,23 @@ final class HeldResults {
 
     void clear() {
         entries.clear();
+        laterStatementNames.clear();
         lastResponseEnd = -1;
+    }
+
+    void recordParse(String statementName) {
+        if (!entries.isEmpty() && !statementName.isEmpty()) {
+            laterStatementNames.add(statementName);
+        }
+    }
+
+    /** Removes the output from the first held result on, as if its statement had failed and each later Parse were skipped. */
+    void retractAllResults() {
+        if (!entries.isEmpty()) {
+            writer.truncate(entries.getFirst().start());
+            laterStatementNames.forEach(objects::removeStatement);
+            clear();
+        }
     }
 
     /** Writes CloseComplete, as a part of a response that it follows. */
@@ -73,7 +97,7 @@ final class HeldResults {
         try {
             replaceEntries(context, client);
         } catch (RuntimeException | StackOverflowError e) {
-            writer.truncate(entries.getFirst().start()); // The client must not get results that replay has superseded.
+            retractAllResults(); // The client must not get results that replay has superseded.
             throw e;
         }
     }

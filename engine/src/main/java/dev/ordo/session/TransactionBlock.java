@@ -101,7 +101,7 @@ final class TransactionBlock {
         this.context = context;
         this.objects = objects;
         this.connection = context.engine.openConnection(context);
-        this.heldResults = new HeldResults(context.writer);
+        this.heldResults = new HeldResults(context.writer, objects);
         this.valueContext = new SessionValueContext(context, this);
     }
 
@@ -416,6 +416,9 @@ final class TransactionBlock {
             if (state == State.IMPLICIT) {
                 heldResults.retractLastResponse();
                 consumesRequestId &= !(failure instanceof SqlException error && isRetriedByDriver(error));
+            }
+            if (!(failure instanceof SqlException error) || error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+                heldResults.retractAllResults(); // It may commit through replay, with other results.
             }
             discardTransaction();
             throw failure instanceof SqlException error ? error : new IllegalStateException(failure);

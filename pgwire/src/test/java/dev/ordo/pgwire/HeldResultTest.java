@@ -124,6 +124,27 @@ class HeldResultTest extends ServerFixture {
         assertThat(String.join(", ", client.sync())).isEqualTo(expectedMessages);
     }
 
+    /** The transaction may yet commit through replay, with other results. */
+    @ParameterizedTest
+    @CsvSource({"'BEGIN; %s; COMMIT', 'C:BEGIN, T:sold, E:40003, Z:I'", "'%s; SELECT 1', 'T:sold, E:40003, Z:I'"})
+    void unknownOutcomeRetractsAllHeldResults(String format, String expectedMessages) throws IOException {
+        server.engine.cutOff();
+        assertThat(client.query(format.formatted(SELL)))
+                .filteredOn(message -> !message.startsWith("S"))
+                .containsExactly(expectedMessages.split(", ", -1));
+    }
+
+    @Test
+    void unknownOutcomeUndoesTheParsesThatItRetracts() throws IOException {
+        server.engine.cutOff();
+        client.parse("sale", SELL).bind("", "sale").execute("", 0);
+        client.parse("later", "SHOW ordo.read_mode").bind("", "later").execute("", 0);
+        assertThat(client.sync()).startsWith("1", "2", "E:40003");
+
+        assertThat(client.parse("later", "SHOW ordo.read_mode").sync()).contains("1");
+        assertThat(client.parse("sale", "SHOW ordo.read_mode").sync()).contains("E:42P05");
+    }
+
     @Test
     void resultThatJustReachesTheRowLimitStaysHeld() throws IOException {
         client.parse("", SELL).bind("", "").execute("", 1);
