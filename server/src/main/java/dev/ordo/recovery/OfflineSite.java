@@ -19,6 +19,7 @@ public final class OfflineSite {
         try (DataDirectory directory = DataDirectory.open(configuration)) {
             RocksStore.acceptForeignWrites(directories.getStore());
             directories.discardLogOfLaterCheckpoint(directory.getLogDirectory());
+            new QuarantinedLog(directories).restoreEntries();
             if (Files.exists(directories.getReceived())) {
                 StoreDirectories.moveDurably(directories.getReceived(), directories.getIncoming());
             }
@@ -59,7 +60,8 @@ public final class OfflineSite {
 
     private static void applyLog(DataDirectory directory, Path storeDirectory) throws IOException {
         try {
-            LogReplay.applyLog(directory.getPath(), directory.getLogDirectory(), storeDirectory);
+            Path logDirectory = new QuarantinedLog(new StoreDirectories(directory.getPath())).selectLogDirectory();
+            LogReplay.applyLog(directory.getPath(), logDirectory, storeDirectory);
         } catch (IOException e) {
             throw new IOException(
                     e.getMessage() + ". Back up another site, or use --stale for the stored rows alone", e);

@@ -1,6 +1,7 @@
 package dev.ordo.recovery;
 
 import dev.ordo.broadcast.Entry;
+import dev.ordo.log.CorruptionException;
 import dev.ordo.log.LogReader;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
@@ -10,6 +11,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,6 +96,61 @@ public final class QuarantinedLog {
             return;
         }
         StoreDirectories.deleteRecursively(logDirectory);
+    }
+
+    /**
+     * Applies the saved entries to the closed store that the site keeps, and discards the site's log, unless that log still
+     * has them. It can be repeated after a failure or a crash.
+     */
+    void restoreEntries() throws IOException {
+        try {
+            if (!hasEntriesMissingFromLog()) {
+                return;
+            }
+            // First, because the disk must be suspect before its store has entries that may not be stable.
+            if (Files.exists(directories.getLog())) {
+                directories.discardLog(directories.getLog());
+            }
+            LogReplay.applyLog(directories.dataDirectory(), directory, directories.getStore());
+        } catch (IOException e) {
+            throw new IOException(
+                    "%s. Move directory=%s elsewhere to keep the store without its commits"
+                            .formatted(e.getMessage(), directory),
+                    e);
+        }
+        StoreDirectories.deleteRecursively(directories.discardLog(directory));
+    }
+
+    /** Returns the directory of the log that continues a stopped site's store. */
+    Path selectLogDirectory() throws IOException {
+        return hasEntriesMissingFromLog() ? directory : directories.getLog();
+    }
+
+    private boolean hasEntriesMissingFromLog() throws IOException {
+        if (!Files.exists(directory)) {
+            return false;
+        }
+        long firstSeqno = StoreFiles.readSeqno(directories.getStore()) + 1;
+        AtomicReference<byte[]> lastRecord = new AtomicReference<>();
+        LogReader.readRecords(directory, firstSeqno, lastRecord::set);
+        byte[] record = lastRecord.get();
+        return record != null && !isInSiteLog(Entry.decode(record));
+    }
+
+    private boolean isInSiteLog(Entry entry) throws IOException {
+        byte[] expectedRecord = entry.encode();
+        AtomicBoolean isFound = new AtomicBoolean();
+        try {
+            LogReader.readRecords(directories.getLog(), entry.seqno(), record -> {
+                if (Arrays.equals(Entry.decode(record).encode(), expectedRecord)) {
+                    isFound.set(true);
+                }
+            });
+        } catch (CorruptionException _) {
+            // The log is missing, reset to a later checkpoint, or damaged.
+            return false;
+        }
+        return isFound.get();
     }
 
     /** Moves the saved entries, if there are any, to {@link StoreDirectories#getDiscarded}. */

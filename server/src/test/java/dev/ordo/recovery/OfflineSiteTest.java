@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.ordo.log.SegmentedLog;
 import dev.ordo.server.TestSites;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.SiteAddress;
@@ -110,6 +111,52 @@ class OfflineSiteTest {
         assertThat(directories.prepareStore()).isEqualTo(store);
 
         assertThat(directories.getDiscarded()).isDirectoryRecursivelyContaining("glob:**-log/segment-*");
+    }
+
+    @Test
+    void backupHasTheSavedEntriesAfterACrashDuringTheCopy() throws IOException {
+        interruptCopy();
+
+        OfflineSite.createBackup(configuration, directory.resolve("backup"));
+
+        assertThat(readCatalog(directory.resolve("backup")).findRole("bob")).isNotNull();
+    }
+
+    @Test
+    void keptStoreHasTheSavedEntriesAfterACrashDuringTheCopy() throws IOException {
+        StoreDirectories directories = interruptCopy();
+
+        OfflineSite.keepStore(configuration);
+
+        assertThat(directories.prepareStore()).isEqualTo(store);
+        assertThat(readCatalog(directories.dataDirectory()).findRole("bob")).isNotNull();
+    }
+
+    @Test
+    void keepStoreLeavesAnIntactLogToTheSite() throws IOException {
+        StoreDirectories directories = new StoreDirectories(configuration.getDataDirectory());
+        new QuarantinedLog(directories).saveEntries();
+        directories.quarantineStore("test");
+
+        OfflineSite.keepStore(configuration);
+
+        assertThat(directories.getLog()).exists();
+        assertThat(StoreFiles.readSeqno(store)).isEqualTo(1);
+    }
+
+    @Test
+    void keepStoreFailsUntilDamagedSavedEntriesAreRemoved() throws IOException {
+        StoreDirectories directories = interruptCopy();
+        Path savedLog = directories.dataDirectory().resolve("quarantined-log");
+        Files.writeString(SegmentedLog.getManifestFile(savedLog), "damaged");
+
+        assertThatThrownBy(() -> OfflineSite.keepStore(configuration))
+                .hasMessageContaining("Move directory=" + savedLog);
+        assertThat(directories.isQuarantined()).isTrue();
+
+        StoreDirectories.deleteRecursively(savedLog);
+        OfflineSite.keepStore(configuration);
+        assertThat(directories.isQuarantined()).isFalse();
     }
 
     /** Leaves the site as after a crash during the state transfer that replaces its lost commits. */
