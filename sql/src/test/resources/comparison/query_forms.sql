@@ -71,3 +71,11 @@ create table daily_reports (created_at timestamp)
 create unique index on daily_reports (date(created_at))
 create index on departures (date(instant))
 insert into daily_reports values ('2024-03-01 08:00'), ('2024-03-01 09:00') on conflict ((created_at::date)) do nothing
+-- The date of a literal ignores its offset.
+select date('2020-01-02 23:00-11'), date(('2020-01-02 01:00+11')), pg_catalog.date('2020-01-02 23:00-11'), date('2020-01-02 23:00-11'::timestamptz)
+create view season_start as select date('2020-01-02 23:00-11')
+select * from season_start
+create table seasons (id int, first_day date default date('2020-01-02 23:00-11'))
+create unique index on seasons (id) where first_day > date('2020-01-01')
+insert into seasons values (1) returning first_day
+insert into seasons values (1)

@@ -35,6 +35,13 @@ class IntervalCastTest extends ServerFixture {
     }
 
     @Test
+    void constantTextArrayFollowsTheStyle() throws IOException {
+        client.queryRows("SET IntervalStyle = sql_standard");
+        assertThat(client.queryRows("SELECT '{NULL, -1 2:00:00}'::text[]::interval[]"))
+                .containsExactly("{NULL,\"-1 2:00:00\"}");
+    }
+
+    @Test
     void constantTextFollowsTheStyle() throws IOException {
         client.queryRows("SET IntervalStyle = sql_standard");
         assertThat(client.queryRows("SELECT extract(epoch FROM '-1 2:00:00'::text::interval)::int"))

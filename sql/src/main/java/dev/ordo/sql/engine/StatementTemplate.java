@@ -60,7 +60,7 @@ record StatementTemplate(String text, List<String> literals, List<SqlType> types
             boolean isNumber = token.kind() == Token.Kind.DECIMAL
                     || (token.kind() == Token.Kind.INTEGER && token.text().length() <= MAX_INTEGER_DIGITS);
             if (!isReplacing
-                    || !(isNumber || (token.kind() == Token.Kind.STRING && !isTypeofArgument(tokens, i)))
+                    || !(isNumber || (token.kind() == Token.Kind.STRING && !mustStayLiteral(tokens, i)))
                     || !isAnyOf(tokens.get(i - 1), OPERAND_PREDECESSORS)) {
                 continue;
             }
@@ -83,13 +83,14 @@ record StatementTemplate(String text, List<String> literals, List<SqlType> types
                         text.append(source, copiedLength, source.length()).toString(), literals, types);
     }
 
-    /** Returns whether the token at index starts the argument of pg_typeof, where a parameter would be text, not unknown. */
-    private static boolean isTypeofArgument(List<Token> tokens, int index) {
+    /** Returns whether the token at index starts the argument of pg_typeof or date, where a parameter would get another type. */
+    private static boolean mustStayLiteral(List<Token> tokens, int index) {
         int nameIndex = index - 1;
         while (tokens.get(nameIndex).is("(")) {
             nameIndex--;
         }
-        return tokens.get(nameIndex).text().equals("pg_typeof");
+        return tokens.get(nameIndex).text().equals("pg_typeof")
+                || tokens.get(nameIndex).text().equals("date");
     }
 
     /** Returns null for 2147483648, whose type depends on a preceding minus sign. */

@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Inserts casts, gives literals and parameters their types, and folds constants. */
@@ -240,9 +241,9 @@ final class Coercions {
             return null;
         }
         if (!isLiteral
-                && value instanceof String text
                 && binder.isInStatementText()
-                && mayDependOnStyles(target, text)
+                && (value instanceof List<?> elements ? elements.stream() : Stream.of(value))
+                        .anyMatch(element -> element instanceof String text && mayDependOnStyles(target, text))
                 && !binder.usesOldBehavior("a constant text that is cast to an interval")) {
             return null;
         }

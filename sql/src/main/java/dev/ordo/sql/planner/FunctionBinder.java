@@ -151,6 +151,13 @@ final class FunctionBinder {
         if (WindowBinder.isWindowFunction(name)) {
             throw Binder.createError(SqlState.WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", name);
         }
+        // Stored text reads that literal as a timestamptz, whose date in the session's time zone can be another.
+        if (argumentCount == 1
+                && name.equals("date")
+                && call.arguments().getFirst() instanceof Expression.StringLiteral literal
+                && binder.refusesConstruct("the date of a literal")) {
+            return coercions.coerce(expressions.bind(literal), Types.DATE, CastContext.EXPLICIT);
+        }
         SqlType castType = argumentCount == 1
                         && binder.environment.getFunctions().getOverloads(name).isEmpty()
                 ? Types.findByName(name)
