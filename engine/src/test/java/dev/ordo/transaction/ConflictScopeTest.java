@@ -66,6 +66,9 @@ class ConflictScopeTest {
             false | SELECT describe_staging() WHERE pg_backend_pid() IS NOT NULL | ALTER TABLE staging ADD price int
             true  | SELECT to_json(json_populate_record(NULL::staging, '{}')) | ALTER TABLE orders ADD price int
             true  | SELECT describe_staging() WHERE pg_backend_pid() IS NOT NULL | ALTER TABLE orders ADD price int
+            false | SELECT format_staging(NULL) WHERE pg_backend_pid() IS NOT NULL | ALTER TABLE staging ADD price int
+            true  | SELECT format_staging(NULL) WHERE pg_backend_pid() IS NOT NULL | ALTER TABLE orders ADD price int
+            false | SELECT * FROM create_staging() WHERE pg_backend_pid() IS NOT NULL | ALTER TABLE staging ADD price int
             """)
     void receivedResultDependsOnItsEnumLabelsAndRowTypes(boolean commits, String query, String ddl) {
         client.execute("CREATE TYPE state AS ENUM ('new', 'paid')");
@@ -73,6 +76,10 @@ class ConflictScopeTest {
         client.execute("""
                 CREATE FUNCTION describe_staging() RETURNS json LANGUAGE plpgsql AS $$
                 DECLARE staged staging%ROWTYPE; BEGIN staged.id := 1; RETURN to_json(staged); END $$""");
+        client.execute("""
+                CREATE FUNCTION format_staging(staged staging) RETURNS json LANGUAGE plpgsql AS $$
+                BEGIN staged.id := 1; RETURN to_json(staged); END $$""");
+        client.execute("CREATE FUNCTION create_staging() RETURNS staging LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'");
         client.run("INSERT INTO orders VALUES ('new')");
         cluster.settle();
         client.execute(query);

@@ -240,8 +240,11 @@ final class Binder {
         return false;
     }
 
+    /** Ignores a relationOid of 0, which stands for a type of no relation. */
     void addRowType(int relationOid) {
-        rowTypeOids.add(relationOid);
+        if (relationOid != 0) {
+            rowTypeOids.add(relationOid);
+        }
     }
 
     ReplayProfile createReplayProfile(Operator root) {

@@ -289,6 +289,8 @@ final class FunctionBinder {
         }
         binder.checkExecutePrivilege(routine);
         binder.addDependency(routine.oid(), 0);
+        binder.addRowType(routine.returnRelationOid());
+        routine.parameters().forEach(parameter -> binder.addRowType(parameter.relationOid()));
         binder.callsRoutine = true;
         binder.stableCallCount += RoutineBody.readsSnapshot(function) ? 1 : 0;
         binder.callsVolatileRoutine |= routine.volatility() == Routine.Volatility.VOLATILE;
