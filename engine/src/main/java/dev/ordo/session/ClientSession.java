@@ -3,12 +3,14 @@ package dev.ordo.session;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.ast.SessionStatement;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.codec.WireFormat;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.ParameterLabels;
 import dev.ordo.transaction.activity.SessionActivity;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -147,15 +149,19 @@ public final class ClientSession implements AutoCloseable {
         start(false, mode -> {
             PreparedStatement statement = objects.getStatement(statementName);
             block.checkNotFailed(statement.command());
-            if (SessionValueContext.hasEnum(statement.parameterTypes())) {
+            Catalog catalog = null;
+            if (ParameterLabels.hasEnum(statement.parameterTypes())) {
                 Suspension pending = block.awaitSite();
                 if (pending != null) {
                     return pending;
                 }
-                block.refreshCatalog(mode);
+                catalog = block.refreshCatalog(mode);
             }
             @Nullable
-            Object[] values = decodeParameters(statement.parameterTypes(), parameterFormats, parameters, mode);
+            Object[] values = decodeParameters(statement.parameterTypes(), parameterFormats, parameters, catalog, mode);
+            if (catalog != null) {
+                block.recordParameterLabels(statement.parameterTypes(), values, catalog);
+            }
             Portal portal = preparer.createPortal(statement, values, resultFormats);
             if (portal.columns != null && !resultFormats.covers(portal.columns.size())) {
                 throw new SqlException(
@@ -176,7 +182,11 @@ public final class ClientSession implements AutoCloseable {
     }
 
     private @Nullable Object[] decodeParameters(
-            List<SqlType> types, Formats formats, byte[] @Nullable [] parameters, ReadMode mode) {
+            List<SqlType> types,
+            Formats formats,
+            byte[] @Nullable [] parameters,
+            @Nullable Catalog catalog,
+            ReadMode mode) {
         if (parameters.length != types.size() || !formats.covers(parameters.length)) {
             throw new SqlException(
                     SqlState.PROTOCOL_VIOLATION,
@@ -190,7 +200,9 @@ public final class ClientSession implements AutoCloseable {
                 if (bytes != null) {
                     StatementPreparer.checkInlineLength(bytes.length, mode);
                     values[index] = WireFormat.decode(
-                            block.valueContext.refreshLabels(types.get(index)),
+                            catalog == null
+                                    ? types.get(index)
+                                    : SessionValueContext.refreshLabels(types.get(index), catalog),
                             formats.isBinary(index),
                             bytes,
                             block.valueContext);

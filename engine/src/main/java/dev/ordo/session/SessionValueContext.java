@@ -12,7 +12,6 @@ import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.Transaction;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -96,21 +95,12 @@ final class SessionValueContext implements ValueContext {
                 : this.<@Nullable String>lookUp(transaction, names -> names.findObjectName(type, oid));
     }
 
-    static boolean hasEnum(List<SqlType> types) {
-        for (int index = 0; index < types.size(); index++) {
-            if (types.get(index).scalarType().kind() == TypeKind.ENUM) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Returns {@code type} with the enum labels that the next statement sees, whatever it was prepared with. */
-    SqlType refreshLabels(SqlType type) {
+    /** Returns {@code type} with the enum labels of catalog, whatever it was prepared with. */
+    static SqlType refreshLabels(SqlType type, Catalog catalog) {
         if (type.scalarType().kind() != TypeKind.ENUM) {
             return type;
         }
-        SqlType current = block.getCatalog().findType(type.scalarType().oid());
+        SqlType current = catalog.findType(type.scalarType().oid());
         if (current == null || current.kind() != TypeKind.ENUM) {
             throw new SqlException(
                     SqlState.UNDEFINED_OBJECT, "type \"%s\" does not exist".formatted(type.displayName()));

@@ -12,6 +12,7 @@ import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.SqlType;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.StatementRetry;
@@ -131,6 +132,10 @@ final class TransactionBlock {
             transaction.refreshCatalog(mode);
         }
         return getCatalog();
+    }
+
+    void recordParameterLabels(List<SqlType> types, @Nullable Object[] parameters, Catalog catalog) {
+        connection.recordParameterLabels(types, parameters, catalog);
     }
 
     /** Returns whether a statement that starts now, and is the last of its request, is a transaction of its own. */

@@ -20,6 +20,9 @@ public final class CapturedValues {
     /** The {@link CapturedModes} with which it ended. */
     public static final long FINAL_CONSTRAINT_MODES = -8;
 
+    /** The {@link Invocation#computeLabelDigest} of its parameters, if one has an enum type. */
+    public static final long PARAMETER_LABELS = -9;
+
     private CapturedValues() {}
 
     public static long describeLock(long lockId, boolean isShared, boolean waits) {

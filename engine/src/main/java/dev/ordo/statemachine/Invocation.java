@@ -1,5 +1,6 @@
 package dev.ordo.statemachine;
 
+import com.google.common.hash.Hashing;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.codec.ByteReader;
@@ -90,6 +91,27 @@ public record Invocation(
             return Arrays.copyOf(MessageDigest.getInstance("SHA-256").digest(out.toByteArray()), DIGEST_BYTES);
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every JDK provides SHA-256", e);
+        }
+    }
+
+    /** Returns a digest of the labels that types give to the enum values among values, which hold only sort keys. */
+    public static long computeLabelDigest(List<SqlType> types, @Nullable Object[] values) {
+        ByteWriter out = new ByteWriter(32);
+        for (int i = 0; i < types.size(); i++) {
+            writeEnumLabels(out, types.get(i), values[i]);
+        }
+        return Hashing.farmHashFingerprint64()
+                .hashBytes(out.array(), 0, out.size())
+                .asLong();
+    }
+
+    /** Aborts the replay if an enum value among values no longer has the label that the client sent. */
+    void checkParameterLabels(PreparedSql statement, @Nullable Object[] values) {
+        for (int index = 0; index < capturedValues.length; index += 2) {
+            if (capturedValues[index] == CapturedValues.PARAMETER_LABELS
+                    && capturedValues[index + 1] != computeLabelDigest(statement.getParameterTypes(), values)) {
+                throw new ReplayContext.Abort("the enum label of a parameter has been renamed");
+            }
         }
     }
 

@@ -326,12 +326,13 @@ public final class Replayer {
             context.escrowWrites = escrowReader;
             PreparedSql statement = sqlEngine.prepare(fields.text(), fields.declaredTypes(), transaction, context);
             fields.checkTypesOf(statement);
+            @Nullable Object[] parameters = invocation.decodeParameters(statement);
             if (context.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
                 fields.checkColumnNamesOf(statement);
+                invocation.checkParameterLabels(statement, parameters);
             }
             BufferedResult result;
-            try (StatementResult source =
-                    statement.execute(invocation.decodeParameters(statement), transaction, context)) {
+            try (StatementResult source = statement.execute(parameters, transaction, context)) {
                 List<@Nullable Object[]> rows = statement.returnsRows() ? new ArrayList<>() : List.of();
                 for (@Nullable Object[] row = source.nextRow(); row != null; row = source.nextRow()) {
                     rows.add(row);

@@ -2,6 +2,8 @@ package dev.ordo.transaction;
 
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.consistency.Attachments;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.type.SqlType;
 import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.RequestTable;
@@ -16,6 +18,7 @@ public final class Connection implements AutoCloseable {
     final SiteServices site;
     final ClientContext client;
     final RangeReservations rangeReservations;
+    final ParameterLabels parameterLabels = new ParameterLabels();
 
     /** The values of {@code currval}, by sequence OID. */
     final Map<Integer, Long> currentSequenceValues = new HashMap<>();
@@ -46,6 +49,11 @@ public final class Connection implements AutoCloseable {
     /** Returns a future that completes when all sites of the client show what this site has applied. */
     public CompletableFuture<?> awaitVisibility() {
         return new RequestResolver(this).confirmCommit();
+    }
+
+    /** Makes each execution with the array parameters fail unless its enum values still have their labels of catalog. */
+    public void recordParameterLabels(List<SqlType> types, @Nullable Object[] parameters, Catalog catalog) {
+        parameterLabels.recordLabels(types, parameters, catalog);
     }
 
     /** Forgets {@code currval} and {@code lastval}. */

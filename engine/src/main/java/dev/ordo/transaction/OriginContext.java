@@ -19,6 +19,7 @@ import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.sql.type.SqlType;
 import dev.ordo.statemachine.AdvisoryLockTable;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.CapturedModes;
@@ -319,6 +320,15 @@ final class OriginContext implements ExecutionContext {
                 escrowRecorder,
                 noticeByteCount > 0,
                 transaction instanceof RecordingTransaction recording && recording.isWriteForbidden());
+    }
+
+    /** As {@link ParameterLabels#checkLabels}, and makes replay repeat the check. */
+    void checkParameterLabels(List<SqlType> types, @Nullable Object[] parameters, RecordingTransaction current) {
+        long labelDigest = connection.parameterLabels.checkLabels(
+                types, parameters, connection.site.catalogStore.load(current), current);
+        if (getClusterVersion() >= CORRECTED_CLUSTER_VERSION) {
+            capture(CapturedValues.PARAMETER_LABELS, labelDigest);
+        }
     }
 
     private void captureModes(long tag, DeferredConstraints.Modes modes) {
@@ -869,10 +879,14 @@ final class OriginContext implements ExecutionContext {
     private boolean acquireTransactionLock(@Nullable Object[] key, boolean isShared, boolean waits) {
         long lockId = AdvisoryLockTable.computeLockId(key);
         long call = CapturedValues.describeLock(lockId, isShared, waits);
+        boolean hadSideEffects = hasSideEffects;
         // As in replay, a refusal is an input: the session may hold the lock by now.
         boolean isAcquired = getRepeatedValue(CapturedValues.ADVISORY_LOCK, call) != ~call
                 && acquireLock(new AdvisoryLocks.Lock(lockId, isShared, AdvisoryLocks.Scope.TRANSACTION), waits);
         capture(CapturedValues.ADVISORY_LOCK, isAcquired ? call : ~call);
+        if (TransactionLocks.isRelationKey(key)) {
+            hasSideEffects = hadSideEffects; // StatementRetry releases the lock, and the next attempt takes it again.
+        }
         return isAcquired;
     }
 

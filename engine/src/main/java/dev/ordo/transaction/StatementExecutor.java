@@ -5,6 +5,7 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.SqlType;
 import dev.ordo.statemachine.BufferedResult;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.SnapshotExpiredException;
@@ -86,6 +87,7 @@ final class StatementExecutor {
 
     QueryResult runStatement(PlannedExecution planned, @Nullable Object[] parameters, RecordingTransaction current) {
         PreparedSql statement = planned.getStatement();
+        checkParameterLabels(statement, parameters, current);
         StatementResult source = planned.execute(parameters);
         List<@Nullable Object[]> rows = statement.returnsRows() ? new ArrayList<>() : List.of();
         long byteCount = 0;
@@ -117,6 +119,14 @@ final class StatementExecutor {
         return new QueryResult(statement, buffered, byteCount, null);
     }
 
+    private void checkParameterLabels(
+            PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current) {
+        List<SqlType> types = statement.getParameterTypes();
+        if (ParameterLabels.hasEnum(types)) {
+            context.checkParameterLabels(types, parameters, current);
+        }
+    }
+
     /** Runs the DECLARE of a {@link VolatileCursor} as a step of current. */
     QueryResult declareVolatileCursor(
             PreparedSql query,
@@ -125,11 +135,11 @@ final class StatementExecutor {
             @Nullable ReplayableCursor replayable,
             RecordingTransaction current,
             ReadMode mode) {
-        VolatileCursor source = runGuarded(
-                current,
-                mode,
-                () -> new VolatileCursor(
-                        planStatement(query, allowsNewColumns, current), parameters, current, replayable));
+        VolatileCursor source = runGuarded(current, mode, () -> {
+            PlannedExecution planned = planStatement(query, allowsNewColumns, current);
+            checkParameterLabels(planned.getStatement(), parameters, current);
+            return new VolatileCursor(planned, parameters, current, replayable);
+        });
         if (replayable == null) {
             current.disableReplay(VolatileCursor.REPLAY_OBSTACLE);
             current.endStep(null, VolatileCursor.REPLAY_OBSTACLE);

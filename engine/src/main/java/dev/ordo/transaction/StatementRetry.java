@@ -62,6 +62,7 @@ public final class StatementRetry {
             return null;
         }
         attemptCount++;
+        connection.releaseTransactionLocks(0);
         Transaction attempt = connection.beginTransaction(aborted.getOptions());
         // The attempts of a schema change can outlast the bound on an answer, so each has its own.
         attempt.continueRequest(aborted, isSchemaChange ? 0 : elapsedNanos);

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
@@ -123,8 +124,11 @@ final class TestClient extends SystemClient {
     List<String> queryOnWorker(String query) throws Exception {
         cluster.await(getTransaction().awaitReady());
         PreparedSql statement = transaction.prepare(query, List.of(), ReadMode.BLOCKING);
-        FutureTask<QueryResult> task =
-                new FutureTask<>(() -> transaction.execute(statement, new Object[0], ReadMode.BLOCKING));
+        return readRows(runOnWorker(() -> transaction.execute(statement, new Object[0], ReadMode.BLOCKING)));
+    }
+
+    <T> T runOnWorker(Callable<T> action) throws Exception {
+        FutureTask<T> task = new FutureTask<>(action);
         Thread worker = Thread.ofPlatform().start(task);
         // Virtual time advances only while the worker waits for a future.
         cluster.runUntil(() -> {
@@ -136,7 +140,7 @@ final class TestClient extends SystemClient {
             return task.isDone();
         });
         cluster.settle();
-        return readRows(task.get(1, TimeUnit.MINUTES));
+        return task.get(1, TimeUnit.MINUTES);
     }
 
     CompletableFuture<Long> startCommit() {

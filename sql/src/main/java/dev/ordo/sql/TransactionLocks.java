@@ -5,6 +5,13 @@ import org.jspecify.annotations.Nullable;
 /** Takes the advisory locks that end with the transaction. */
 @FunctionalInterface
 public interface TransactionLocks {
+    /** The first of the two keys of a lock of LOCK TABLE. That of an application's lock is an int4. */
+    long RELATION_LOCK_CLASS = Long.MIN_VALUE;
+
+    static boolean isRelationKey(@Nullable Object[] key) {
+        return key.length == 2 && key[0] instanceof Long lockClass && lockClass == RELATION_LOCK_CLASS;
+    }
+
     /**
      * Returns whether the transaction holds the lock.
      *

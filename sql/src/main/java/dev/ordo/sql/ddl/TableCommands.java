@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** CREATE TABLE, ALTER TABLE and TRUNCATE. */
 final class TableCommands {
-    /** The first key of the advisory locks of LOCK TABLE. That of an application's lock is an int4. */
-    private static final long RELATION_LOCK_CLASS = Long.MIN_VALUE;
-
     private static final int LAST_ACTION_RANK = 5;
 
     private final DdlContext context;
@@ -276,7 +273,8 @@ final class TableCommands {
     /** Excludes only other such locks. Certification cannot replace them, because they may guard the work of another connection. */
     private void lockRelation(Relation relation, boolean waits) {
         TransactionLocks locks = context.execution.getTransactionLocks();
-        if (locks != null && !locks.acquire(new Object[] {RELATION_LOCK_CLASS, (long) relation.oid()}, false, waits)) {
+        Object[] key = {TransactionLocks.RELATION_LOCK_CLASS, (long) relation.oid()};
+        if (locks != null && !locks.acquire(key, false, waits)) {
             throw new SqlException(
                     SqlState.LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"" + relation.name() + "\"");
         }
