@@ -445,7 +445,7 @@ public final class ClientSession implements AutoCloseable {
                 + simpleQueryBytes
                 + objects.estimateBytes()
                 + block.estimateBytes()
-                + context.settings.getValues().getByteCount());
+                + context.settings.getByteCount());
     }
 
     private void startWithText(String text, boolean operationEndsRequest, Operation operation) {

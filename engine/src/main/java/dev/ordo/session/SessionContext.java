@@ -157,7 +157,7 @@ final class SessionContext implements ClientContext {
     @Override
     public @Nullable String findSetting(String name) {
         Setting setting = Setting.find(name);
-        return setting == null ? settings.getValues().findCustom(name) : getValue(setting);
+        return setting == null ? settings.findCustom(name) : getValue(setting);
     }
 
     String getSetting(String name) {
@@ -190,6 +190,12 @@ final class SessionContext implements ClientContext {
 
     @Override
     public Runnable saveSettings() {
+        SessionSettings.Checkpoint checkpoint = settings.createCheckpoint();
+        return () -> settings.restoreValues(checkpoint);
+    }
+
+    @Override
+    public Runnable saveSettingsForRetry() {
         SessionSettings.Checkpoint checkpoint = settings.createCheckpoint();
         return () -> settings.restore(checkpoint);
     }

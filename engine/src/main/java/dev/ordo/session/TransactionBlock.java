@@ -659,7 +659,7 @@ final class TransactionBlock {
         savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
         Savepoint savepoint = savepoints.getLast();
         objects.closePortalsSince(savepoint.sequence());
-        context.settings.restore(savepoint.settings());
+        context.settings.restoreValues(savepoint.settings());
         if (transaction != null) {
             transaction.restoreOptions(createOptions());
         }

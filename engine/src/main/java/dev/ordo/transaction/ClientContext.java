@@ -77,6 +77,11 @@ public interface ClientContext {
         return () -> {};
     }
 
+    /** As {@link #saveSettings}, for an execution that may be discarded: the settings that it has defined become undefined. */
+    default Runnable saveSettingsForRetry() {
+        return saveSettings();
+    }
+
     /** Sends a notice. severity is DEBUG, LOG, INFO, NOTICE or WARNING. */
     void sendNotice(String severity, SqlException notice);
 

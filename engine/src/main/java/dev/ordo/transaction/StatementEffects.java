@@ -63,7 +63,7 @@ final class StatementEffects {
     /** Call it before the site function called name runs. */
     void recordCall(String name) {
         if (isRunning && settingsRestoration == null) {
-            settingsRestoration = connection.client.saveSettings();
+            settingsRestoration = connection.client.saveSettingsForRetry();
         }
         isRestartable &= REPEATABLE_FUNCTION_NAMES.matcher(name).matches();
     }

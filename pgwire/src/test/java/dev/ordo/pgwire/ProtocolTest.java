@@ -78,7 +78,7 @@ class ProtocolTest extends ServerFixture {
         assertThat(client.query("ROLLBACK TO a; RELEASE a; COMMIT"))
                 .containsExactly("C:ROLLBACK", "C:RELEASE", "C:COMMIT", "Z:I");
         assertThat(client.queryRows("SELECT sold, current_setting('app.tag', true) FROM seats"))
-                .containsExactly("1|NULL");
+                .containsExactly("1|");
         assertThat(client.query("SAVEPOINT a")).containsExactly("E:25P01", "Z:I");
     }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The settings and the start of a transaction, where PostgreSQL has a rule of its own. */
 class TransactionSettingsTest extends ServerFixture {
@@ -57,6 +59,41 @@ class TransactionSettingsTest extends ServerFixture {
         assertThat(client.queryRows("SHOW app.tenant; SHOW TimeZone; SHOW ordo.request_id"))
                 .containsExactly("", "UTC", "");
         assertThat(client.query("SELECT set_config(NULL, 'x', false)")).contains("E:22004");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BEGIN; SET LOCAL app.tenant = 'north'; COMMIT",
+                "SELECT set_config('App.Tenant', 'north', true)",
+                "BEGIN; SET app.tenant = 'north'; ROLLBACK",
+                "BEGIN; SAVEPOINT a; SET app.tenant = 'north'; ROLLBACK TO a",
+                "SET app.tenant = 'north'; RESET ALL",
+                "DO $$ BEGIN PERFORM set_config('app.tenant', 'north', false); RAISE 'undo'; EXCEPTION WHEN OTHERS THEN NULL; END $$"
+            })
+    void customSettingStaysDefinedAfterItsValueIsUndone(String statements) throws IOException {
+        client.queryRows(statements);
+        assertThat(client.queryRows("SELECT current_setting('APP.tenant'), current_setting('app.other', true)"))
+                .containsExactly("|NULL");
+    }
+
+    /** pg_sleep makes the statement start again on a worker. */
+    @Test
+    void discardedExecutionDefinesNoSetting() throws IOException {
+        assertThat(
+                        client.queryRows(
+                                "SELECT current_setting('app.tenant', true), set_config('app.tenant', 'north', true), pg_sleep(0.001)"))
+                .containsExactly("NULL|north|");
+    }
+
+    @Test
+    void localSettingsOfEarlierTransactionsCountTowardsNoLimit() throws IOException {
+        for (int index = 0; index < 3; index++) {
+            assertThat(client.queryRows(
+                            "SELECT count(set_config('app.v%d_' || i, 'x', true)) FROM generate_series(1, 600) i"
+                                    .formatted(index)))
+                    .containsExactly("600");
+        }
     }
 
     @Test

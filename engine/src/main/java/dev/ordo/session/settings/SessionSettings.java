@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** One session's settings. A change is undone with its transaction or savepoint; a local one also at the commit. */
 public final class SessionSettings {
     /** The values at a savepoint. */
-    public record Checkpoint(SettingValues current, SettingValues session) {}
+    public record Checkpoint(SettingValues current, SettingValues session, CustomNames customNames) {}
+
+    private CustomNames customNames = CustomNames.EMPTY;
 
     private SettingValues resetValues;
     private SettingValues committedValues;
@@ -31,6 +33,17 @@ public final class SessionSettings {
 
     public SettingValues getValues() {
         return currentValues;
+    }
+
+    /** Returns the value of an application-defined setting, or null if the session has never set it. */
+    public @Nullable String findCustom(String name) {
+        String value = currentValues.findCustom(name);
+        return value == null && customNames.containsName(name.toLowerCase(Locale.ROOT)) ? "" : value;
+    }
+
+    /** Returns an estimate of the heap that the current values and the names take. */
+    public long getByteCount() {
+        return currentValues.getByteCount() + customNames.getByteCount();
     }
 
     /** Returns whether the transaction was declared read-only, or is so by the default at its start. */
@@ -75,6 +88,7 @@ public final class SessionSettings {
         }
         String customValue = value != null ? value : resetValues.findCustom(customName);
         update(values -> values.withCustom(customName, customValue != null ? customValue : ""), isLocal);
+        customNames = customNames.withName(customName);
     }
 
     /** Implements RESET ALL, which keeps the role and the transaction's mode. */
@@ -103,10 +117,17 @@ public final class SessionSettings {
     }
 
     public Checkpoint createCheckpoint() {
-        return new Checkpoint(currentValues, sessionValues);
+        return new Checkpoint(currentValues, sessionValues, customNames);
     }
 
+    /** Restores checkpoint as if nothing had been set since. */
     public void restore(Checkpoint checkpoint) {
+        restoreValues(checkpoint);
+        customNames = checkpoint.customNames();
+    }
+
+    /** Rolls back to checkpoint. As in PostgreSQL, the settings that were defined since then stay defined. */
+    public void restoreValues(Checkpoint checkpoint) {
         currentValues = checkpoint.current();
         sessionValues = checkpoint.session();
     }
