@@ -8,11 +8,11 @@ Symptom: `date('2020-01-02 23:00-11')` gave 3 January in UTC. PostgreSQL gives 2
 
 Cause: The literal was read as a `timestamptz`. PostgreSQL takes such a call for a cast of the literal.
 
-Fix: So does a statement, and a new view or table expression stores only the literal's date. Shared plans keep it a literal.
+Fix: So does a statement, and a new definition stores only the literal's date. Shared plans keep it a literal.
 
 Failed attempts: none.
 
-Cost: Statements that differ in that literal share no plan, and are not replayed until the upgrade is finalized. Existing definitions, and
-`RETURN` and `BEGIN ATOMIC` bodies, still read a `timestamptz`. Write `'...'::date` there.
+Cost: Statements that differ in that literal share no plan, and are not replayed until the upgrade is finalized. Stored text still
+reads a `timestamptz`. That matters in existing definitions, and for a day that the session's time zone skipped. Write `'...'::date` there.
 
 Test: `query_forms.sql` in `ScriptedComparisonTest`.

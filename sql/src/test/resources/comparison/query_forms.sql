@@ -79,3 +79,14 @@ create table seasons (id int, first_day date default date('2020-01-02 23:00-11')
 create unique index on seasons (id) where first_day > date('2020-01-01')
 insert into seasons values (1) returning first_day
 insert into seasons values (1)
+create function get_season_start() returns date language sql return date('2020-01-02 23:00-11')
+select get_season_start()
+-- A year with a comma, and the suffix SP, which has no effect.
+select to_char(date '2024-12-30', 'Y,YYY FMy,yyy Y,YYYth DDSP DDsp YY,YYY'), to_char(date '0044-03-15', 'Y,YYY FMY,YYY')
+-- NULLIF keeps the type of its first argument.
+create table readings (day date, taken_at timestamp, level real)
+create index on readings (nullif(day, taken_at))
+insert into readings values ('2024-01-31', '2024-01-31 00:00', 0.1), ('2024-02-01', '2024-02-01 08:00', 0), (null, null, null)
+select nullif(day, now()), nullif(day, taken_at), nullif(taken_at, now()), nullif(level, 0), nullif(day + 1, now()) from readings order by day
+select nullif(day, taken_at), nullif(max(taken_at), now()), nullif(sum(level), 0.5) from readings group by nullif(day, taken_at) order by 1
+select nullif(day, taken_at) from readings where nullif(day, taken_at) = '2024-02-01 08:00'

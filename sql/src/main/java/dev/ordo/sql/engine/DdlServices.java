@@ -125,7 +125,8 @@ final class DdlServices implements DdlSupport {
 
     @Override
     public void runQuery(Catalog catalog, Query query, Consumer<@Nullable Object[]> consumer) {
-        try (StatementResult result = createPlanner(catalog).planDml(query).execute(new Object[0], execution)) {
+        try (StatementResult result =
+                createPlanner(catalog).planDescribedQuery(query).execute(new Object[0], execution)) {
             for (@Nullable Object[] row = result.nextRow(); row != null; row = result.nextRow()) {
                 consumer.accept(row);
             }

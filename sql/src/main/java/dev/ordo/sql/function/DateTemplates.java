@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class DateTemplates {
     /** One template element. Keywords are in upper or lower case; names may also be capitalized. */
     static final Pattern ELEMENT = Pattern.compile(
-            "(?<fill>FM|fm)?(?<key>(?i:HH24|HH12|HH|MI|MS|US|SSSSS?|SS|YYYY|YYY|YY|IYYY|IYY|IY|IW|IDDD|ID|MONTH|MON|MM|DAY|DY|DDD|DD|"
-                    + "WW|[AP]M|[AP]\\.M\\.|AD|BC|A\\.D\\.|B\\.C\\.|TZH|TZM|TZ|OF|FF[1-6]|CC|RM|FX|TM|[DQWJYI]))(?<suffix>TH|th)?|"
+            "(?<fill>FM|fm)?(?<key>(?i:HH24|HH12|HH|MI|MS|US|SSSSS?|SS|Y,YYY|YYYY|YYY|YY|IYYY|IYY|IY|IW|IDDD|ID|MONTH|MON|MM|DAY|DY|DDD|DD|"
+                    + "WW|[AP]M|[AP]\\.M\\.|AD|BC|A\\.D\\.|B\\.C\\.|TZH|TZM|TZ|OF|FF[1-6]|CC|RM|FX|TM|[DQWJYI]))(?:(?<suffix>TH|th)|SP)?|"
                     + "\"(?<quoted>(?:[^\"\\\\]++|\\\\.?)*+)\"?|\\\\\"|.",
             Pattern.DOTALL);
 
@@ -68,7 +68,9 @@ final class DateTemplates {
             String text = formatField(call, key.toUpperCase(Locale.ROOT));
             boolean isNumber = !key.matches("(?i)OF|TZ") && Character.isDigit(text.charAt(text.length() - 1));
             if (element.group("fill") != null) {
-                text = isNumber && !key.matches("(?i)MS|US|FF.") ? Long.toString(Long.parseLong(text)) : text.trim();
+                text = isNumber && !key.matches("(?i)MS|US|FF.|Y,YYY")
+                        ? Long.toString(Long.parseLong(text))
+                        : text.trim();
             }
             if (!isNumber && !Character.isUpperCase(key.charAt(0))) {
                 text = text.toLowerCase(Locale.ROOT);
@@ -89,7 +91,7 @@ final class DateTemplates {
     }
 
     private static String getOrdinalSuffix(String number) {
-        long lastDigits = Math.abs(Long.parseLong(number) % 100);
+        long lastDigits = Math.abs(Long.parseLong(number.replace(",", "")) % 100);
         return lastDigits / 10 == 1 || lastDigits % 10 > 3
                 ? "th"
                 : List.of("th", "st", "nd", "rd").get((int) (lastDigits % 10));
@@ -137,6 +139,7 @@ final class DateTemplates {
         String dayName = DateTimeParser.DAY_NAMES.get(date.getDayOfWeek().getValue() % 7);
         return switch (key) {
             case "YYYY" -> pad(year, 4);
+            case "Y,YYY" -> year / 1000 + "," + pad(year % 1000, 3);
             case "YYY", "YY", "Y" -> pad(year % 10_000, 4).substring(4 - key.length());
             case "IYYY" -> pad(date.get(IsoFields.WEEK_BASED_YEAR), 4);
             case "IW" -> pad(date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR), 2);

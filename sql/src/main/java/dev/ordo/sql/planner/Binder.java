@@ -125,6 +125,9 @@ final class Binder {
     /** Whether the statement is the query of a new or stored view. */
     boolean isViewQuery;
 
+    /** Whether the statement must have the result types that its text has in a view. */
+    boolean usesDefinitionTypes;
+
     /** Whether DDL has just received the statement, which it binds for a description and has not stored yet. */
     boolean isNewDefinition;
 

@@ -34,7 +34,9 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -52,6 +54,9 @@ final class Coercions {
 
     /** A literal whose value is larger than this, such as 1e100000, counts toward the planning steps. */
     private static final long VALUE_BYTES_PER_LITERAL_CHARACTER = 128;
+
+    /** The offsets of the literals that are the argument of date(). A new definition stores only their date. */
+    final Set<Integer> dateArgumentOffsets = new TreeSet<>();
 
     private final Binder binder;
     private final WorkBudget foldingBudget = new WorkBudget(MAX_FOLDING_WORK);
@@ -104,7 +109,10 @@ final class Coercions {
                             || mayDependOnStyles(target, (String) requireNonNull(constant.getValue())))) {
                 dateTimeLiterals
                         .computeIfAbsent(position.offset(), _ -> new ArrayList<>())
-                        .add(target.withoutModifier());
+                        .add(
+                                target.isSameAs(Types.TIMESTAMPTZ) && dateArgumentOffsets.contains(position.offset())
+                                        ? Types.DATE
+                                        : target.withoutModifier());
             }
             if (position != null) {
                 binder.findNameRecorder().ifPresent(recorder -> recorder.recordLiteralType(position, target));

@@ -94,6 +94,12 @@ public final class StatementPlanner {
         return createPlan(query, statement instanceof Query || !query.columns().isEmpty(), tagPrefix);
     }
 
+    /** Plans the query of CREATE TABLE AS, with the column types of {@link #describeQuery}. */
+    public DmlPlan planDescribedQuery(Query query) {
+        binder.usesDefinitionTypes = true;
+        return planDml(query);
+    }
+
     /** Returns whether the statement comes from a client rather than from a routine. */
     public boolean isTopLevel() {
         return isTopLevel;
