@@ -204,7 +204,7 @@ public final class Replayer {
 
         int stepIndex = -1;
 
-        /** Whether a step that was executed again has run DML now. */
+        /** Whether the last execution of any step has run DML. */
         boolean hasRunModification;
 
         /** Whether such a step is a CALL or DO, whose first execution may have run DML without a write. */
@@ -231,6 +231,7 @@ public final class Replayer {
                 Read changedRead = changedReads[index] != null ? changedReads[index] : findRewrittenRead(step);
                 if (changedRead == null) {
                     step.writes().forEach(transaction::append);
+                    hasRunModification |= step.usesRequestId();
                     continue;
                 }
                 conflictKey = changedRead.key();

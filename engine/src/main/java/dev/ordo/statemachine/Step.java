@@ -10,8 +10,16 @@ import org.jspecify.annotations.Nullable;
  * The reads and writes of one statement, or of a whole transaction that cannot be replayed.
  *
  * @param invocation null if the step cannot be executed again, so that a change of its reads aborts the transaction
+ * @param usesRequestId whether it ran DML, even of no row, under a request id. Always false below cluster version 4
  */
-public record Step(@Nullable Invocation invocation, List<Read> reads, List<Write> writes) {
+public record Step(@Nullable Invocation invocation, List<Read> reads, List<Write> writes, boolean usesRequestId) {
+    private static final int HAS_INVOCATION = 1;
+    private static final int USES_REQUEST_ID = 2;
+
+    public Step(@Nullable Invocation invocation, List<Read> reads, List<Write> writes) {
+        this(invocation, reads, writes, false);
+    }
+
     /** Returns the watched range of which replay need read only the candidates and the changed rows, or null. */
     @Nullable
     Read findFilteredRange() {
@@ -25,7 +33,7 @@ public record Step(@Nullable Invocation invocation, List<Read> reads, List<Write
     }
 
     void encode(ByteWriter out) {
-        out.writeBoolean(invocation != null);
+        out.writeByte((invocation != null ? HAS_INVOCATION : 0) | (usesRequestId ? USES_REQUEST_ID : 0));
         if (invocation != null) {
             invocation.encode(out);
         }
@@ -53,7 +61,8 @@ public record Step(@Nullable Invocation invocation, List<Read> reads, List<Write
     }
 
     static Step decode(ByteReader in) {
-        Invocation invocation = in.readBoolean() ? Invocation.decode(in) : null;
+        int flags = in.readByte();
+        Invocation invocation = (flags & HAS_INVOCATION) != 0 ? Invocation.decode(in) : null;
         Read[] reads = new Read[in.readVarInt()];
         for (int i = 0; i < reads.length; i++) {
             reads[i] = Read.decode(in);
@@ -62,6 +71,6 @@ public record Step(@Nullable Invocation invocation, List<Read> reads, List<Write
         for (int i = 0; i < writes.length; i++) {
             writes[i] = Write.decode(in);
         }
-        return new Step(invocation, Arrays.asList(reads), Arrays.asList(writes));
+        return new Step(invocation, Arrays.asList(reads), Arrays.asList(writes), (flags & USES_REQUEST_ID) != 0);
     }
 }

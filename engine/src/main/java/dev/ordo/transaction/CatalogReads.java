@@ -107,7 +107,7 @@ final class CatalogReads {
             step.reads().stream()
                     .filter(read -> !CatalogKeys.isVersionKey(read.key()))
                     .forEach(reads::add);
-            narrowed.add(new Step(null, reads, step.writes()));
+            narrowed.add(new Step(null, reads, step.writes(), step.usesRequestId()));
         }
         return narrowed;
     }

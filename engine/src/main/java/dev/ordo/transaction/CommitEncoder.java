@@ -5,6 +5,7 @@ import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.BufferedResult;
 import dev.ordo.statemachine.CapturedValues;
 import dev.ordo.statemachine.EscrowCapture;
@@ -89,7 +90,9 @@ final class CommitEncoder {
             steps.add(new Step(
                     invocation,
                     dropRepeatedReads(reads.subList(readStart, end.readEnd())),
-                    transaction.getWrites(writeStart, end.writeEnd())));
+                    transaction.getWrites(writeStart, end.writeEnd()),
+                    transaction.requestIdSteps.get(steps.size())
+                            && clusterVersion.getAsInt() >= ValueContext.CORRECTED_CLUSTER_VERSION));
             readStart = end.readEnd();
             writeStart = end.writeEnd();
         }

@@ -98,7 +98,7 @@ final class RangeValidation {
                         read -> read.kind() == kind && storageIds.contains(TableWatches.getStorageId(read.key()))
                                 ? validateRange(read, step.invocation() != null, latest, log)
                                 : read);
-                validated.add(new Step(step.invocation(), reads, step.writes()));
+                validated.add(new Step(step.invocation(), reads, step.writes(), step.usesRequestId()));
             }
             return validated;
         }

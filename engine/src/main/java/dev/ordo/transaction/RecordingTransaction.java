@@ -116,6 +116,10 @@ final class RecordingTransaction extends BufferedTransaction {
 
     private final ArrayList<Read> reads = new ArrayList<>();
     private final ArrayList<StepEnd> steps = new ArrayList<>();
+
+    /** The indexes of the steps that have run DML under a request id. */
+    final BitSet requestIdSteps = new BitSet(0);
+
     private final ArrayList<byte[]> claimedKeys = new ArrayList<>();
     final SequenceDraws sequenceDraws = new SequenceDraws();
 
@@ -484,6 +488,10 @@ final class RecordingTransaction extends BufferedTransaction {
         }
         rollbackToSavepoint(stepCount == 0 ? 0 : steps.get(stepCount - 1).writeEnd());
         steps.subList(stepCount, steps.size()).clear();
+        if (requestIdSteps.length() > stepCount) {
+            requestIdSteps.clear(stepCount, requestIdSteps.length());
+            requestIdSteps.set(stepCount);
+        }
         escrowReads.rollbackToStep(stepCount);
         sequenceDraws.rollbackToStep(stepCount);
         filteredScans.rollbackToStep(stepCount);

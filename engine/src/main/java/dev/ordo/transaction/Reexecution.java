@@ -121,6 +121,7 @@ final class Reexecution {
                     return null;
                 }
             }
+            replacement.requestIdSteps.or(transaction.requestIdSteps);
             replacement.escrowReads.certifyStepsFrom(transaction.getReceivedStepCount());
             replacement.markResultsReceived();
             replacement.setWriteForbidden(transaction.isWriteForbidden());

@@ -269,7 +269,9 @@ public final class Transaction {
             retry = new StatementRetry(
                     connection, statement, parameters, allowsNewColumns, result, snapshotNanos, isSchemaChange);
         }
-        hasRunUpdate |= context.modifications.hasRunModification(statement.getStatement());
+        if (context.modifications.hasRunModification(statement.getStatement())) {
+            recordModification(current);
+        }
         if (isUpdate) {
             growthGate.recordUpdate(result.isBuffered() ? result.getCommandTag() : "");
         }
@@ -390,8 +392,8 @@ public final class Transaction {
         RecordingTransaction current = enterStatement(isUpdate, mode);
         retry = null;
         T result = executor.runGuarded(current, mode, () -> operation.run(current, context));
-        hasRunUpdate |= isUpdate;
         if (isUpdate) {
+            recordModification(current);
             growthGate.recordUpdate("");
         }
         current.endStep(null, "it is a COPY or another utility command");
@@ -693,6 +695,14 @@ public final class Transaction {
                         && !options.isReadOnly()
                         && context.lockVisibility.missesPredecessor(recording)
                         && connection.getTransactionLockCount() > 0);
+    }
+
+    /** Notes that the step that is about to end has run DML. */
+    private void recordModification(RecordingTransaction current) {
+        hasRunUpdate = true;
+        if (options.requestId() != null) {
+            current.requestIdSteps.set(current.getStepCount());
+        }
     }
 
     private @Nullable String getUsedRequestId() {

@@ -55,18 +55,20 @@ class RequestIdOwnerTest extends ServerFixture {
     /** Another client sells the seat after the first execution, so that the replay writes nothing. */
     @ParameterizedTest
     @CsvSource({
-        "SELECT sell_seat(), sale, aborted",
-        "CALL sell_if_free(), sale, aborted",
-        "UPDATE seats SET sold = 1 WHERE sold = 0, '', committed"
+        "SELECT 1, SELECT sell_seat(), sale, aborted",
+        "SELECT 1, CALL sell_if_free(), sale, aborted",
+        "SELECT 1, UPDATE seats SET sold = 1 WHERE sold = 0, '', committed",
+        "DELETE FROM seats WHERE id = 7, SELECT sell_seat(), '', committed",
+        "DO $$ BEGIN DELETE FROM seats WHERE id = 7; END $$, CALL sell_if_free(), '', committed"
     })
-    void replayUsesTheIdOnlyIfASerialExecutionWould(String statement, String expectedId, String expectedOutcome)
-            throws IOException {
+    void replayUsesTheIdOnlyIfASerialExecutionWould(
+            String firstStatement, String statement, String expectedId, String expectedOutcome) throws IOException {
         String body = "IF EXISTS (SELECT FROM seats WHERE sold = 0) THEN UPDATE seats SET sold = 1; END IF;";
         otherClient.queryRows("""
                 CREATE FUNCTION sell_seat() RETURNS void LANGUAGE plpgsql AS $$ BEGIN %1$s END $$;
                 CREATE PROCEDURE sell_if_free() LANGUAGE plpgsql AS $$ BEGIN %1$s END $$""".formatted(body));
         // With two statements, the origin cannot repeat the transaction after an abort.
-        client.pipeline("SELECT 1").pipeline(statement).send();
+        client.pipeline(firstStatement).pipeline(statement).send();
         await().until(() -> otherClient
                 .queryRows("SELECT count(*) FROM pg_stat_statements WHERE query ~ '^(SELECT sell|CALL sell|UPDATE)'")
                 .contains("1"));
