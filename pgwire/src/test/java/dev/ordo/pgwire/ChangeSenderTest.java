@@ -233,6 +233,7 @@ class ChangeSenderTest extends ServerFixture {
             jsonb    | 1            | 2            | true
             jsonb    | []           | {}           | true
             jsonb    | {"key": "a"} | {"key": "b"} | code::text LIKE '{"key": "_"}'
+            "char"[] | {1}          | {0}          | true
             int2[]   | {32767}      | {32766}      | cardinality(code) = 1
             grade[]  | {}           | {NULL}       | true
             """)
@@ -247,7 +248,7 @@ class ChangeSenderTest extends ServerFixture {
         readTransaction();
         List<String> messages = readTransaction();
         assertThat(messages).map(message -> message.substring(0, 3)).containsExactly("U 1", "U 2", "U 1");
-        assertThat(messages.getFirst().substring(6)).isNotIn(first, second, "{32768}");
+        assertThat(messages.getFirst().substring(6)).isNotIn(first, second, "{32768}", "{00}");
     }
 
     @Test

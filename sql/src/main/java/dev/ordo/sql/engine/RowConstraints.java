@@ -19,6 +19,7 @@ import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.Modifiers;
 import dev.ordo.sql.type.Numerics;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Values;
 import java.util.Objects;
@@ -128,6 +129,7 @@ public final class RowConstraints {
         try {
             Object fittedValue = switch (type.kind()) {
                 case INTEGER -> Numerics.checkInteger(type, (Long) value);
+                case TEXT -> Modifiers.apply(type, TextFormat.truncateFixedLength(type, (String) value), false);
                 case DATE -> DateTimes.checkDate((Long) value);
                 case TIMESTAMP, TIMESTAMPTZ -> Modifiers.apply(type, DateTimes.checkTimestamp((Long) value), false);
                 default -> Modifiers.apply(type, value, false);

@@ -101,7 +101,8 @@ public final class TextFormat {
         return new SqlException(state, "invalid input syntax for type " + type.displayName() + ": \"" + text + "\"");
     }
 
-    private static String truncateFixedLength(SqlType type, String text) {
+    /** Returns text as the input function of type stores it, which shortens a name or a "char". */
+    public static String truncateFixedLength(SqlType type, String text) {
         if (type.isSameAs(Types.CHAR) && OCTAL_BYTE.matcher(text).matches()) {
             int code = Integer.parseInt(text.substring(1), 8);
             return code == 0 ? "" : code < 128 ? Character.toString(code) : text;
