@@ -2,6 +2,7 @@ package dev.ordo.transaction;
 
 import com.google.common.collect.Streams;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.catalog.RewriteMarker;
@@ -20,8 +21,10 @@ import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -59,9 +62,54 @@ final class PublishedWrites {
     void prepareWrites() {
         try {
             markTables();
+            oldCatalog.getObjects(Publication.class).forEach(this::checkEarlierChangesPublished);
         } finally {
             site.memory.release(context.takeReservedByteCount());
         }
+    }
+
+    /** The stream filters all changes by the final publication, which would drop those that preceded its alteration. */
+    private void checkEarlierChangesPublished(Publication oldPublication) {
+        if (!(newCatalog.findObject(oldPublication.oid()) instanceof Publication publication)
+                || publication.equals(oldPublication)) {
+            return;
+        }
+        Map<Integer, Table> tablesByStorageId = new HashMap<>();
+        oldPublication.listTables(oldCatalog).stream()
+                .filter(table -> newCatalog.findObject(table.oid()) != null)
+                .forEach(table -> tablesByStorageId.put(table.storageId(), table));
+        Set<Integer> tableOids = Set.copyOf(publication.tableOids());
+        byte[] publicationKey = CatalogKeys.encodeObjectKey(publication.oid());
+        boolean precedesAlteration = false;
+        for (Write write : transaction.getWrites(0, transaction.getWriteCount()).reversed()) {
+            precedesAlteration |= Arrays.equals(write.key(), publicationKey);
+            Table table = tablesByStorageId.get(TableWatches.getStorageId(write.key()));
+            if (!precedesAlteration || table == null) {
+                continue;
+            }
+            List<Publication.Operation> lostOperations = new ArrayList<>(oldPublication.operations());
+            if (publication.hasAllTables() || tableOids.contains(table.oid())) {
+                lostOperations.removeAll(publication.operations());
+            }
+            if (!lostOperations.isEmpty() && lostOperations.contains(classifyWrite(write))) {
+                if (HeapLimit.requireNoSlot(transaction)) {
+                    return;
+                }
+                throw SqlException.unsupported(
+                                "a change of table \"%s\" that publication \"%s\" omits later in the same transaction"
+                                        .formatted(table.name(), publication.name()))
+                        .withHint("Alter the publication in another transaction.");
+            }
+        }
+    }
+
+    private Publication.Operation classifyWrite(Write write) {
+        if (write.value() == null) {
+            return write.end() == null ? Publication.Operation.DELETE : Publication.Operation.TRUNCATE;
+        }
+        return transaction.getSnapshot().get(write.key(), ReadMode.BLOCKING) == null
+                ? Publication.Operation.INSERT
+                : Publication.Operation.UPDATE;
     }
 
     private void markTables() {

@@ -518,6 +518,41 @@ class ChangeSenderTest extends ServerFixture {
         assertThat(readTransaction()).containsExactly("U 1 0 2");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DELETE FROM seats                | DROP TABLE seats
+            DELETE FROM seats                | SET (publish = 'insert')
+            UPDATE seats SET sold = sold + 1 | SET (publish = 'insert, delete')
+            INSERT INTO seats VALUES (2, 0)  | DROP TABLE seats
+            TRUNCATE seats                   | DROP TABLE seats
+            """)
+    void refusesToUnpublishAnEarlierChange(String change, String action) throws IOException {
+        runTransactions("CREATE PUBLICATION audit FOR TABLE seats");
+        String ddl = "ALTER PUBLICATION audit " + action;
+        assertThat(client.query(change + "; " + ddl)).contains("E:0A000");
+        runTransactions(ddl + "; " + change);
+    }
+
+    @Test
+    void sendsAnEarlierChangeThatStaysPublished() throws IOException {
+        runTransactions("DELETE FROM seats; ALTER PUBLICATION sales SET (publish = 'delete')");
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("D 1");
+    }
+
+    @Test
+    void deletedRowHasAColumnThatItsTransactionDropsLater() throws IOException {
+        runTransactions(
+                "CREATE TABLE scans (gate int, hall int)",
+                "INSERT INTO scans VALUES (42, 4)",
+                "DELETE FROM scans; ALTER TABLE scans DROP hall");
+        startStream("sales");
+        readTransaction();
+        List<String> messages = readTransaction();
+        ExpectedFailure.assertStillFails(
+                "[\"D 42\"]", () -> assertThat(messages).containsExactly("D 42 4"));
+    }
+
     private void createReferencingRow() throws IOException {
         runTransactions(
                 "CREATE TABLE bookings (seat_id int PRIMARY KEY REFERENCES seats)", "INSERT INTO bookings VALUES (1)");
