@@ -122,11 +122,17 @@ One entry for each design decision: the problem, the options with their numbers,
 - [An unstaged large commit delays others](bug-unstaged-large-commit-delays-others.md)
 - [Confirmed transactions are sent again after a failure](bug-change-stream-repeats-confirmed.md)
 - [Debezium's incremental snapshot fails on a hot row](bug-debezium-incremental-snapshot-is-empty.md)
+- [Later DDL changes the old row of a published change](bug-later-ddl-changes-old-row.md)
+- [NULLIF in a definition returns the wider type of its arguments](bug-nullif-widens-type-in-definitions.md)
 - [One large message on slow links ends leases](bug-large-message-on-slow-links-ends-leases.md)
 - [Shifted unique values with a USING conversion stop a subscriber](bug-converted-unique-values-stop-subscriber.md)
 - [The first queue after a deep fall of the bandwidth outlasts the deadline](bug-deep-link-cap-outlasts-the-deadline.md)
 - [The routes of a long chain form slowly](bug-long-chain-forms-slowly.md)
 - [The same error at a majority outvotes the correct site](bug-same-error-at-majority-outvotes-correct-site.md)
+
+### In other software
+
+- [Some Node.js drivers hide an error at COMMIT](bug-drivers-hide-commit-error.md)
 
 ### Fixed
 
@@ -153,6 +159,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A backward clock step stops the cluster](bug-backward-clock-step-stops-cluster.md)
 - [A batch of updates with long IN lists never committed](bug-filtered-updates-never-commit.md)
 - [A block committed with an outdated enum label or row type](bug-catalog-use-escapes-certification.md)
+- [A block committed with an outdated row type of a function's signature](bug-signature-row-type-escapes-certification.md)
 - [A bound FOR UPDATE portal returned deleted rows](bug-bound-portal-locks-deleted-rows.md)
 - [A bound locking portal with LIMIT returned too few rows](bug-bound-portal-with-limit-returns-too-few-rows.md)
 - [A bound portal made an update of a hot row abort](bug-bound-portal-aborts-hot-update.md)
@@ -319,6 +326,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A subquery of equal text removed a view's filter](bug-rows-equal-subquery-text-drops-filter.md)
 - [A subquery with a MATERIALIZED query evaluated its unused columns](bug-materialized-query-evaluates-unused-column.md)
 - [A subscriber never left a cut-off site](bug-subscriber-stays-at-cut-off-site.md)
+- [A subscriber truncated a temporary value to a duplicate](bug-truncated-temporary-value-stops-subscriber.md)
 - [A subscriber's initial copy omitted a generated key column](bug-initial-copy-omits-generated-key.md)
 - [A successful dump did not restore](bug-dump-is-not-restorable.md)
 - [A sudden cap of all links ends leases](bug-k35-sudden-link-cap.md)
@@ -343,6 +351,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A volatile set-returning call ran for rows beyond the limit](bug-set-returning-call-runs-before-limit.md)
 - [A widened generated column gained digits](bug-widened-generated-column-gains-digits.md)
 - [ADD COLUMN shifted a view's columns](bug-rows-view-columns-shift-after-add-column.md)
+- [ALTER PUBLICATION dropped its transaction's earlier changes](bug-altered-publication-drops-earlier-changes.md)
 - [ALTER TYPE parsed a quoted default as the new type](bug-type-change-parses-default-again.md)
 - [AND CHAIN lost the access mode after an error](bug-rows-and-chain-after-error.md)
 - [About one in 400 asyncpg logins failed](bug-asyncpg-login-fails-on-nonce.md)
@@ -355,6 +364,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [An UPDATE of no row in WITH left the request id set](bug-request-id-survives-update-in-with.md)
 - [An absent site cannot copy from added sites](bug-absent-site-cannot-copy-from-added-sites.md)
 - [An aggregate sorted by another value than its argument](bug-aggregate-sorts-by-second-evaluation.md)
+- [An application's setting became undefined when its first value was undone](bug-custom-setting-becomes-undefined.md)
 - [An array function blocked an event loop](bug-array-function-blocks-event-loop.md)
 - [An earlier index on a time zone prevented the replay of other statements](bug-earlier-index-denies-replay.md)
 - [An early abort gave a false 23505](bug-early-abort-false-unique-violation.md)
@@ -362,6 +372,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [An empty "char" stopped a binary subscriber](bug-empty-char-stops-binary-subscriber.md)
 - [An enum parameter stored the wrong label after a lock wait](bug-enum-parameter-after-lock-stores-wrong-label.md)
 - [An enum parameter stored the wrong label](bug-enum-parameter-uses-wrong-labels.md)
+- [An enum parameter was committed under another label](bug-enum-parameter-escapes-certification.md)
 - [An escrow checkout that took a lock after its read overwrote sales](bug-escrow-sale-lost-after-lock-wait.md)
 - [An escrow checkout with a subquery got 40001](bug-escrow-read-with-subquery-aborts.md)
 - [An escrow read with an adaptive plan counted for all rows](bug-escrow-read-counts-for-unscanned-rows.md)
@@ -417,11 +428,13 @@ One entry for each design decision: the problem, the options with their numbers,
 - [FOR UPDATE with a fetch size returned deleted rows](bug-fetch-size-locks-changed-rows.md)
 - [Floats had other digits than in PostgreSQL](bug-k12-float-digits.md)
 - [Four more migrations stopped a subscriber with a duplicate key](bug-net-change-order-stops-subscriber.md)
+- [Held results were sent before 40003, although replay replaced them](bug-unknown-outcome-returns-superseded-rows.md)
 - [INSERT ... SELECT evaluated in the wrong order](bug-rows-insert-select-evaluation-order.md)
 - [In strict mode, a conflict was reported as a cut-off site](bug-strict-mode-conflict-reports-cut-off.md)
 - [Invalid times and intervals had a value](bug-k9-invalid-time-input-accepted.md)
 - [Keys were processed before AFTER triggers of any name](bug-k16-foreign-keys-precede-triggers.md)
 - [LOCK TABLE let a migration run twice](bug-lock-table-excludes-nothing.md)
+- [LOCK TABLE prevented the retry of an autocommit statement](bug-lock-table-prevents-retry.md)
 - [Lasting write errors end the process](bug-write-errors-end-the-process.md)
 - [Lock waiters took all workers](bug-lock-waiters-block-unlock.md)
 - [Lost payloads are fetched too slowly from distant peers](bug-lost-payloads-are-fetched-slowly.md)
@@ -431,6 +444,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Many old snapshots beside large commits exhausted a small heap](bug-old-snapshots-exhaust-heap.md)
 - [Mixed releases decided one replay differently](bug-mixed-releases-replay-diverges.md)
 - [Moved data directories stop the cluster](bug-k45-moved-directories-stop-the-cluster.md)
+- [NULLIF returned the type of its second argument](bug-nullif-widens-type.md)
 - [Net changes stopped a subscriber with a partial or expression index](bug-altered-table-order-stops-subscriber.md)
 - [ON CONFLICT updated a row that its own trigger had changed](bug-k13-upsert-updates-row-of-own-trigger.md)
 - [Object names in literals lost a table or a view in a restore](bug-object-literal-is-not-restored.md)
@@ -523,11 +537,13 @@ One entry for each design decision: the problem, the options with their numbers,
 - [`set_config` with NULL kept the setting](bug-set-config-null-keeps-request-id.md)
 - [asyncpg's `fetchval()` aborted on a hot row](bug-fetchval-aborts-on-hot-row.md)
 - [currval followed the aborted attempt of a restarted statement](bug-currval-follows-aborted-attempt.md)
+- [date('literal') gave the day in the session's time zone](bug-date-of-literal-depends-on-time-zone.md)
 - [date(ts) was another expression than ts::date](bug-date-call-differs-from-cast.md)
 - [engine.skip_seqno could discard a commit after a power loss](bug-skip-after-power-loss-discards-commit.md)
 - [engine.skip_seqno could not pass two failing entries](bug-second-skip-undoes-first.md)
 - [engine.skip_seqno discarded an acknowledged commit](bug-skip-discards-acknowledged-entry.md)
 - [fetchval of one locked row with a side effect got 40001](bug-locking-fetchval-aborts-on-hot-row.md)
+- [keep-store started a site without its last commits](bug-kept-store-lacks-last-commits.md)
 - [lastval went back after a replay](bug-lastval-goes-back-after-replay.md)
 - [nextval decreased after an undone ALTER SEQUENCE](bug-sequence-decreases-after-undone-alter.md)
 - [nextval got 40001 beside range reservations](bug-nextval-fails-beside-setval.md)
@@ -545,3 +561,4 @@ One entry for each design decision: the problem, the options with their numbers,
 - [regprocedure printed record for a row type, and a dump lost a view](bug-regprocedure-prints-record-for-row-type.md)
 - [reset-password reported success and changed nothing](bug-reset-password-on-replica.md)
 - [search_path did not skip a schema without USAGE](bug-search-path-does-not-skip-unusable-schema.md)
+- [to_char printed a wrong year for Y,YYY](bug-to-char-year-with-comma.md)
