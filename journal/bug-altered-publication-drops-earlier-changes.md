@@ -8,7 +8,7 @@ Symptom: after a DELETE and then `ALTER PUBLICATION ... DROP TABLE` or `SET (pub
 
 Cause: the stream has one definition of a table for each transaction, with the final publications.
 
-Fix: `PublishedWrites` refuses such a commit with 0A000 while a slot exists.
+Fix: `AlteredPublications` refuses such a commit with 0A000 while a slot exists.
 
 Failed attempts: none. Sending those changes needs several definitions within a transaction, which the stream's format lacks.
 

@@ -84,6 +84,9 @@ public final class ChangeSender {
 
     private final Set<Integer> rekeyedTableOids = new HashSet<>();
 
+    /** The encoded definitions with which the current transaction is sent in place of its final ones. */
+    private final Map<Integer, byte[]> previousDefinitionsByOid = new HashMap<>();
+
     private ByteWriter message = new ByteWriter();
 
     /** The end of the last part that was read. */
@@ -271,6 +274,8 @@ public final class ChangeSender {
                     forgetDefinition(tableOid);
                     redefinedTableOids.add(tableOid);
                 }
+                case StreamRecord.PreviousDefinition(int tableOid, byte[] definition) ->
+                    previousDefinitionsByOid.put(tableOid, definition);
                 case StreamRecord.Rewrite rewrite -> {
                     if ((rewrite.keepsKeys() && !rewrite.isTruncatable())
                             || !getEncoder(rewrite.tableOid(), part.transactionStart(), snapshot)
@@ -323,6 +328,8 @@ public final class ChangeSender {
             truncatedRewriteOids.clear();
             rekeyedTableOids.forEach(this::forgetDefinition);
             rekeyedTableOids.clear();
+            previousDefinitionsByOid.keySet().forEach(this::forgetDefinition);
+            previousDefinitionsByOid.clear();
             redefinedTableOids.clear();
             sentPosition = readPosition;
         }
@@ -400,7 +407,12 @@ public final class ChangeSender {
                 cachedLabelCount = 0;
             }
             PublishedTable published = StreamLog.readTable(snapshot, tableOid, transactionStart);
-            if (redefinedTableOids.contains(tableOid)
+            byte[] previousDefinition = previousDefinitionsByOid.get(tableOid);
+            if (previousDefinition != null) {
+                PublishedTable previous = PublishedTable.decode(previousDefinition);
+                published = new PublishedTable(
+                        previous.schemaName(), previous.table(), published.memberships(), previous.enums());
+            } else if (redefinedTableOids.contains(tableOid)
                     && StreamLog.mayHaveAddedKey(snapshot, published.table(), transactionStart)) {
                 rekeyedTableOids.add(tableOid);
             }

@@ -33,7 +33,9 @@ public final class CapturedRewrites {
         /** The next write is a temporary version of a copy, which only a consumer that keeps its old rows needs. */
         TEMPORARY_ROW,
         /** The transaction deletes the old row whose key follows. That precedes the truncation, which some consumers ignore. */
-        DELETED_OLD_ROW;
+        DELETED_OLD_ROW,
+        /** Its writes precede the change of its definition, and are sent with the previous one. */
+        PREVIOUS_DEFINITION;
 
         public byte[] createKey(int tableOid, byte... rowKey) {
             return new ByteWriter()
@@ -50,6 +52,7 @@ public final class CapturedRewrites {
     private final Map<Integer, Boolean> keepsKeysByTableOid = new TreeMap<>();
     final Set<Integer> resentTableOids = new TreeSet<>();
     final Set<Integer> emptiedTableOids = new TreeSet<>();
+    final Set<Integer> previousDefinitionOids = new TreeSet<>();
 
     private final List<StreamRecord> oldRowDeletions = new ArrayList<>();
     private boolean isNextWriteTemporary;
@@ -74,6 +77,7 @@ public final class CapturedRewrites {
             case COPIED_WITH_SAME_KEYS -> keepsKeysByTableOid.put(tableOid, true);
             case RESENT -> resentTableOids.add(tableOid);
             case EMPTIED -> emptiedTableOids.add(tableOid);
+            case PREVIOUS_DEFINITION -> previousDefinitionOids.add(tableOid);
             case TEMPORARY_ROW -> isNextWriteTemporary = true;
             case DELETED_OLD_ROW -> oldRowDeletions.add(decodeDeletion(tableOid, in));
             case DELETED_ROW -> {
@@ -103,5 +107,6 @@ public final class CapturedRewrites {
         oldRowDeletions.clear();
         resentTableOids.clear();
         emptiedTableOids.clear();
+        previousDefinitionOids.clear();
     }
 }

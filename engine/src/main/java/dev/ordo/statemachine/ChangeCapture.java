@@ -254,6 +254,9 @@ final class ChangeCapture {
             }
             writer.put(StreamLog.createTableKey(tableOid, transactionStart), old.value());
             appendRecord(new StreamRecord.Redefinition(tableOid));
+            if (rewrites.previousDefinitionOids.contains(tableOid)) {
+                appendRecord(new StreamRecord.PreviousDefinition(tableOid, old.value()));
+            }
             slots.endPosition += old.value().length; // It counts toward the retention.
         }
         new Write(key, definition, null).applyTo(writer);

@@ -2,7 +2,6 @@ package dev.ordo.transaction;
 
 import com.google.common.collect.Streams;
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.catalog.RewriteMarker;
@@ -21,10 +20,8 @@ import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -61,65 +58,26 @@ final class PublishedWrites {
     /** Marks the rewritten tables, and names the unaltered ones as those whose writes keep their order. Throws 0A000 if a consumer could not follow. */
     void prepareWrites() {
         try {
+            transaction.setReadMode(ReadMode.BLOCKING);
+            new AlteredPublications(site, transaction, oldCatalog, newCatalog).checkWrites();
             markTables();
-            oldCatalog.getObjects(Publication.class).forEach(this::checkEarlierChangesPublished);
         } finally {
             site.memory.release(context.takeReservedByteCount());
         }
     }
 
-    /** The stream filters all changes by the final publication, which would drop those that preceded its alteration. */
-    private void checkEarlierChangesPublished(Publication oldPublication) {
-        if (!(newCatalog.findObject(oldPublication.oid()) instanceof Publication publication)
-                || publication.equals(oldPublication)) {
-            return;
-        }
-        Map<Integer, Table> tablesByStorageId = new HashMap<>();
-        oldPublication.listTables(oldCatalog).stream()
-                .filter(table -> newCatalog.findObject(table.oid()) != null)
-                .forEach(table -> tablesByStorageId.put(table.storageId(), table));
-        Set<Integer> tableOids = Set.copyOf(publication.tableOids());
-        byte[] publicationKey = CatalogKeys.encodeObjectKey(publication.oid());
-        boolean precedesAlteration = false;
-        for (Write write : transaction.getWrites(0, transaction.getWriteCount()).reversed()) {
-            precedesAlteration |= Arrays.equals(write.key(), publicationKey);
-            Table table = tablesByStorageId.get(TableWatches.getStorageId(write.key()));
-            if (!precedesAlteration || table == null) {
-                continue;
-            }
-            List<Publication.Operation> lostOperations = new ArrayList<>(oldPublication.operations());
-            if (publication.hasAllTables() || tableOids.contains(table.oid())) {
-                lostOperations.removeAll(publication.operations());
-            }
-            if (!lostOperations.isEmpty() && lostOperations.contains(classifyWrite(write))) {
-                if (HeapLimit.requireNoSlot(transaction)) {
-                    return;
-                }
-                throw SqlException.unsupported(
-                                "a change of table \"%s\" that publication \"%s\" omits later in the same transaction"
-                                        .formatted(table.name(), publication.name()))
-                        .withHint("Alter the publication in another transaction.");
-            }
-        }
-    }
-
-    private Publication.Operation classifyWrite(Write write) {
-        if (write.value() == null) {
-            return write.end() == null ? Publication.Operation.DELETE : Publication.Operation.TRUNCATE;
-        }
-        return transaction.getSnapshot().get(write.key(), ReadMode.BLOCKING) == null
-                ? Publication.Operation.INSERT
-                : Publication.Operation.UPDATE;
-    }
-
     private void markTables() {
         transaction.orderedStorageIds = new HashSet<>();
         transaction.orderedWrites = new ArrayList<>();
-        transaction.setReadMode(ReadMode.BLOCKING);
+        Set<Integer> previousDefinitionOids = new RedefinedTables(site, transaction, oldCatalog, newCatalog)
+                .selectPreviousDefinitions(clusterVersion);
         for (PublishedTable published : PublishedTable.listAll(newCatalog)) {
             Table table = published.table();
             if (oldCatalog.findObject(table.oid()) instanceof Table oldTable) {
-                if (!CapturedTables.isReplaced(oldTable, table)) {
+                if (previousDefinitionOids.contains(table.oid())) {
+                    transaction.delete(Marker.PREVIOUS_DEFINITION.createKey(table.oid()));
+                    transaction.orderedStorageIds.add(table.storageId());
+                } else if (!CapturedTables.isReplaced(oldTable, table)) {
                     // The intermediate rows of an altered table need not satisfy its final definition.
                     List<Write> netWrites = oldTable.equals(table)
                             ? null

@@ -15,7 +15,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** Random transactions of DDL and DML have the same effect with a publication as without, and their stream yields their rows. */
+/** Random transactions of DDL and DML have the same effect with a publication as without, and their stream yields their rows.
+ * One that is refused for adding or dropping a column after an update or deletion has that effect when it is split. */
 class PublishedMigrationTest {
     private static final List<String> STATEMENTS = List.of(
             "INSERT INTO seats (id, price) VALUES (#, '#') ON CONFLICT DO NOTHING",
@@ -56,9 +57,15 @@ class PublishedMigrationTest {
             List<String> statements = random.ints(random.nextInt(1, 7), 0, STATEMENTS.size())
                     .mapToObj(index -> STATEMENTS.get(index).replace("#", String.valueOf(random.nextInt(6))))
                     .toList();
-            assertThat(runTransaction(publisher, statements))
-                    .as("%s", statements)
-                    .isEqualTo(runTransaction(reference, statements));
+            List<String> expected = runTransaction(reference, statements);
+            List<String> actual = runTransaction(publisher, statements);
+            if (!actual.equals(expected) && actual.equals(List.of("0A000"))) {
+                assertThat(String.join(";", statements)).containsPattern("(UPDATE|DELETE).*EXISTS class");
+                for (String statement : statements) {
+                    actual = runTransaction(publisher, List.of(statement));
+                }
+            }
+            assertThat(actual).as("%s", statements).isEqualTo(expected);
             try (Snapshot snapshot = cluster.getSite(1).store.acquireSnapshot()) {
                 copy.advanceTo(snapshot);
             }
@@ -90,6 +97,19 @@ class PublishedMigrationTest {
         }
         ExpectedFailure.assertStillFails(
                 "Truncation", () -> assertThat(records).anyMatch(StreamRecord.Rewrite.class::isInstance));
+    }
+
+    @Test
+    void refusesToDropAnIdentityColumnAfterAChangeBeforeFinalization() {
+        VirtualCluster cluster = new VirtualCluster(1, 3);
+        TestClient client = cluster.connect(1);
+        client.run("CREATE TABLE seats (id int, price int)");
+        client.run("INSERT INTO seats VALUES (1, 0)");
+        client.run("CREATE PUBLICATION everything FOR ALL TABLES");
+        cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 1, 0));
+
+        assertThat(runTransaction(client, List.of("DELETE FROM seats", "ALTER TABLE seats DROP price")))
+                .containsExactly("0A000");
     }
 
     /** Returns the rows after the transaction, or its SQLSTATE. */

@@ -27,6 +27,9 @@ class ChangeSenderTest extends ServerFixture {
 
     private WireClient consumer;
 
+    /** The table names of the Relation messages that have been read. */
+    private final List<String> relationNames = new ArrayList<>();
+
     @BeforeEach
     void createSlot() throws IOException {
         client.queryRows("CREATE PUBLICATION sales FOR ALL TABLES");
@@ -533,6 +536,45 @@ class ChangeSenderTest extends ServerFixture {
         runTransactions(ddl + "; " + change);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "# DROP TABLE seats; DELETE FROM seats; # ADD TABLE seats",
+                "# SET (publish = 'insert'); TRUNCATE seats; # SET (publish = 'insert, truncate')",
+                "DELETE FROM seats; INSERT INTO seats VALUES (1, 9); # SET (publish = 'update, delete')",
+                "INSERT INTO seats VALUES (2, 0); UPDATE seats SET sold = 1 WHERE id = 2; # SET (publish = 'insert')",
+                "TRUNCATE seats; INSERT INTO seats VALUES (2, 0); # SET (publish = 'truncate')",
+                "ALTER TABLE seats ALTER sold TYPE text; TRUNCATE seats; # SET (publish = 'insert')",
+                "DELETE FROM seats; DROP PUBLICATION audit; CREATE PUBLICATION audit",
+                "CREATE TABLE holds (id int); # ADD TABLE holds; INSERT INTO holds VALUES (1); # DROP TABLE holds"
+            })
+    void refusesAChangeThatTheFinalPublicationFiltersDifferently(String text) throws IOException {
+        runTransactions("CREATE PUBLICATION audit FOR TABLE seats");
+        assertThat(client.query(text.replace("#", "ALTER PUBLICATION audit"))).contains("E:0A000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "# DROP TABLE seats; DELETE FROM seats; CREATE TABLE holds (id int); # ADD TABLE holds",
+                "CREATE TABLE holds (id int); INSERT INTO holds VALUES (1); # ADD TABLE holds",
+                "# DROP TABLE seats; ALTER TABLE seats ALTER sold TYPE text; # ADD TABLE seats",
+                "DROP PUBLICATION audit; DELETE FROM seats; CREATE PUBLICATION audit FOR TABLE seats"
+            })
+    void commitsAnUnpublishedChangeBesideAnAlteredPublication(String text) throws IOException {
+        runTransactions("CREATE PUBLICATION audit FOR TABLE seats");
+        assertThat(client.query(text.replace("#", "ALTER PUBLICATION audit"))).doesNotContain("E:0A000");
+    }
+
+    @Test
+    void sendsTheChangesOfATableThatItsTransactionDrops() throws IOException {
+        runTransactions(
+                "CREATE TABLE holds (id int)", "DELETE FROM seats; INSERT INTO holds VALUES (7); DROP TABLE holds");
+        startStream("sales");
+        List<String> messages = readTransaction();
+        ExpectedFailure.assertStillFails("I 7", () -> assertThat(messages).contains("I 7"));
+    }
+
     @Test
     void sendsAnEarlierChangeThatStaysPublished() throws IOException {
         runTransactions("DELETE FROM seats; ALTER PUBLICATION sales SET (publish = 'delete')");
@@ -548,9 +590,84 @@ class ChangeSenderTest extends ServerFixture {
                 "DELETE FROM scans; ALTER TABLE scans DROP hall");
         startStream("sales");
         readTransaction();
+        assertThat(readTransaction()).containsExactly("D 42 4");
+        runTransactions("INSERT INTO scans VALUES (43)");
+        assertThat(readTransaction()).containsExactly("I 43");
+        assertThat(relationNames).containsExactly("scans", "scans", "scans");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            PRIMARY KEY (grade)    | DELETE FROM fares; ALTER TYPE grade RENAME VALUE 'low' TO 'basic'                 | D low
+            CHECK (true)           | DELETE FROM fares; ALTER TYPE grade RENAME VALUE 'high' TO 'top'                  | D 1 low {high} 5
+            PRIMARY KEY (id)       | UPDATE fares SET price = 6; ALTER TYPE grade RENAME VALUE 'low' TO 'basic'        | U 1 basic {high} 6
+            PRIMARY KEY (id)       | UPDATE fares SET price = 6; ALTER TYPE grade RENAME VALUE 'high' TO 'top'; ALTER TYPE grade RENAME VALUE 'low' TO 'high' | U 1 low {high} 6
+            PRIMARY KEY (id)       | UPDATE fares SET price = 6; ALTER TABLE fares DROP grade; ALTER TABLE fares RENAME price TO grade | U 1 low {high} 6
+            PRIMARY KEY (id)       | UPDATE fares SET price = 6; ALTER TABLE fares DROP grade                          | U 1 {high} 6
+            PRIMARY KEY (id)       | ALTER TABLE fares ADD cents int; UPDATE fares SET cents = price * 100; ALTER TABLE fares DROP price; ALTER TABLE fares RENAME cents TO price | U 1 low {high} 500
+            PRIMARY KEY (id), REPLICA IDENTITY FULL | DELETE FROM fares; ALTER TABLE fares DROP price                  | D 1 low {high} 5
+            PRIMARY KEY (id), REPLICA IDENTITY FULL | DELETE FROM fares; ALTER TABLE fares ADD zone int DEFAULT 3      | D 1 low {high} 5 3
+            CHECK (true)           | ALTER TABLE fares ALTER price SET DEFAULT 0; DELETE FROM fares; ALTER TABLE fares DROP price | D 1 low {high} 5
+            CHECK (true)           | DELETE FROM fares; ALTER TABLE fares DROP price; ALTER PUBLICATION sales RENAME TO other; CREATE PUBLICATION sales FOR ALL TABLES | D 1 low {high} 5
+            CHECK (true)           | ALTER TABLE fares DROP price; DELETE FROM fares; ALTER TABLE fares ADD zone int   | D 1 low {high}
+            CHECK (true)           | ALTER TABLE fares ADD zone int DEFAULT 3; DELETE FROM fares                       | D 1 low {high} 5 3
+            CHECK (true)           | INSERT INTO fares (id, price) VALUES (2, 7); ALTER TABLE fares DROP price, ADD zone int DEFAULT 3 | I 2 3
+            """)
+    void earlierChangeHasThePreviousDefinitionIfTheFinalOneIsUnsafe(
+            String constraint, String text, String expectedChange) throws IOException {
+        createFare(constraint);
+        runTransactions(text);
+        startStream("sales");
+        readTransaction();
+        assertThat(readTransaction()).containsExactly(expectedChange);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CHECK (true)        | DELETE FROM fares           | ALTER TABLE fares ADD zone int DEFAULT 3
+            CHECK (true)        | DELETE FROM fares           | ALTER TABLE fares DROP price; INSERT INTO fares VALUES (2)
+            CHECK (true)        | ALTER TABLE fares ADD cents int; UPDATE fares SET cents = price | ALTER TABLE fares DROP price
+            PRIMARY KEY (grade) | DELETE FROM fares           | ALTER TYPE grade RENAME VALUE 'low' TO 'basic'; INSERT INTO fares VALUES (2, 'basic')
+            PRIMARY KEY (id)    | UPDATE fares SET price = 6  | DROP TABLE seats; ALTER TABLE fares RENAME TO seats; DELETE FROM seats
+            PRIMARY KEY (grade) | DELETE FROM fares           | ALTER TYPE grade RENAME VALUE 'low' TO 'basic'; ALTER TABLE fares ALTER price TYPE text; ALTER TABLE seats ADD grade grade REFERENCES fares
+            """)
+    void refusesAnEarlierChangeThatNeitherDefinitionExpresses(String constraint, String change, String ddl)
+            throws IOException {
+        createFare(constraint);
+        assertThat(client.query(change + "; " + ddl)).contains("E:0A000");
+        runTransactions("SELECT pg_drop_replication_slot('slot')", change + "; " + ddl);
+    }
+
+    @Test
+    void earlierChangesHaveThePreviousTableNamesIfANameIsReused() throws IOException {
+        createFare("PRIMARY KEY (id)");
+        runTransactions("""
+                UPDATE seats SET sold = 1; UPDATE fares SET price = 6;
+                ALTER TABLE seats RENAME TO old_seats; ALTER TABLE fares RENAME TO seats""", "UPDATE seats SET price = 7; ALTER TABLE seats RENAME TO prices");
+        startStream("sales");
+        readTransaction();
+        relationNames.clear();
+        assertThat(readTransaction()).containsExactly("U 1 1", "U 1 low {high} 6");
+        readTransaction();
+        assertThat(relationNames).containsExactly("seats", "fares", "prices");
+    }
+
+    @Test
+    void fullIdentityBesideAPrimaryKeyHasAColumnThatIsDroppedBetweenChanges() throws IOException {
+        createFare("PRIMARY KEY (id), REPLICA IDENTITY FULL");
+        runTransactions("DELETE FROM fares; ALTER TABLE fares DROP price; INSERT INTO fares VALUES (2)");
+        startStream("sales");
+        readTransaction();
         List<String> messages = readTransaction();
         ExpectedFailure.assertStillFails(
-                "[\"D 42\"]", () -> assertThat(messages).containsExactly("D 42 4"));
+                "\"D 1 low {high}\"", () -> assertThat(messages).startsWith("D 1 low {high} 5"));
+    }
+
+    private void createFare(String constraint) throws IOException {
+        runTransactions(
+                "CREATE TYPE grade AS ENUM ('low', 'high'); CREATE TABLE fares (id int, grade grade, upgrades grade[], price int);"
+                        + "ALTER TABLE fares ADD %s; INSERT INTO fares VALUES (1, 'low', '{high}', 5)"
+                                .formatted(constraint));
     }
 
     private void createReferencingRow() throws IOException {
@@ -590,6 +707,10 @@ class ChangeSenderTest extends ServerFixture {
                 char type = (char) in.readByte();
                 if (type == 'C') {
                     return changes;
+                } else if (type == 'R') {
+                    in.skip(Integer.BYTES);
+                    relationNames.add(
+                            new String(in.readBytes(in.remaining()), StandardCharsets.UTF_8).split("\0", -1)[1]);
                 } else if (type == 'T') {
                     changes.add("T tableCount=" + in.readInt());
                 } else if ("IUD".indexOf(type) >= 0) {

@@ -1,0 +1,36 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.TableWatches;
+import dev.ordo.statemachine.Write;
+import dev.ordo.storage.ReadMode;
+
+/** Reconstructs the intermediate catalogs of a transaction from its writes. */
+final class CatalogHistory {
+    private final SiteServices site;
+    private final BufferedTransaction state;
+
+    CatalogHistory(SiteServices site, RecordingTransaction transaction) {
+        this.site = site;
+        this.state = new BufferedTransaction(transaction.getSnapshot(), ReadMode.BLOCKING);
+    }
+
+    /** Call it with each write of the transaction, in their order. */
+    void applyWrite(Write write) {
+        if (write.end() != null || TableWatches.getStorageId(write.key()) >= 0) {
+            return;
+        }
+        byte[] value = write.value();
+        if (value == null) {
+            state.delete(write.key());
+        } else {
+            state.put(write.key(), value);
+        }
+    }
+
+    /** Returns the catalog after the applied writes. The last one must not be that of an object, which precedes its version. */
+    Catalog loadCatalog() {
+        return site.catalogStore.load(state);
+    }
+}
