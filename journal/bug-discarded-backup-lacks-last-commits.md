@@ -11,7 +11,7 @@ Cause: the backup was the store alone. A restarted site applies only the entries
 and the state transfer resets the log.
 
 Fix: before a quarantine for lost commits or a forked history, `QuarantinedLog` copies the log from the store's last flush on. The start that replaces
-the store applies that copy with `LogReplay`. It moves the copy to `data/discarded` first, so a failure keeps the entries and cannot repeat.
+the store applies that copy with `LogReplay`. A failure keeps the entries, and [is repeated only twice](bug-kill-abandons-saved-log.md).
 
 Failed attempts: none.
 

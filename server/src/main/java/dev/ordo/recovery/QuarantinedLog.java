@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class QuarantinedLog {
     private static final Logger LOG = LoggerFactory.getLogger(QuarantinedLog.class);
     private static final int SEGMENT_BYTES = 32 << 20;
+    private static final int MAX_ATTEMPT_COUNT = 3;
 
     private final StoreDirectories directories;
     private final Path directory;
@@ -80,22 +81,35 @@ public final class QuarantinedLog {
     }
 
     /**
-     * Applies the saved entries to the closed store. They are moved to {@link StoreDirectories#getDiscarded} first, and stay
-     * there if that fails, so an entry that ends the process cannot prevent the next start.
+     * Applies the saved entries to the closed store. After a failure or a crash they stay, for the next attempt,
+     * {@link #restoreEntries} or {@link #discardEntries}.
      */
     void applyEntries() throws IOException {
         if (!Files.exists(directory)) {
             return;
         }
-        Path logDirectory = directories.discardLog(directory);
-        LOG.info("Applying the log in directory={} to the replaced rows", logDirectory);
         try {
-            LogReplay.applyLog(directories.dataDirectory(), logDirectory, directories.getStore());
+            recordAttempt();
+            LOG.info("Applying the log in directory={} to the replaced rows", directory);
+            LogReplay.applyLog(directories.dataDirectory(), directory, directories.getStore());
         } catch (IOException | StorageException e) {
-            LOG.error("The replaced rows may lack the commits in directory={}: {}", logDirectory, e.getMessage());
+            LOG.error("The replaced rows may lack the commits in directory={}: {}", directory, e.getMessage());
             return;
         }
-        StoreDirectories.deleteRecursively(logDirectory);
+        StoreDirectories.deleteRecursively(directories.discardLog(directory));
+    }
+
+    /** Throws after {@link #MAX_ATTEMPT_COUNT} calls, so that an entry that ends the process cannot prevent every start. */
+    private void recordAttempt() throws IOException {
+        for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
+            Path marker = directory.resolve("attempt-" + attempt);
+            if (!Files.exists(marker)) {
+                Files.createFile(marker);
+                StateFile.syncPath(directory);
+                return;
+            }
+        }
+        throw new IOException("attemptCount=%d starts have not finished applying them".formatted(MAX_ATTEMPT_COUNT));
     }
 
     /**

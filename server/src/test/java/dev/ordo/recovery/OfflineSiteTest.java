@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The commands that work on the files of a stopped site. */
 class OfflineSiteTest {
@@ -130,6 +132,43 @@ class OfflineSiteTest {
 
         assertThat(directories.prepareStore()).isEqualTo(store);
         assertThat(readCatalog(directories.dataDirectory()).findRole("bob")).isNotNull();
+    }
+
+    @Test
+    void keptStoreHasTheSavedEntriesAfterAnUnfinishedAttemptToApplyThem() throws IOException {
+        StoreDirectories directories = interruptCopy();
+        failToApplyEntries(directories, 1);
+
+        OfflineSite.keepStore(configuration);
+
+        assertThat(readCatalog(directories.dataDirectory()).findRole("bob")).isNotNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1", "3, 2"})
+    void startRepeatsALimitedNumberOfAttemptsToApplyTheSavedEntries(int attemptCount, int discardedCount)
+            throws IOException {
+        StoreDirectories directories = interruptCopy();
+        failToApplyEntries(directories, attemptCount);
+        Files.createDirectory(directories.getReceived());
+
+        directories.prepareStore();
+
+        assertThat(CheckpointFile.listDirectory(directories.getDiscarded()))
+                .hasSize(discardedCount)
+                .filteredOn(path -> !path.toString().endsWith("-log"))
+                .singleElement()
+                .satisfies(backup ->
+                        assertThat(readCatalog(backup).findRole("bob") != null).isEqualTo(discardedCount == 1));
+    }
+
+    /** Leaves the site as after attemptCount starts that were killed while they applied the saved entries. */
+    private void failToApplyEntries(StoreDirectories directories, int attemptCount) throws IOException {
+        try (RocksStore _ = RocksStore.open(store, StoreFiles.OFFLINE_OPTIONS)) {
+            for (int attempt = 0; attempt < attemptCount; attempt++) {
+                new QuarantinedLog(directories).applyEntries();
+            }
+        }
     }
 
     @Test
