@@ -52,7 +52,7 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
     }
 
     /** Gives the functions, row types, regclass values and enum labels of names their full names in catalog. A built-in
-     * function gets its schema if qualifiesAllCalls, or if a routine has its name. */
+     * function gets its schema if a routine has its name, or, with qualifiesAllCalls, if the call has no schema. */
     static void qualifyNames(TextEditor editor, ResolvedNames names, Catalog catalog, boolean qualifiesAllCalls) {
         for (ResolvedNames.CallTarget call : names.calls()) {
             QualifiedName name = call.name();
@@ -62,7 +62,9 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
             if (catalog.findObject(call.routineOid()) instanceof Routine routine) {
                 editor.replaceName(name.position(), Identifiers.quote(catalog.getQualifiedName(routine)));
             } else if (qualifiesAllCalls
-                    || catalog.getObjects(Routine.class).stream()
+                    // A dump can define a body before the routine that it calls with a schema.
+                    ? name.schema() == null
+                    : catalog.getObjects(Routine.class).stream()
                             .anyMatch(routine -> routine.name().equals(name.name()))) {
                 editor.replaceName(name.position(), Identifiers.quote(new QualifiedName("pg_catalog", name.name())));
             }

@@ -3,7 +3,10 @@ package dev.ordo.sql.ddl;
 import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ResolvedNames;
 import dev.ordo.sql.ast.DmlStatement;
+import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.ParsedStatement;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Routine;
@@ -64,11 +67,31 @@ final class StandardBodies {
                     resolveNames(text, routine, context.getCatalog(), context.searchPath, context.support);
             DefinitionRewriter.qualifyNames(editor, names, context.getCatalog(), true);
             DefinitionRewriter.qualifyRelations(editor, names.description().relationOids(), context.getCatalog());
-            context.normalizeLiterals(editor, names.description().dateTimeLiterals());
+            // A dump has normalized literals, and the routine that determines their types may follow the body.
+            boolean mayCallLaterRoutine = context.isRestore()
+                    && listCalledNames(text).stream()
+                            .anyMatch(name -> name.name().equals(routine.name())
+                                    || context.getCatalog()
+                                            .getRoutines(name, List.of())
+                                            .isEmpty());
+            if (!mayCallLaterRoutine) {
+                context.normalizeLiterals(editor, names.description().dateTimeLiterals());
+            }
         } catch (SqlException e) {
             DefinitionRewriter.requireBindingError(e); // The body may name objects that are created later.
         }
         return context.createQualifier().rewriteStatement(editor.getText());
+    }
+
+    /**
+     * Returns the names that the statement text calls in a schema other than pg_catalog. While that schema has no such routine,
+     * the name denotes the built-in function, as for those that an extension of PostgreSQL would create there.
+     */
+    static List<QualifiedName> listCalledNames(String text) {
+        return SyntaxTrees.findAll(Parser.parseStatement(text).statement(), Expression.FunctionCall.class).stream()
+                .map(Expression.FunctionCall::name)
+                .filter(name -> name.schema() != null && !name.schema().equals("pg_catalog"))
+                .toList();
     }
 
     /** Returns what the names denote in text, a statement of routine. */

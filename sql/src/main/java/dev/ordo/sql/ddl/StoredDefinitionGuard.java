@@ -182,7 +182,8 @@ final class StoredDefinitionGuard {
         }
         // Only its owner may give a meaning to a definition that had none.
         if (Objects.equals(expected, actual)
-                || (expected == null && context.access.canActAs(owner.header().ownerOid()))) {
+                || ((expected == null || definesCalledRoutine(statement, old, catalog))
+                        && context.access.canActAs(owner.header().ownerOid()))) {
             return;
         }
         String text = expected == null
@@ -226,6 +227,22 @@ final class StoredDefinitionGuard {
             rewritten = ((Routine) rewritten).withBodyStatus(cascades ? Routine.BodyStatus.CASCADED : null);
         }
         context.editor.put(rewritten);
+    }
+
+    /** Returns whether statement creates a routine that old, a statement of a body, has called in advance. */
+    private boolean definesCalledRoutine(DdlStatement statement, StoredDefinition old, Catalog catalog) {
+        if (!(statement instanceof DdlStatement.CreateFunction create) || !old.isStatement()) {
+            return false;
+        }
+        // A dump orders routines by name, so the overloads that follow a body are complete only after the last.
+        boolean isRestoringOverloads = context.isRestore()
+                && oldCatalog.getRoutines(create.name(), context.searchPath).stream()
+                        .anyMatch(overload -> overload.oid() >= old.owner().oid());
+        return isRestoringOverloads
+                || StandardBodies.listCalledNames(old.getText()).stream()
+                        .anyMatch(
+                                name -> oldCatalog.getRoutines(name, List.of()).isEmpty()
+                                        && !catalog.getRoutines(name, List.of()).isEmpty());
     }
 
     /** Returns whether statement drops, with CASCADE, a column that old uses. */

@@ -81,6 +81,54 @@ class StoredNamesTest {
     }
 
     @Test
+    void bodyCallsALaterRoutineWithTheNameOfABuiltInFunction() {
+        database.executeScript("""
+                CREATE FUNCTION get_code(code varchar) RETURNS text RETURN public.reverse(code) || reverse(code);
+                CREATE FUNCTION public.reverse(code varchar) RETURNS text RETURN 'own '""");
+        assertThat(database.query("SELECT get_code('xyz')")).containsExactly("own zyx");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"date", "max", "isfinite", "coalesce"})
+    void restoredBodyPassesItsLiteralToALaterRoutine(String name) {
+        database.executeScript("""
+                SET search_path = '';
+                CREATE FUNCTION public.a() RETURNS text RETURN public."%s"('2020-1-2 23:00-11');
+                CREATE FUNCTION public."%<s"(code text) RETURNS text RETURN code""".formatted(name));
+        assertThat(database.query("SELECT public.a()")).containsExactly("2020-1-2 23:00-11");
+    }
+
+    @Test
+    void restoredBodyCallsTheBestOfTheOverloadsThatFollowIt() {
+        database.executeScript("""
+                SET search_path = '';
+                CREATE FUNCTION public.a() RETURNS text RETURN public.f(5);
+                CREATE FUNCTION public.f(value bigint) RETURNS text RETURN 'bigint';
+                CREATE FUNCTION public.f(value boolean) RETURNS text RETURN public.f(5);
+                CREATE FUNCTION public.f(value integer) RETURNS text RETURN 'integer'""");
+        assertThat(database.query("SELECT public.a() || ' ' || public.f(true)")).containsExactly("integer integer");
+    }
+
+    @Test
+    void restoreCannotCaptureACallOfAnEarlierRoutine() {
+        database.executeScript("""
+                CREATE FUNCTION f(value bigint) RETURNS text RETURN 'bigint';
+                CREATE FUNCTION a() RETURNS text RETURN f(5);
+                SET search_path = ''""");
+        assertThatThrownBy(() -> database.execute("CREATE FUNCTION public.f(value integer) RETURNS text RETURN ''"))
+                .hasMessageContaining("would denote another object");
+    }
+
+    @Test
+    void otherRoleCannotReplaceABuiltInFunctionThatABodyCallsWithASchema() {
+        database.executeScript("""
+                CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app;
+                CREATE FUNCTION get_code(code text) RETURNS text RETURN public.reverse(code); SET ROLE app""");
+        assertThatThrownBy(() -> database.execute("CREATE FUNCTION reverse(code text) RETURNS text RETURN ''"))
+                .hasMessageContaining("would denote another object");
+    }
+
+    @Test
     void defaultDependsOnTheTableInItsUncastLiteral() {
         database.executeScript(
                 "CREATE TABLE orders (id int); CREATE TABLE comments (subject regclass DEFAULT 'orders', note text DEFAULT '\"a b')");
