@@ -8,11 +8,14 @@ Symptom: `date('2020-01-02 23:00-11')` gave 3 January in UTC. PostgreSQL gives 2
 
 Cause: The literal was read as a `timestamptz`. PostgreSQL takes such a call for a cast of the literal.
 
-Fix: So does a statement, and a new definition stores only the literal's date. Shared plans keep it a literal.
+Fix: So does a statement, and a new definition stores only the literal's date. Shared plans keep it a literal. From cluster version 4, stored
+text reads the literal as a date too. Release 0.2.0 stored it with its creator's offset, as in `date('2020-01-02 00:00:00+09')`, and refused
+it in an index or a generated column, so no stored key changes.
 
 Failed attempts: none.
 
-Cost: Statements that differ in that literal share no plan, and are not replayed until the upgrade is finalized. Stored text still
-reads a `timestamptz`. That matters in existing definitions, and for a day that the session's time zone skipped. Write `'...'::date` there.
+Cost: Statements that differ in that literal share no plan, and are not replayed until the upgrade is finalized. Until then, existing definitions
+read a `timestamptz`. If the literal had an offset of its own, 0.2.0 stored its time in the creator's time zone, which can be on another
+day. The original is lost, so define such an object again.
 
-Test: `query_forms.sql` in `ScriptedComparisonTest`.
+Test: `query_forms.sql` in `ScriptedComparisonTest`, and `EarlierDefinitionsTest`.

@@ -1,19 +1,20 @@
-# NULLIF in a definition returns the wider type of its arguments
+# NULLIF in a table's expression returns the wider type of its arguments
 
 Status: open
 
 Found by the independent test of clients at 93666bfc.
 
-Symptom: In a view, a table's expressions, a `RETURN` or `BEGIN ATOMIC` body, CREATE TABLE AS and the arguments of CALL, `nullif` of a `date`,
-`timestamp` or `real` and a wider type has the wider type. In any statement, a computed `timestamp` that is compared with a `timestamptz` moves
-forward if the session's time zone skips it. Cast the second argument to the type of the first.
+Symptom: `nullif` of a `date` or `timestamp` and a wider type has the wider type in a default, a check, a generated column, an index and a
+trigger's condition. The same holds in a view that was created before 0.3.0, and where `nullif` is an item of a view's FROM. It shows in a cast
+to text and in arithmetic. Cast the second argument to the type of the first.
 
-Cause: The comparison casts both arguments to the wider type.
+Cause: The comparison casts both arguments to the wider type. Stored text has no version, so a change of its type would break existing
+views and indexes.
 
-Fix: Only [in queries and modifications](bug-nullif-widens-type.md). Stored text has no version, so a change of its type would break existing
-views and indexes. A fix has to write a cast into new definitions.
+Fix: Only [in statements, bodies and new views](bug-nullif-widens-type.md).
 
-Failed attempts: none.
+Failed attempts: The cast that a new view stores is unsafe in a check or an index, and was not written there. Unlike a view's columns, theirs can
+change their type. After a change from `date` to `timestamp`, the cast would silently drop the time of day.
 
 Cost: none.
 

@@ -4,15 +4,17 @@ Status: fixed
 
 Found by the independent test of clients at 93666bfc.
 
-Symptom: `nullif(day, now())` gave a `timestamptz`, and `nullif(level, 0)` of a `real` a `double precision`. PostgreSQL keeps the first type.
+Symptom: `nullif(day, now())` gave a `timestamptz`. PostgreSQL keeps the first type.
 
 Cause: The comparison casts both arguments to the wider type, and only integers kept their own.
 
-Fix: In a query or a modification, a `date`, `timestamp` or `real` keeps its type too.
+Fix: In a statement, a routine's body, CREATE TABLE AS and the arguments of CALL, a `date` or `timestamp` keeps its type too (`NullIfBinder`).
+The stored text of a view keeps the wider type, so CREATE VIEW writes a cast into it (`NullIfCasts`).
 
-Failed attempts: none.
+Failed attempts: The first fix covered only queries and modifications, and [no longer matched indexes](bug-nullif-misses-its-index.md). It cast a
+computed `timestamp` back from `timestamptz`, which moved a time that the session's time zone skips.
 
-Cost: Such statements are not replayed until the upgrade is finalized, and no longer match an index on that expression, even in ON CONFLICT.
-[Definitions](bug-nullif-widens-type-in-definitions.md) keep the wider type.
+Cost: Such statements are not replayed until the upgrade is finalized. An earlier view gets the narrower type when it is restored from a dump, and
+CREATE OR REPLACE with its old text fails with 42P16. [Some definitions](bug-nullif-widens-type-in-definitions.md) keep the wider type.
 
-Test: `query_forms.sql` in `ScriptedComparisonTest`.
+Test: `query_forms.sql` in `ScriptedComparisonTest`, and `NullIfTest`.

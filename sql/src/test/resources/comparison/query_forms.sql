@@ -90,3 +90,19 @@ insert into readings values ('2024-01-31', '2024-01-31 00:00', 0.1), ('2024-02-0
 select nullif(day, now()), nullif(day, taken_at), nullif(taken_at, now()), nullif(level, 0), nullif(day + 1, now()) from readings order by day
 select nullif(day, taken_at), nullif(max(taken_at), now()), nullif(sum(level), 0.5) from readings group by nullif(day, taken_at) order by 1
 select nullif(day, taken_at) from readings where nullif(day, taken_at) = '2024-02-01 08:00'
+create table visits (day date, starts_at timestamp default '2024-01-01', hit_count int default 1)
+create unique index on visits (nullif(day, starts_at)) where nullif(day, starts_at) is not null
+insert into visits values ('2024-01-31')
+insert into visits values ('2024-01-31') on conflict (nullif(day, starts_at)) where nullif(day, starts_at) is not null do update set hit_count = 2 returning nullif(day, starts_at), hit_count
+create function add_visit() returns text language sql begin atomic insert into visits values ('2024-01-31') on conflict (nullif(day, starts_at)) where nullif(day, starts_at) is not null do update set hit_count = 3 returning nullif(day, starts_at)::text; end
+select add_visit()
+create function get_next_day(day date) returns date language sql return nullif(day, now()) + 1
+select get_next_day('2024-01-31')
+create procedure format_day(day date, inout label text) language sql as 'select day::text'
+call format_day(nullif(date '2024-01-31', now()), null)
+create view known_readings as select nullif(day, now()), nullif(nullif(day, taken_at), now())+1 as next_day, nullif(day,taken_at)as day, nullif(taken_at, now())::date as taken_on from readings
+select * from known_readings order by 1
+create view daily_readings as select nullif(day, taken_at), nullif(max(day), now()) as last_day, (select nullif(day, starts_at) from visits) as visited_on from readings group by nullif(day, taken_at)::date order by nullif(day, taken_at)
+select * from daily_readings
+alter table readings rename day to taken_on
+select day from known_readings order by 1

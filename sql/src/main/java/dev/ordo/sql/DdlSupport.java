@@ -100,8 +100,8 @@ public interface DdlSupport {
     /** Returns the catalog as it is stored, in which the types of all objects have the current enum labels. */
     Catalog loadCatalog();
 
-    /** Binds query without running it. */
-    QueryDescription describeQuery(Catalog catalog, Query query);
+    /** Binds query without running it. If isStored, it has the types of a view's stored text. */
+    QueryDescription describeQuery(Catalog catalog, Query query, boolean isStored);
 
     /** Runs query and passes its rows to consumer. */
     void runQuery(Catalog catalog, Query query, Consumer<@Nullable Object[]> consumer);

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param implicitInsertColumns the columns that each INSERT without a column list fills, by the offset of its table
  * @param parameterReferences the form with {@code $n} of each name that denotes a parameter or its field
  * @param castEnumOids the enum types that are cast to or from text, so that the result depends on their labels
+ * @param narrowNullIfTypes the type of each NULLIF that would have a wider one in the stored text of a view
  */
 public record ResolvedNames(
         List<Object> targets,
@@ -41,6 +42,7 @@ public record ResolvedNames(
         Map<Integer, List<String>> implicitInsertColumns,
         Map<Integer, String> parameterReferences,
         List<AliasedField> aliasedFields,
+        Map<Integer, SqlType> narrowNullIfTypes,
         DdlSupport.QueryDescription description) {
     /** A call of name. routineOid is 0 for a built-in function. */
     public record CallTarget(QualifiedName name, int routineOid) {}

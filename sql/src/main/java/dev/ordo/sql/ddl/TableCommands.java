@@ -103,7 +103,8 @@ final class TableCommands {
                 schema,
                 statement.name().name(),
                 ViewCommands.createColumns(
-                        context.support.describeQuery(queryCatalog, statement.query()), statement.columnNames()));
+                        context.support.describeQuery(queryCatalog, statement.query(), false),
+                        statement.columnNames()));
         if (!statement.withData()) {
             return DdlExecutor.getCommandTag(statement);
         }

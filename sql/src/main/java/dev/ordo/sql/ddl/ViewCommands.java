@@ -52,7 +52,8 @@ final class ViewCommands {
     void createView(DdlStatement.CreateView statement) {
         Schema schema = context.getCreationSchema(statement.name());
         String name = statement.name().name();
-        String queryText = AliasedFields.rewriteNewText(statement.queryText(), null, context);
+        String queryText =
+                NullIfCasts.addCasts(AliasedFields.rewriteNewText(statement.queryText(), null, context), context);
         Query query = Parser.parseQuery(queryText);
         if (!SyntaxTrees.findAll(query, DmlStatement.class).stream().allMatch(Query.class::isInstance)) {
             throw new SqlException(
@@ -78,7 +79,7 @@ final class ViewCommands {
     /** Binds a query whose source positions do not refer to the statement's text. */
     private QueryDescription describe(Query query) {
         try {
-            return context.support.describeQuery(context.getCatalog(), query);
+            return context.support.describeQuery(context.getCatalog(), query, true);
         } catch (SqlException e) {
             throw e.withPosition(0);
         }

@@ -119,14 +119,13 @@ final class DdlServices implements DdlSupport {
     }
 
     @Override
-    public QueryDescription describeQuery(Catalog catalog, Query query) {
-        return createPlanner(catalog).describeQuery(query);
+    public QueryDescription describeQuery(Catalog catalog, Query query, boolean isStored) {
+        return createPlanner(catalog).describeQuery(query, isStored);
     }
 
     @Override
     public void runQuery(Catalog catalog, Query query, Consumer<@Nullable Object[]> consumer) {
-        try (StatementResult result =
-                createPlanner(catalog).planDescribedQuery(query).execute(new Object[0], execution)) {
+        try (StatementResult result = createPlanner(catalog).planDml(query).execute(new Object[0], execution)) {
             for (@Nullable Object[] row = result.nextRow(); row != null; row = result.nextRow()) {
                 consumer.accept(row);
             }

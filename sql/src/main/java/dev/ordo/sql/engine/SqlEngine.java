@@ -106,7 +106,7 @@ public final class SqlEngine {
             ExecutionContext context) {
         Execution execution = createExecution(transaction, context);
         StatementPlan plan = statement.getStatement() instanceof DdlStatement.CreateTableAs create
-                ? createPlanner(execution).planDescribedQuery(create.query())
+                ? createPlanner(execution).planDml(create.query())
                 : ((CachedStatement) statement).getPlan(execution);
         return plan.bindRowFilter(parameters, execution);
     }

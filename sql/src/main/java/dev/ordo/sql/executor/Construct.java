@@ -181,6 +181,16 @@ public final class Construct extends Scalar {
         });
     }
 
+    /** Creates NULLIF with the type of first, which cast converts to the type of the first operand of equality. */
+    public static Scalar createNullIf(Scalar first, Cast cast, Call equality) {
+        return create("NULLIF", first.getType(), List.of(first, equality.getOperand(1)), (operands, frame) -> {
+            @Nullable Object[] values = frame.evaluateAll(operands);
+            Object value = values[0];
+            values[0] = value == null ? null : cast.apply(value, frame.execution);
+            return Boolean.TRUE.equals(equality.apply(frame.execution, values)) ? null : value;
+        });
+    }
+
     /** Creates {@code (a, b) < (c, d)} or the like from the comparisons {@code a < c} and {@code b < d}. */
     public static Scalar createRowComparison(String operator, List<Call> comparisons, List<Call> equalities) {
         return new Construct(Kind.ROW_COMPARISON, operator, Types.BOOL, List.copyOf(comparisons), (operands, frame) -> {

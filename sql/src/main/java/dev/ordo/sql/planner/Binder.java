@@ -125,8 +125,10 @@ final class Binder {
     /** Whether the statement is the query of a new or stored view. */
     boolean isViewQuery;
 
-    /** Whether the statement must have the result types that its text has in a view. */
+    /** Whether the statement's text must have the types that it has when it is stored in a view or table. */
     boolean usesDefinitionTypes;
+
+    final NullIfBinder nullIfs = new NullIfBinder(this);
 
     /** Whether DDL has just received the statement, which it binds for a description and has not stored yet. */
     boolean isNewDefinition;
@@ -189,6 +191,7 @@ final class Binder {
     /** Returns what the names in statement denote, whatever the privileges are. */
     ResolvedNames resolveNames(DmlStatement statement) {
         isViewQuery = true;
+        usesDefinitionTypes = variables == null && !isNewDefinition;
         NameRecorder recorder = startRecordingNames();
         return recorder.createResult(queries.bindStatement(statement, Scope.EMPTY, true)
                 .resolveUnknowns(this)

@@ -141,35 +141,20 @@ final class FunctionBinder {
         }
         if (argumentCount == 2 && name.equals("nullif")) {
             List<Scalar> values = expressions.bindAll(call.arguments());
-            Call equality = coercions.createOperator("=", values.get(0), values.get(1));
-            SqlType type = values.getFirst().getType();
-            // PostgreSQL compares integers of different sizes without a cast, so the result keeps its size.
-            boolean isKept = type.kind() == TypeKind.INTEGER
-                    && equality.getOperand(0).getType().kind() == TypeKind.INTEGER;
-            Scalar result = Construct.createNullIf(
-                    isKept ? type : equality.getOperand(0).getType(), equality);
-            // The same holds for dates and floats. A definition keeps the wider type, which its stored text gives.
-            if (!(type.isSameAs(Types.DATE) || type.isSameAs(Types.TIMESTAMP) || type.isSameAs(Types.FLOAT4))
-                    || type.isSameAs(result.getType())
-                    || binder.outermostStatement == null
-                    || binder.usesDefinitionTypes
-                    || !binder.refusesConstruct("NULLIF of two types")) {
-                return result;
-            }
-            // A cast back from timestamptz would move a local time that a change to daylight saving time skips.
-            Scalar first = values.getFirst();
-            return first instanceof Scalar.Slot || first instanceof Scalar.Constant || first instanceof Scalar.Parameter
-                    ? Construct.createCase(type, List.of(equality, new Scalar.Constant(type, null), first))
-                    : coercions.coerce(result, type, CastContext.EXPLICIT);
+            return binder.nullIfs.bindCall(call, values.get(0), values.get(1));
         }
         if (WindowBinder.isWindowFunction(name)) {
             throw Binder.createError(SqlState.WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", name);
         }
-        // Stored text reads that literal as a timestamptz, whose date in the session's time zone can be another.
+        // Below cluster version 4, stored text reads that literal as a timestamptz, whose date depends on the time
+        // zone.
+        // So does the recording of names, which must find the call in order to qualify it.
         if (argumentCount == 1
                 && name.equals("date")
                 && call.arguments().getFirst() instanceof Expression.StringLiteral literal) {
-            if (binder.refusesConstruct("the date of a literal")) {
+            if (binder.refusesConstruct("the date of a literal")
+                    || (binder.findNameRecorder().isEmpty()
+                            && binder.environment.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION)) {
                 return coercions.coerce(expressions.bind(literal), Types.DATE, CastContext.EXPLICIT);
             }
             if (binder.isInStatementText()) {

@@ -71,6 +71,8 @@ final class IndexPath {
             }
             BitSet unreferencedSlots = Source.subtract(source.outputs, binder.referencedSlots);
             keys.forEach(key -> keyExpressions.add(TableCompiler.bindKey(binder, source, key)));
+            List<Scalar> widenedFilters = binder.nullIfs.widenFilters(request.filters());
+            residual.addAll(widenedFilters);
             if (index.predicate() != null) {
                 matchPredicate(TableCompiler.bindCondition(binder, source, index.predicate()));
             }
@@ -79,6 +81,9 @@ final class IndexPath {
                 binder.referencedSlots.andNot(unreferencedSlots);
             }
             matchKeys();
+            // The original filters remain, so an equivalent is only needed to bound the key ranges.
+            residual.removeIf(filter ->
+                    widenedFilters.contains(filter) && !request.filters().contains(filter));
         }
     }
 
@@ -97,8 +102,9 @@ final class IndexPath {
     }
 
     private void matchPredicate(Scalar predicate) {
+        List<Scalar> filters = List.copyOf(residual);
         for (Scalar required : Source.splitConjuncts(predicate)) {
-            isPredicateImplied &= request.filters().stream().anyMatch(filter -> Implications.implies(filter, required));
+            isPredicateImplied &= filters.stream().anyMatch(filter -> Implications.implies(filter, required));
             residual.remove(required);
         }
         rowCount *= 0.2;
@@ -344,7 +350,8 @@ final class IndexPath {
                                 : !layout.getClusteredKeys().isEmpty());
             }
             Index.Key key = keys.get(keyIndex);
-            if (!isKey(ordering.expression(), keyIndex)
+            if (!(isKey(ordering.expression(), keyIndex)
+                            || isKey(binder.nullIfs.widenSortKey(ordering.expression()), keyIndex))
                     || (key.descending() != ordering.isDescending()) != isReverse
                     || (isNullable(keyIndex) && (key.nullsFirst() != ordering.isNullsFirst()) != isReverse)) {
                 return false;

@@ -371,6 +371,8 @@ final class ModificationBinder {
         Source.TableRows targetRows = new Source.TableRows(table, rows.alias, binder);
         Variables variables = binder.variables;
         binder.variables = null;
+        boolean usedDefinitionTypes = binder.usesDefinitionTypes;
+        binder.usesDefinitionTypes = true; // The target repeats the text of an index.
         ExpressionBinder expressions = new ExpressionBinder(
                 binder,
                 new Scope(null, List.of(new Scope.RangeVariable(rows.alias, targetRows.columns)), targetRows.columns),
@@ -378,6 +380,7 @@ final class ModificationBinder {
         Set<Scalar> keys = new HashSet<>(expressions.bindAll(clause.targets()));
         List<Scalar> known = expressions.bindConjuncts(clause.targetPredicate());
         binder.variables = variables;
+        binder.usesDefinitionTypes = usedDefinitionTypes;
         List<IndexLayout> arbiters = uniqueIndexes.stream()
                 .filter(layout -> isArbiter(layout.getIndex(), targetRows, keys, known))
                 .toList();

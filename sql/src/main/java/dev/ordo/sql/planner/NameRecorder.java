@@ -63,6 +63,7 @@ final class NameRecorder {
     private final Map<Integer, List<String>> implicitInsertColumns = new TreeMap<>();
     private final Map<Integer, String> parameterReferences = new TreeMap<>();
     private final List<ResolvedNames.AliasedField> aliasedFields = new ArrayList<>();
+    private final Map<Integer, SqlType> narrowNullIfTypes = new TreeMap<>();
     private final List<FromItem> items = new ArrayList<>();
     private final Set<Integer> castEnumOids = new HashSet<>();
 
@@ -97,6 +98,7 @@ final class NameRecorder {
                 implicitInsertColumns,
                 parameterReferences,
                 aliasedFields,
+                narrowNullIfTypes,
                 binder.describeQuery(resultColumns));
     }
 
@@ -257,6 +259,10 @@ final class NameRecorder {
         } else {
             function.argumentTypes().forEach(type -> recordCast(type, function.returnType()));
         }
+    }
+
+    void recordNarrowNullIf(Expression.FunctionCall call, SqlType type) {
+        narrowNullIfTypes.put(call.name().position().offset(), type);
     }
 
     void recordOperator(String symbol, ResolvedFunction function) {

@@ -94,12 +94,6 @@ public final class StatementPlanner {
         return createPlan(query, statement instanceof Query || !query.columns().isEmpty(), tagPrefix);
     }
 
-    /** Plans the query of CREATE TABLE AS, with the column types of {@link #describeQuery}. */
-    public DmlPlan planDescribedQuery(Query query) {
-        binder.usesDefinitionTypes = true;
-        return planDml(query);
-    }
-
     /** Returns whether the statement comes from a client rather than from a routine. */
     public boolean isTopLevel() {
         return isTopLevel;
@@ -206,8 +200,9 @@ public final class StatementPlanner {
                 binder.finishPlanning());
     }
 
-    /** Binds the query of a view. */
-    public DdlSupport.QueryDescription describeQuery(Query query) {
+    /** Binds the query of a view if isStored, and otherwise that of CREATE TABLE AS. */
+    public DdlSupport.QueryDescription describeQuery(Query query, boolean isStored) {
+        binder.usesDefinitionTypes = isStored;
         binder.isViewQuery = true;
         binder.isNewDefinition = true;
         BoundQuery bound = binder.queries.bindQuery(query, Scope.EMPTY).resolveUnknowns(binder);

@@ -142,6 +142,7 @@ public final class TableCompiler {
             Expression expression,
             DdlSupport.ExpressionKind kind,
             @Nullable SqlType targetType) {
+        binder.usesDefinitionTypes = true;
         if (table != null && kind == DdlSupport.ExpressionKind.TRIGGER_CONDITION) {
             binder.variables = TriggerCompiler.createVariables(table);
         }

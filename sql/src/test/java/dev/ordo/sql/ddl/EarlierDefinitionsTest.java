@@ -40,6 +40,33 @@ class EarlierDefinitionsTest {
         assertThat(database.query("SELECT * FROM seats")).containsExactly("7");
     }
 
+    /** Release 0.2.0 stores date('2020-01-02') in this form, if the session's time zone is Asia/Tokyo. */
+    @Test
+    void storedDateOfALiteralIgnoresTheTimeZoneFromClusterVersion4() {
+        String expression = "date('2020-01-02 00:00:00+09')";
+        database.executeScript("""
+                CREATE VIEW season AS SELECT current_date AS day; CREATE TABLE trips (id int, day date DEFAULT current_date)""");
+        editObject(View.class, view -> view.withQueryText("SELECT " + expression + " AS day"));
+        editObject(Table.class, table -> table.mapExpressions(_ -> Parser.parseExpression(expression)));
+        String insert = "INSERT INTO trips VALUES (1) RETURNING day";
+
+        database.setClusterVersion(3);
+        assertThat(database.query("SELECT day FROM season")).containsExactly("2020-01-01");
+        assertThat(database.query(insert)).containsExactly("2020-01-01");
+
+        database.setClusterVersion(4);
+        assertThat(database.query("SELECT day FROM season")).containsExactly("2020-01-02");
+        assertThat(database.query(insert)).containsExactly("2020-01-02");
+    }
+
+    @Test
+    void storedNullIfKeepsTheWiderType() {
+        database.execute("CREATE VIEW days AS SELECT localtimestamp AS day");
+        editObject(View.class, view -> view.withQueryText("SELECT nullif(date '2024-01-31', localtimestamp) AS day"));
+
+        assertThat(database.query("SELECT day FROM days")).containsExactly("2024-01-31 00:00:00");
+    }
+
     @Test
     void viewSelectsAFieldByItsColumnAlias() {
         database.executeScript("""

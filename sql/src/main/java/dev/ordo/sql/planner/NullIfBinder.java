@@ -1,0 +1,104 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.executor.Call;
+import dev.ordo.sql.executor.Construct;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.type.CastContext;
+import dev.ordo.sql.type.Casts;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.ValueContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the NULLIF expressions of one statement. If a date or timestamp is compared with a wider type, NULLIF has two
+ * forms. The narrow form has the type of the first argument, as in PostgreSQL. The wide form has the type of the comparison:
+ * earlier releases had no other, so the stored text of a view or table keeps it.
+ */
+final class NullIfBinder {
+    private final Binder binder;
+    private final Map<Scalar, Scalar> wideFormsByNarrowForm = new HashMap<>();
+    private final Map<Scalar, Scalar> narrowFormsByWideForm = new HashMap<>();
+
+    NullIfBinder(Binder binder) {
+        this.binder = binder;
+    }
+
+    Scalar bindCall(Expression.FunctionCall call, Scalar first, Scalar second) {
+        Call equality = binder.coercions.createOperator("=", first, second);
+        SqlType type = first.getType();
+        SqlType comparedType = equality.getOperand(0).getType();
+        // PostgreSQL compares integers of different sizes without a cast, so the result keeps its size.
+        boolean isKept = type.kind() == TypeKind.INTEGER && comparedType.kind() == TypeKind.INTEGER;
+        Scalar wideForm = Construct.createNullIf(isKept ? type : comparedType, equality);
+        if (Stream.of(Types.DATE, Types.TIMESTAMP).noneMatch(type::isSameAs) || type.isSameAs(comparedType)) {
+            return wideForm;
+        }
+        // A cast back from timestamptz would move a local time that the session's time zone skips.
+        Scalar localForm = comparedType.isSameAs(Types.TIMESTAMPTZ)
+                ? Construct.createNullIf(first, Casts.resolve(type, comparedType, CastContext.IMPLICIT), equality)
+                : null;
+        if (!binder.isInStatementText()
+                || binder.usesDefinitionTypes
+                || binder.usesOldBehavior("NULLIF of two types")) {
+            if (localForm != null && binder.environment.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+                narrowFormsByWideForm.put(wideForm, localForm);
+            }
+            return wideForm;
+        }
+        binder.findNameRecorder().ifPresent(recorder -> recorder.recordNarrowNullIf(call, type));
+        if (localForm != null) {
+            return localForm;
+        }
+        Scalar narrowForm = binder.coercions.coerce(wideForm, type, CastContext.EXPLICIT);
+        wideFormsByNarrowForm.put(narrowForm, wideForm);
+        return narrowForm;
+    }
+
+    /** Returns the narrow form of operand if a cast to targetType would change its value, and otherwise operand. */
+    Scalar prepareCastOperand(Scalar operand, SqlType targetType) {
+        Scalar narrowForm = narrowFormsByWideForm.get(operand);
+        return narrowForm != null && narrowForm.getType().isSameAs(targetType) ? narrowForm : operand;
+    }
+
+    /** Returns the wide form of expression, which has the same order, or expression if it has none. */
+    Scalar widenSortKey(Scalar expression) {
+        return wideFormsByNarrowForm.getOrDefault(expression, expression);
+    }
+
+    /** Returns the wide form of expression, a narrow form that may be cast to a wider type, or null. */
+    private @Nullable Scalar findWideForm(Scalar expression) {
+        boolean isWideningCast = expression instanceof Construct cast
+                && Stream.of(Types.TIMESTAMP, Types.TIMESTAMPTZ)
+                        .anyMatch(type -> cast.getName().equals("::" + type));
+        return wideFormsByNarrowForm.get(isWideningCast ? expression.getOperand(0) : expression);
+    }
+
+    /** Returns an equivalent of each of filters that compares or tests a narrow form, with the wide form that an index has. */
+    List<Scalar> widenFilters(List<Scalar> filters) {
+        List<Scalar> widened = new ArrayList<>();
+        for (Scalar filter : wideFormsByNarrowForm.isEmpty() ? List.<Scalar>of() : filters) {
+            Comparison comparison = Comparison.find(filter, operand -> findWideForm(operand) != null);
+            boolean isNegated = Construct.hasKind(filter, Construct.Kind.IS_NOT_NULL);
+            Scalar wideForm = comparison != null
+                    ? findWideForm(comparison.subject())
+                    : isNegated || Construct.hasKind(filter, Construct.Kind.IS_NULL)
+                            ? findWideForm(filter.getOperand(0))
+                            : null;
+            if (wideForm != null) {
+                widened.add(
+                        comparison != null
+                                ? binder.coercions.createOperator(comparison.operator(), wideForm, comparison.value())
+                                : Construct.createNullTest(wideForm, isNegated));
+            }
+        }
+        return widened;
+    }
+}
