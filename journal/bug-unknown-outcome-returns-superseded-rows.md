@@ -10,7 +10,7 @@ then 40003. Both request ids resolved as `committed`, and one client's true seat
 Cause: a failed commit removed only the last response of an implicit transaction. The other held results were sent, but the commit had
 declared them replaceable.
 
-Fix: an unknown outcome removes the output from the first held result on, and drops the statements whose ParseComplete it removes.
+Fix: an unknown outcome removes the output from the first held result on. [A retracted Parse](bug-retracted-parse-breaks-connection.md) may be repeated.
 A definite abort still follows the earlier results, as in PostgreSQL.
 
 Failed attempts: none.

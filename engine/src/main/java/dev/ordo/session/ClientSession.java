@@ -8,6 +8,7 @@ import dev.ordo.sql.codec.WireFormat;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TextFormat;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.ParameterLabels;
@@ -149,14 +150,16 @@ public final class ClientSession implements AutoCloseable {
         start(false, mode -> {
             PreparedStatement statement = objects.getStatement(statementName);
             block.checkNotFailed(statement.command());
-            Catalog catalog = null;
-            if (ParameterLabels.hasEnum(statement.parameterTypes())) {
+            boolean hasEnum = ParameterLabels.hasEnum(statement.parameterTypes());
+            // Decoding such a parameter reads the catalog.
+            if (hasEnum
+                    || statement.parameterTypes().stream().anyMatch(type -> TextFormat.isRegType(type.scalarType()))) {
                 Suspension pending = block.awaitSite();
                 if (pending != null) {
                     return pending;
                 }
-                catalog = block.refreshCatalog(mode);
             }
+            Catalog catalog = hasEnum ? block.refreshCatalog(mode) : null;
             @Nullable
             Object[] values = decodeParameters(statement.parameterTypes(), parameterFormats, parameters, catalog, mode);
             if (catalog != null) {
@@ -267,6 +270,7 @@ public final class ClientSession implements AutoCloseable {
     public void closeStatement(String statementName) {
         start(false, _ -> {
             objects.removeStatement(statementName);
+            block.heldResults.recordClose(statementName);
             block.heldResults.writeCloseComplete();
             return null;
         });

@@ -1,5 +1,6 @@
 package dev.ordo.session;
 
+import dev.ordo.session.settings.SessionSettings;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -22,21 +23,27 @@ final class HeldResults {
             long descriptionStart,
             long maxRowCount,
             long start,
-            long end) {}
+            long end,
+            SessionSettings.Checkpoint settings) {}
 
     private final ResponseWriter writer;
     private final SessionObjects objects;
+    private final SessionSettings settings;
     private final List<Entry> entries = new ArrayList<>();
 
-    /** The named statements whose ParseComplete follows the first entry. */
+    /** The statements whose ParseComplete follows the first entry. */
     private final Set<String> laterStatementNames = new HashSet<>();
+
+    /** The statements whose CloseComplete follows the first entry. */
+    private final Set<String> closedStatementNames = new HashSet<>();
 
     private long lastResponseStart;
     private long lastResponseEnd = -1;
 
-    HeldResults(ResponseWriter writer, SessionObjects objects) {
+    HeldResults(ResponseWriter writer, SessionObjects objects, SessionSettings settings) {
         this.writer = writer;
         this.objects = objects;
+        this.settings = settings;
     }
 
     /** Records that the output from {@code start} on is the response of {@code portal}, which has completed. */
@@ -51,27 +58,44 @@ final class HeldResults {
                     portal.descriptionStart,
                     maxRowCount,
                     start,
-                    lastResponseEnd));
+                    lastResponseEnd,
+                    settings.createCheckpoint()));
         }
     }
 
     void clear() {
         entries.clear();
         laterStatementNames.clear();
+        closedStatementNames.clear();
         lastResponseEnd = -1;
     }
 
     void recordParse(String statementName) {
-        if (!entries.isEmpty() && !statementName.isEmpty()) {
+        if (!entries.isEmpty()) {
             laterStatementNames.add(statementName);
         }
     }
 
-    /** Removes the output from the first held result on, as if its statement had failed and each later Parse were skipped. */
+    void recordClose(String statementName) {
+        if (!entries.isEmpty()) {
+            closedStatementNames.add(statementName);
+        }
+    }
+
+    /**
+     * Removes the output from the first held result on, as if its statement had failed. The client may count a later Parse as done
+     * or as skipped, so its statement can be bound or parsed again, unless the client could expect an earlier text under its name.
+     */
     void retractAllResults() {
         if (!entries.isEmpty()) {
             writer.truncate(entries.getFirst().start());
-            laterStatementNames.forEach(objects::removeStatement);
+            for (String name : laterStatementNames) {
+                if (name.isEmpty() || closedStatementNames.contains(name)) {
+                    objects.removeStatement(name);
+                } else {
+                    objects.markReplaceable(name);
+                }
+            }
             clear();
         }
     }
@@ -92,13 +116,16 @@ final class HeldResults {
         }
     }
 
-    /** Replaces each result that the commit replayed. */
+    /** Replaces each result that the commit replayed, and formats it with the settings of its statement. */
     void replaceReplayed(ValueContext context, ClientContext client) {
+        SessionSettings.Checkpoint currentSettings = settings.createCheckpoint();
         try {
             replaceEntries(context, client);
         } catch (RuntimeException | StackOverflowError e) {
             retractAllResults(); // The client must not get results that replay has superseded.
             throw e;
+        } finally {
+            settings.restore(currentSettings);
         }
     }
 
@@ -109,6 +136,7 @@ final class HeldResults {
             QueryResult replayed = entry.result().getReplayedResult();
             if (replayed != null) {
                 checkColumnNames(entry, replayed);
+                settings.restore(entry.settings());
                 writer.replace(entry.start(), entry.end(), () -> {
                     replayed.getReplayNotices().forEach(held -> client.sendNotice(held.severity(), held.notice()));
                     writeReplayed(entry, replayed, context);

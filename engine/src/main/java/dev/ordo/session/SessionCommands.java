@@ -129,8 +129,14 @@ final class SessionCommands {
                 || command instanceof SessionStatement.CreateTableAsExecute
                 || command instanceof DeclareCursor
                 || command instanceof SetConstraints
+                || (command instanceof SetVariable set && dependsOnRoles(set))
                 || (command instanceof ShowVariable(String name)
                         && (name == null || Setting.find(name) == Setting.SEQNO));
+    }
+
+    private static boolean dependsOnRoles(SetVariable set) {
+        Setting setting = Setting.find(set.name());
+        return setting == Setting.ROLE || setting == Setting.LOG_MIN_DURATION_STATEMENT;
     }
 
     private static @Nullable Suspension complete(Portal portal, String tag) {
@@ -179,7 +185,14 @@ final class SessionCommands {
     }
 
     private String setVariable(SetVariable set) {
-        context.set(set.name(), set.values().isEmpty() ? null : Identifiers.formatSettingValue(set), set.isLocal());
+        try {
+            context.set(set.name(), set.values().isEmpty() ? null : Identifiers.formatSettingValue(set), set.isLocal());
+        } catch (SqlException e) {
+            if (dependsOnRoles(set)) {
+                block.getTransaction().checkLatestStateReadable(); // The error may stem from an outdated catalog.
+            }
+            throw e;
+        }
         return "SET";
     }
 

@@ -5,8 +5,10 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.transaction.activity.HeapEstimates;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ final class SessionObjects {
 
     private final Map<String, PreparedStatement> statements = new HashMap<>();
     private final Map<String, Portal> namedPortals = new HashMap<>(4);
+    private final Set<String> replaceableNames = new HashSet<>();
     private final SessionMemory memory;
     private long unnamedStatementBytes;
     private @Nullable Portal unnamedPortal;
@@ -35,6 +38,9 @@ final class SessionObjects {
     }
 
     void addStatement(String name, PreparedStatement statement) {
+        if (replaceableNames.contains(name)) {
+            removeStatement(name);
+        }
         if (!name.isEmpty() && statements.containsKey(name)) {
             throw new SqlException(
                     SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"%s\" already exists".formatted(name));
@@ -73,7 +79,15 @@ final class SessionObjects {
         return rows;
     }
 
+    /** Lets the next {@link #addStatement} of name replace its statement. */
+    void markReplaceable(String name) {
+        if (statements.containsKey(name)) {
+            replaceableNames.add(name);
+        }
+    }
+
     void removeStatement(String name) {
+        replaceableNames.remove(name);
         PreparedStatement statement = statements.remove(name);
         if (name.isEmpty()) {
             unnamedStatementBytes = 0;

@@ -102,7 +102,7 @@ final class TransactionBlock {
         this.context = context;
         this.objects = objects;
         this.connection = context.engine.openConnection(context);
-        this.heldResults = new HeldResults(context.writer, objects);
+        this.heldResults = new HeldResults(context.writer, objects, context.settings);
         this.valueContext = new SessionValueContext(context, this);
     }
 

@@ -145,6 +145,35 @@ class HeldResultTest extends ServerFixture {
         assertThat(client.parse("sale", "SHOW ordo.read_mode").sync()).contains("E:42P05");
     }
 
+    /** psycopg counts a statement as prepared once it has sent the Parse. */
+    @Test
+    void unknownOutcomeKeepsARetractedStatementUnlessItsNameHadAnotherText() throws IOException {
+        client.parse("reused", "SHOW TimeZone").sync();
+        server.engine.cutOff();
+        client.pipeline(SELL).parse("later", "SHOW ordo.read_mode");
+        client.add('C', 'S', "reused").parse("reused", "SHOW ordo.read_mode").parse("", "SHOW ordo.read_mode");
+        assertThat(client.sync()).startsWith("1", "2", "E:40003");
+
+        assertThat(client.bind("", "later").execute("", 0).sync()).contains("C:SHOW");
+        assertThat(client.bind("", "reused").sync()).contains("E:26000");
+        assertThat(client.bind("", "").sync()).contains("E:26000");
+        assertThat(client.parse("later", "SHOW TimeZone").sync()).contains("1");
+        assertThat(client.parse("later", "SHOW TimeZone").sync()).contains("E:42P05");
+    }
+
+    @Test
+    void replayedResultIsFormattedWithTheSettingsOfItsStatement() throws IOException {
+        client.pipeline("SET TimeZone = 'Asia/Tokyo'")
+                .pipeline("SET IntervalStyle = iso_8601")
+                .pipeline(SELL + ", timestamptz '2020-01-01 23:30+00', interval '1 day', 0.125::float8")
+                .pipeline("RESET TimeZone")
+                .pipeline("RESET IntervalStyle")
+                .pipeline("SET extra_float_digits = -14");
+        commitConflictAfter(6);
+        assertThat(client.sync()).contains("D:101|2020-01-02 08:30:00+09|P1D|0.125");
+        assertThat(client.queryRows("SELECT interval '1 day', 0.125::float8")).containsExactly("1 day|0.1");
+    }
+
     @Test
     void resultThatJustReachesTheRowLimitStaysHeld() throws IOException {
         client.parse("", SELL).bind("", "").execute("", 1);

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checks that precede a snapshot. */
@@ -17,6 +18,35 @@ class ReadFreshnessTest extends ServerFixture {
         client.parse("read", "TABLE seats").add('H').readUntil("1");
         int barrierCount = server.engine.getBarrierCount();
         assertThat(client.bind("", "read").execute("", 0).sync()).contains("D:1|0");
+        assertThat(server.engine.getBarrierCount()).isEqualTo(barrierCount + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SET ROLE seller", "BEGIN; SET LOCAL ROLE seller", "SET log_min_duration_statement = 9"})
+    void strictSettingThatDependsOnRolesPassesABarrier(String query) throws IOException {
+        client.queryRows("CREATE ROLE seller");
+        client.queryRows("SET ordo.read_mode = strict");
+        int barrierCount = server.engine.getBarrierCount();
+        client.queryRows(query);
+        assertThat(server.engine.getBarrierCount()).isEqualTo(barrierCount + 1);
+    }
+
+    @Test
+    void cutOffSiteDoesNotDenyThatARoleExists() throws IOException {
+        client.queryRows("CREATE ROLE seller");
+        server.engine.cutOff();
+        await().until(() -> !server.engine.getEngine().isCurrent());
+        assertThat(client.query("SET ROLE buyer")).contains("E:57P03");
+        assertThat(client.query("SET ROLE seller")).contains("C:SET");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"regclass, seats", "regclass[], {seats}", "regnamespace, public"})
+    void strictBindOfAnObjectNamePassesABarrier(String type, String name) throws IOException {
+        client.queryRows("SET ordo.read_mode = strict");
+        client.parse("lookup", "SELECT $1::" + type).sync();
+        int barrierCount = server.engine.getBarrierCount();
+        assertThat(client.bind("", "lookup", name).sync()).contains("2");
         assertThat(server.engine.getBarrierCount()).isEqualTo(barrierCount + 1);
     }
 

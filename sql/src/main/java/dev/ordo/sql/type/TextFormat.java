@@ -123,8 +123,9 @@ public final class TextFormat {
         };
     }
 
-    private static boolean isRegType(SqlType type) {
-        return type.name().startsWith("reg");
+    /** Returns whether the text of type is the name of a catalog object. */
+    public static boolean isRegType(SqlType type) {
+        return type.kind() == Types.REGTYPE.kind() && type.name().startsWith("reg");
     }
 
     private static long parseObjectId(SqlType type, String text, ValueContext context) {
