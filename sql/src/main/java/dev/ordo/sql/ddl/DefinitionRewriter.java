@@ -52,7 +52,7 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
     }
 
     /** Gives the functions, row types, regclass values and enum labels of names their full names in catalog. A built-in
-     * function gets its schema if a routine has its name, or, with qualifiesAllCalls, if the call has no schema. */
+     * function gets its schema if a routine has its name, or, with qualifiesAllCalls, if the call names no schema of catalog. */
     static void qualifyNames(TextEditor editor, ResolvedNames names, Catalog catalog, boolean qualifiesAllCalls) {
         for (ResolvedNames.CallTarget call : names.calls()) {
             QualifiedName name = call.name();
@@ -63,7 +63,7 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
                 editor.replaceName(name.position(), Identifiers.quote(catalog.getQualifiedName(routine)));
             } else if (qualifiesAllCalls
                     // A dump can define a body before the routine that it calls with a schema.
-                    ? name.schema() == null
+                    ? name.schema() == null || catalog.findSchema(name.schema()) == null
                     : catalog.getObjects(Routine.class).stream()
                             .anyMatch(routine -> routine.name().equals(name.name()))) {
                 editor.replaceName(name.position(), Identifiers.quote(new QualifiedName("pg_catalog", name.name())));

@@ -120,6 +120,14 @@ class StoredNamesTest {
     }
 
     @Test
+    void bodyKeepsABuiltInFunctionWhenTheSchemaOfItsCallIsRenamed() {
+        database.executeScript("""
+                CREATE SCHEMA extensions; CREATE FUNCTION get_code() RETURNS text RETURN extensions.reverse('xyz');
+                ALTER SCHEMA extensions RENAME TO tools""");
+        assertThat(database.query("SELECT get_code()")).containsExactly("zyx");
+    }
+
+    @Test
     void otherRoleCannotReplaceABuiltInFunctionThatABodyCallsWithASchema() {
         database.executeScript("""
                 CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app;
