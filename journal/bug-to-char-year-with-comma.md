@@ -10,7 +10,7 @@ Cause: The template's grammar had neither, so it read `Y`, a comma and `YYY`, an
 
 Fix: Both behave as in PostgreSQL. `to_date` and `to_timestamp` refuse `Y,YYY` with 0A000.
 
-Failed attempts: none.
+Failed attempts: The first fix also took `Y,yyy` for that element, which the independent test of the fixes found at 98b4f529.
 
 Cost: none. These functions are never replayed.
 

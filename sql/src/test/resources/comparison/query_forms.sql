@@ -106,3 +106,4 @@ create view daily_readings as select nullif(day, taken_at), nullif(max(day), now
 select * from daily_readings
 alter table readings rename day to taken_on
 select day from known_readings order by 1
+select to_char(date '2024-12-30', 'Y,yyy')

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class DateTemplates {
     /** One template element. Keywords are in upper or lower case; names may also be capitalized. */
     static final Pattern ELEMENT = Pattern.compile(
-            "(?<fill>FM|fm)?(?<key>(?i:HH24|HH12|HH|MI|MS|US|SSSSS?|SS|Y,YYY|YYYY|YYY|YY|IYYY|IYY|IY|IW|IDDD|ID|MONTH|MON|MM|DAY|DY|DDD|DD|"
+            "(?<fill>FM|fm)?(?<key>(?i:HH24|HH12|HH|MI|MS|US|SSSSS?|SS|(?-i:Y,YYY|y,yyy)|YYYY|YYY|YY|IYYY|IYY|IY|IW|IDDD|ID|MONTH|MON|MM|DAY|DY|DDD|DD|"
                     + "WW|[AP]M|[AP]\\.M\\.|AD|BC|A\\.D\\.|B\\.C\\.|TZH|TZM|TZ|OF|FF[1-6]|CC|RM|FX|TM|[DQWJYI]))(?:(?<suffix>TH|th)|SP)?|"
                     + "\"(?<quoted>(?:[^\"\\\\]++|\\\\.?)*+)\"?|\\\\\"|.",
             Pattern.DOTALL);
