@@ -113,16 +113,19 @@ class OnlineMigrationTest {
     /** Other sites insert violating rows, into the part of the table that the change covers first. */
     @Test
     void refusesViolatingWritesDuringValidation() throws Exception {
+        String startedMembers =
+                "SELECT conname::text FROM pg_constraint UNION SELECT unnest(object_names) FROM ordo_schema_changes";
         try (Connection connection = createTable("raced", ROW_COUNT)) {
             BackgroundClients.Operation insertViolation = (client, random) -> {
                 try {
                     execute(
                             client,
-                            "INSERT INTO raced SELECT ?, 1, 1 FROM pg_indexes WHERE indexname = 'raced_code_key'",
+                            "INSERT INTO raced SELECT ?, 1, 1 WHERE 'raced_code_key' IN (" + startedMembers + ")",
                             -1 - random.nextInt(1_000_000));
                     execute(
                             client,
-                            "INSERT INTO raced SELECT ?, NULL, -1 FROM pg_constraint WHERE conname = 'raced_amount_check'",
+                            "INSERT INTO raced SELECT ?, NULL, -1 WHERE 'raced_amount_check' IN (" + startedMembers
+                                    + ")",
                             -1 - random.nextInt(1_000_000));
                 } catch (SQLException e) {
                     if (!e.getSQLState().startsWith("23")) {

@@ -53,10 +53,12 @@ class RestoreOrderTest extends ServerFixture {
 
     @Test
     void dumpOmitsTheConstraintsOfAnUnfinishedSchemaChange() throws IOException {
-        String query = "SELECT conname FROM pg_constraint";
+        String query =
+                "SELECT conname FROM pg_constraint UNION ALL SELECT relchecks::text FROM pg_class WHERE relname = 'seats'";
         List<String> expectedNames = client.queryRows(query);
         client.queryRows("SCHEMA CHANGE START ONLINE ALTER TABLE seats ADD CHECK (sold < 0)");
-        assertThat(client.queryRows(query)).hasSize(expectedNames.size() + 1);
+        assertThat(client.queryRows("SELECT unnest(object_names) FROM ordo_schema_changes"))
+                .hasSize(1);
 
         client.queryRows(BEGIN_DUMP);
 

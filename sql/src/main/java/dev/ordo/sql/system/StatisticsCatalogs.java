@@ -2,7 +2,6 @@ package dev.ordo.sql.system;
 
 import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.catalog.TableIndex;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -36,12 +35,7 @@ final class StatisticsCatalogs {
     }
 
     private static SystemRelation createIndexes(int oid, String name) {
-        return RelationBuilder.inPgCatalog(
-                        oid,
-                        name,
-                        catalog -> catalog.getObjects(Table.class).stream()
-                                .flatMap(table -> table.indexes().stream().map(index -> new TableIndex(table, index)))
-                                .toList())
+        return RelationBuilder.inPgCatalog(oid, name, CatalogEntries::listIndexes)
                 .add("relid oid", entry -> entry.table().oid())
                 .add("indexrelid oid", entry -> entry.index().oid())
                 .add("schemaname name", (catalog, entry) -> CatalogEntries.getSchemaName(catalog, entry.table()))

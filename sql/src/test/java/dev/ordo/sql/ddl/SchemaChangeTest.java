@@ -120,6 +120,39 @@ class SchemaChangeTest {
                 .isEmpty();
     }
 
+    /** A migration that finds a member skips its DDL, although the change can still fail. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE t ADD CONSTRAINT added UNIQUE (code)
+            ALTER TABLE t ADD CONSTRAINT added CHECK (code > 0)
+            ALTER TABLE t ADD CONSTRAINT added FOREIGN KEY (code) REFERENCES t
+            CREATE UNIQUE INDEX added ON t (code)
+            """)
+    void catalogsOmitAMemberUntilItsChangeHasFinished(String statement) {
+        String query = """
+                SELECT indexname::text FROM pg_indexes UNION SELECT conname FROM pg_constraint
+                UNION SELECT relname FROM pg_class UNION SELECT indexrelid::regclass::text FROM pg_index
+                UNION SELECT indexrelname FROM pg_stat_user_indexes UNION SELECT to_regclass('added')::text
+                UNION SELECT constraint_name FROM information_schema.table_constraints""";
+        SchemaChangeDriver driver = createDriver(statement);
+        runTransaction(driver);
+
+        assertThat(database.query("SELECT unnest(object_names) FROM ordo_schema_changes"))
+                .containsExactly("added");
+        assertThat(database.query(query)).doesNotContain("added");
+
+        runToEnd(driver);
+        assertThat(database.query(query)).contains("added");
+    }
+
+    @Test
+    void catalogsKeepAConstraintThatIsBeingValidated() {
+        database.execute("ALTER TABLE t ADD CONSTRAINT added CHECK (code > 0) NOT VALID");
+        runTransaction(createDriver("ALTER TABLE t VALIDATE CONSTRAINT added"));
+
+        assertThat(database.query(LIST_MEMBERS)).containsExactly("added", "change", "t_pkey");
+    }
+
     @Test
     void retriesOnlineAndWithSmallerStepsAfterConflicts() {
         database.execute("ALTER TABLE t DROP CONSTRAINT t_pkey");
