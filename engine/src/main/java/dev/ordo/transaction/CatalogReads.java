@@ -23,7 +23,7 @@ final class CatalogReads {
     private final SiteServices site;
     private final RecordingTransaction transaction;
 
-    /** The sequences and row types that it has used, which no storage id stands for. */
+    /** The sequences, tables and row types that it has used. It may have read no key of them. */
     private final Set<Integer> objectOids = new TreeSet<>();
 
     private boolean dependsOnAllObjects;

@@ -69,6 +69,11 @@ class ConflictScopeTest {
             false | SELECT format_staging(NULL) WHERE pg_backend_pid() IS NOT NULL | ALTER TABLE staging ADD price int
             true  | SELECT format_staging(NULL) WHERE pg_backend_pid() IS NOT NULL | ALTER TABLE orders ADD price int
             false | SELECT * FROM create_staging() WHERE pg_backend_pid() IS NOT NULL | ALTER TABLE staging ADD price int
+            false | SELECT s.* FROM (SELECT 1) one LEFT JOIN staging s ON false WHERE pg_backend_pid() IS NOT NULL | ALTER TABLE staging ADD price int
+            false | SELECT json_populate_record((SELECT s FROM staging s LIMIT 0), '{}') | ALTER TABLE staging ADD price int
+            true  | SELECT json_populate_record((SELECT s FROM staging s LIMIT 0), '{}') | ALTER TABLE orders ADD price int
+            false | SELECT convert_id() WHERE pg_backend_pid() IS NOT NULL | ALTER TABLE staging ALTER id TYPE numeric
+            true  | SELECT convert_id() WHERE pg_backend_pid() IS NOT NULL | ALTER TABLE orders ADD price int
             """)
     void receivedResultDependsOnItsEnumLabelsAndRowTypes(boolean commits, String query, String ddl) {
         client.execute("CREATE TYPE state AS ENUM ('new', 'paid')");
@@ -80,6 +85,9 @@ class ConflictScopeTest {
                 CREATE FUNCTION format_staging(staged staging) RETURNS json LANGUAGE plpgsql AS $$
                 BEGIN staged.id := 1; RETURN to_json(staged); END $$""");
         client.execute("CREATE FUNCTION create_staging() RETURNS staging LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'");
+        client.execute("""
+                CREATE FUNCTION convert_id() RETURNS text LANGUAGE plpgsql AS $$
+                DECLARE id staging.id%TYPE := 1.25; BEGIN RETURN id; END $$""");
         client.run("INSERT INTO orders VALUES ('new')");
         cluster.settle();
         client.execute(query);

@@ -35,7 +35,7 @@ public final class CatalogDependencies {
             for (Index index : table.indexes()) {
                 isUsed |= remainingIds.remove(index.storageId());
             }
-            if (isUsed) {
+            if (isUsed && !objectOids.contains(table.oid())) {
                 keys.add(CatalogKeys.encodeObjectKey(table.oid()));
             }
         }

@@ -166,6 +166,7 @@ final class FromBinder {
     BoundFrom bindTable(Table table, FromItem.@Nullable Alias alias) {
         Source.TableRows rows = new Source.TableRows(table, alias == null ? table.name() : alias.name(), binder);
         binder.tableScanCount++;
+        binder.addRowType(table.oid()); // The result depends on its columns even if no key of it is read.
         if (binder.lockableRows != null) {
             binder.lockableRows.keySlots.set(rows.getKeySlot());
             binder.referencedSlots.set(rows.getKeySlot());

@@ -16,6 +16,7 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the parts of PL/pgSQL statements: embedded SQL, assignment targets and types. */
 final class FragmentParser {
@@ -130,7 +131,7 @@ final class FragmentParser {
         if (tokens.accept("%", "type")) {
             String name = parts.removeLast();
             Variable variable = parts.isEmpty() ? Variable.find(compilation.lastVariable, null, name) : null;
-            Column column = parts.isEmpty() ? null : getRelation(parts).findColumn(name);
+            Column column = parts.isEmpty() ? null : findColumn(getRelation(parts), name);
             if (variable == null && column == null) {
                 throw new SqlException(
                         SqlState.UNDEFINED_COLUMN, "\"" + name + "\" in %TYPE is neither a variable nor a column");
@@ -143,6 +144,11 @@ final class FragmentParser {
         return relation != null
                 ? compilation.createRowType(relation)
                 : compilation.catalog.getType(typeName, compilation.searchPath);
+    }
+
+    private @Nullable Column findColumn(Relation relation, String name) {
+        compilation.rowTypeOids.add(relation.oid());
+        return relation.findColumn(name);
     }
 
     private Relation getRelation(List<String> parts) {
