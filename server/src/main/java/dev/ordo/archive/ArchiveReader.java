@@ -97,6 +97,11 @@ final class ArchiveReader implements Closeable {
 
     /** Returns the entry at seqno, which must not be below that of an earlier call. */
     Entry readEntry(long seqno) throws IOException {
+        if (history.hasFork(seqno)) {
+            throw new IOException(
+                    "the archive holds two histories from seqno=%d, because recover-majority was run at two sites. Name only the subdirectories of sites with the history to restore"
+                            .formatted(seqno));
+        }
         while (!segments.isEmpty() && segments.getFirst().seqno() <= seqno) {
             ArchiveSegment segment = segments.removeFirst().segment();
             SegmentCursor replaced = cursorsByDirectory.put(segment.getDirectory(), new SegmentCursor(segment));

@@ -54,6 +54,9 @@ public final class Archiver implements Closeable {
 
     private final long startView;
 
+    /** The generation of the archive's last entry, until the log is known to continue that entry. */
+    private @Nullable Long unverifiedGeneration;
+
     /** Starts to archive. startView is that of log's last entry. progressListener gets the last durable seqno. */
     public Archiver(
             Path archive,
@@ -96,6 +99,7 @@ public final class Archiver implements Closeable {
 
     private void seekArchiveEnd() throws IOException {
         directoryKey = readDirectoryKey();
+        unverifiedGeneration = null;
         List<SegmentHead> heads = SegmentHead.listHeads(
                 directory, error -> LOGGER.error("Cannot read an archive file: {}", error.toString()));
         ArchiveSegment lostSegment = continuity.getLastSegment();
@@ -123,6 +127,46 @@ public final class Archiver implements Closeable {
             // The site has copied its rows after a forced view, which has discarded the archive's last entries.
             nextSeqno = Math.min(nextSeqno, startSeqno + 1);
         }
+        unverifiedGeneration = generation;
+    }
+
+    /**
+     * Returns whether {@link #nextSeqno} is final. The archive can be ahead of a site that has lost entries, and a forced view
+     * then uses their seqnos again.
+     */
+    private boolean verifyNextSeqno() {
+        Long generation = unverifiedGeneration;
+        if (generation == null) {
+            return true;
+        }
+        long seqno = Math.min(nextSeqno, log.getLastSeqno());
+        if (seqno > 0 && hasLaterGeneration(seqno, generation)) {
+            nextSeqno = findLaterGeneration(seqno, generation);
+        } else if (seqno < nextSeqno) {
+            return false;
+        }
+        unverifiedGeneration = null;
+        return true;
+    }
+
+    /** Returns the first retained seqno of a generation after generation. The entry at lastSeqno has one. */
+    private long findLaterGeneration(long lastSeqno, long generation) {
+        long lowSeqno = 1;
+        long highSeqno = lastSeqno;
+        while (lowSeqno < highSeqno) {
+            long middleSeqno = (lowSeqno + highSeqno) >>> 1;
+            if (hasLaterGeneration(middleSeqno, generation)) {
+                highSeqno = middleSeqno;
+            } else {
+                lowSeqno = middleSeqno + 1;
+            }
+        }
+        return highSeqno;
+    }
+
+    private boolean hasLaterGeneration(long seqno, long generation) {
+        List<Entry> entries = log.readEntries(seqno);
+        return entries != null && Entry.getGeneration(entries.getFirst().view()) > generation;
     }
 
     /** After a failed fsync, Linux keeps the pages readable but marks them clean, so only a new write reaches the disk. */
@@ -135,6 +179,9 @@ public final class Archiver implements Closeable {
 
     /** Writes a segment until it is full, entries are missing or the archiver is closed. Creates none without an entry. */
     private void writeSegment() throws IOException {
+        if (!verifyNextSeqno()) {
+            return;
+        }
         List<Entry> entries = log.readEntries(nextSeqno);
         if (entries == null) {
             long lastSeqno = log.getLastSeqno();

@@ -122,6 +122,50 @@ class ArchiveTest {
         assertThat(readViews(30)).isEqualTo(listViews(entries));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {8, 15})
+    void survivorThatIsBehindItsArchiveArchivesTheForcedView(int startSeqno) throws IOException {
+        writeSegment(1, createEntries(1, 17, 0));
+        writeSegment(1, createEntries(18, 40, 0));
+        List<Entry> entries = createEntries(1, 50, 11);
+        AppliedLog log = createLog(entries, startSeqno);
+        try (Archiver _ = startArchiver(log, entries.get(startSeqno - 1).view())) {
+            log.appendEntries(entries.subList(startSeqno, 30));
+            waitForArchivedSeqno(30);
+        }
+        try (Archiver _ = startArchiver(log, FORCED_VIEW)) {
+            log.appendEntries(entries.subList(30, 50));
+            waitForArchivedSeqno(50);
+        }
+        assertThat(readViews(50)).isEqualTo(listViews(entries));
+    }
+
+    @Test
+    void findsAForcedViewThatStartsASegment() throws IOException {
+        writeSegment(1, createEntries(1, 10, 0));
+        writeSegment(1, createEntries(11, 20, 11));
+        writeSegment(1, createEntries(21, 30, 11));
+        assertThat(readViews(30)).isEqualTo(listViews(createEntries(1, 30, 11)));
+    }
+
+    @Test
+    void refusesTwoForcedViewsOfOneGeneration() throws IOException {
+        writeSegment(1, createEntries(1, 30, 21));
+        writeSegment(3, createEntries(1, 40, 11));
+        assertThat(readViews(10)).hasSize(10);
+        assertThatThrownBy(() -> readViews(11)).hasMessageContaining("two histories from seqno=11");
+    }
+
+    @Test
+    void ignoresAGenerationThatALaterForcedViewHasBypassed() throws IOException {
+        List<Entry> entries = createEntries(1, 30, 21).stream()
+                .map(entry -> new Entry(entry.seqno(), entry.view() == 1 ? 1 : 2 * FORCED_VIEW, 0, entry.body()))
+                .toList();
+        writeSegment(1, entries);
+        writeSegment(3, createEntries(1, 40, 11));
+        assertThat(readViews(30)).isEqualTo(listViews(entries));
+    }
+
     /** A link to its parent makes the directory unreadable for root too. */
     @Test
     void ignoresAnUnreadableLostAndFoundDirectory() throws IOException {
