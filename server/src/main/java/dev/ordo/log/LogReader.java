@@ -9,14 +9,29 @@ import java.util.function.Consumer;
 public final class LogReader {
     private LogReader() {}
 
+    /** Returns what the last {@link SegmentedLog#reset} of the log in directory stored. */
+    public static byte[] readBase(Path directory) throws IOException {
+        return readManifest(directory).base();
+    }
+
+    /** Returns the first seqno that the log in directory retains, or 0 if it has no segment. */
+    public static long readFirstSeqno(Path directory) throws IOException {
+        List<Segment> segments = readManifest(directory).segments();
+        return segments.isEmpty() ? 0 : segments.getFirst().firstSeqno;
+    }
+
+    private static Manifest readManifest(Path directory) throws IOException {
+        return Manifest.decode(
+                directory, StateFile.read(directory.resolve(Manifest.FILE_NAME)).bytes());
+    }
+
     /**
      * Passes the records from firstSeqno to the end of the log in directory to consumer.
      *
      * @throws CorruptionException if a record that was durable is damaged or not retained
      */
     public static void readRecords(Path directory, long firstSeqno, Consumer<byte[]> consumer) throws IOException {
-        Manifest manifest = Manifest.decode(
-                directory, StateFile.read(directory.resolve(Manifest.FILE_NAME)).bytes());
+        Manifest manifest = readManifest(directory);
         List<Segment> segments = manifest.segments();
         if (!segments.isEmpty() && segments.getFirst().firstSeqno > firstSeqno) {
             throw new CorruptionException(

@@ -1,6 +1,7 @@
 package dev.ordo.recovery;
 
 import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.OrderState;
 import dev.ordo.log.CorruptionException;
 import dev.ordo.log.LogReader;
 import dev.ordo.log.SegmentedLog;
@@ -48,19 +49,57 @@ public final class QuarantinedLog {
         try {
             long seqno = flushedSeqno.getAsLong();
             if (seqno > 0) {
-                copyEntries(seqno + 1);
+                discardEntries();
+                copyEntries(seqno + 1, directory);
             }
         } catch (IOException | UncheckedIOException | StorageException e) {
-            LOG.error(
-                    "Cannot save the log's last entries, so the backup in directory={} may lack their commits: {}",
-                    directories.getDiscarded(),
-                    e.toString());
+            logSaveFailure(e);
         }
     }
 
-    private void copyEntries(long firstSeqno) throws IOException {
-        discardEntries();
-        try (SegmentedLog copy = SegmentedLog.open(directory, SEGMENT_BYTES)) {
+    /**
+     * Copies a trimmed log, unless entries are saved. A site cannot read such a log without its quarantined store, and resets it
+     * to any donor's checkpoint, even an older one. Call it before the log is opened. It only logs a failure to copy.
+     */
+    void saveTrimmedLog() throws IOException {
+        Path temporaryDirectory = directory.resolveSibling(directory.getFileName() + ".new");
+        StoreDirectories.deleteRecursively(temporaryDirectory);
+        if (Files.exists(directory)
+                || !Files.exists(directories.getStore())
+                || !Files.exists(SegmentedLog.getManifestFile(directories.getLog()))) {
+            return;
+        }
+        try {
+            long firstSeqno = LogReader.readFirstSeqno(directories.getLog());
+            byte[] base = LogReader.readBase(directories.getLog());
+            if (firstSeqno > (base.length == 0 ? 0 : OrderState.decode(base).getSeqno() + 1)) {
+                copyEntries(Math.max(firstSeqno, readStoredSeqno() + 1), temporaryDirectory);
+                StoreDirectories.moveDurably(temporaryDirectory, directory);
+            }
+        } catch (IOException | UncheckedIOException e) {
+            logSaveFailure(e);
+            StoreDirectories.deleteRecursively(temporaryDirectory);
+        }
+    }
+
+    /** Returns 0 if the store is too damaged to tell. */
+    private long readStoredSeqno() {
+        try {
+            return StoreFiles.readSeqno(directories.getStore());
+        } catch (StorageException | UncheckedIOException _) {
+            return 0;
+        }
+    }
+
+    private void logSaveFailure(Exception failure) {
+        LOG.error(
+                "Cannot save the log's last entries, so the backup in directory={} may lack their commits: {}",
+                directories.getDiscarded(),
+                failure.toString());
+    }
+
+    private void copyEntries(long firstSeqno, Path outputDirectory) throws IOException {
+        try (SegmentedLog copy = SegmentedLog.open(outputDirectory, SEGMENT_BYTES)) {
             copy.reset(firstSeqno, new byte[0]);
             try {
                 LogReader.readRecords(directories.getLog(), firstSeqno, record -> appendRecord(copy, record));

@@ -93,6 +93,7 @@ public record StoreDirectories(Path dataDirectory) {
             new QuarantinedLog(this).discardEntries();
             return getStore();
         }
+        new QuarantinedLog(this).saveTrimmedLog();
         LOG.warn(
                 "The store is in quarantine until another site's rows replace it, or `ordo site keep-store` is run: {}",
                 Files.readString(getQuarantineMarker()));

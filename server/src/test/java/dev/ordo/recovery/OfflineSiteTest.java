@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.ordo.log.LogReader;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.server.TestSites;
 import dev.ordo.server.config.ClusterInitializer;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -169,6 +171,30 @@ class OfflineSiteTest {
                 new QuarantinedLog(directories).applyEntries();
             }
         }
+    }
+
+    @Test
+    void repairedStoreHasTheCommitsOfATrimmedLogThatACopyHasReset() throws IOException {
+        StoreDirectories directories = new StoreDirectories(configuration.getDataDirectory());
+        List<byte[]> records = new ArrayList<>();
+        LogReader.readRecords(directories.getLog(), 2, records::add);
+        // Like a trimmed log, one without a base is readable only with the store.
+        try (SegmentedLog log = SegmentedLog.open(directories.getLog(), 1 << 20)) {
+            log.reset(2, new byte[0]);
+            for (byte[] record : records) {
+                log.append(log.getNextSeqno(), record);
+            }
+            log.sync();
+        }
+        Path removedFile = Files.move(store.resolve("CURRENT"), directory.resolve("CURRENT"));
+        directories.quarantineStore("test");
+        directories.prepareStore();
+        StoreDirectories.deleteRecursively(directories.getLog());
+        Files.move(removedFile, store.resolve("CURRENT"));
+
+        OfflineSite.keepStore(configuration);
+
+        assertThat(readCatalog(directories.dataDirectory()).findRole("bob")).isNotNull();
     }
 
     @Test
