@@ -13,6 +13,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Finds the first entry with a transaction or lease that began after a time. It passes over such an entry if the leases
@@ -27,7 +29,7 @@ final class TimeSearch {
     /** A site sends more leases than this only after that delay. */
     private static final int MAX_DELAYED_LEASE_COUNT = 20;
 
-    /** With right clocks, a lease can be this much older than the entries that precede it. */
+    /** With right clocks, a lease can be this much older than the entries that were stable when it got its seqno. */
     private static final Duration MAX_LINK_DELAY = Duration.ofMillis(150);
 
     /** By the time that one site has sent this many leases, every other running site has sent one. */
@@ -46,6 +48,9 @@ final class TimeSearch {
         /** The least that the origin's clock has been ahead of each site's. */
         final Map<Integer, Duration> leadsBySite = new HashMap<>();
 
+        /** The latest time of the origin's clock, at the seqno of each of its entries. */
+        final NavigableMap<Long, Instant> originTimesBySeqno = new TreeMap<>();
+
         Instant originTime = Instant.MIN;
         int maxLeaseCount;
 
@@ -53,9 +58,14 @@ final class TimeSearch {
             this.seqno = seqno;
         }
 
-        void addLease(int siteId, Instant time) {
+        /** An entry is stable after a round trip to a majority, which outlasts the link delay of the leases of that majority. */
+        void addLease(int siteId, Instant time, long stableSeqno) {
+            Map.Entry<Long, Instant> stable = originTimesBySeqno.floorEntry(stableSeqno);
+            if (stable == null) {
+                return;
+            }
             maxLeaseCount = Math.max(maxLeaseCount, leaseSiteIds.add(siteId, 1) + 1);
-            leadsBySite.merge(siteId, Duration.between(time, originTime), Comparators::min);
+            leadsBySite.merge(siteId, Duration.between(time, stable.getValue()), Comparators::min);
         }
 
         boolean isConfirmed() {
@@ -88,9 +98,13 @@ final class TimeSearch {
                 Candidate own =
                         candidatesByOrigin.computeIfAbsent(entry.getOriginId(), _ -> new Candidate(entry.getSeqno()));
                 own.originTime = Comparators.max(own.originTime, startTime);
+                own.originTimesBySeqno.put(entry.getSeqno(), own.originTime);
             }
             if (message instanceof Message.Lease && !ReplicaTable.isReplicaId(entry.getOriginId())) {
-                candidatesByOrigin.values().forEach(candidate -> candidate.addLease(entry.getOriginId(), startTime));
+                candidatesByOrigin
+                        .values()
+                        .forEach(candidate -> candidate.addLease(
+                                entry.getOriginId(), startTime, entry.getEntry().stableSeqno()));
             }
         }
         candidatesByOrigin.values().removeIf(Candidate::isRefuted);

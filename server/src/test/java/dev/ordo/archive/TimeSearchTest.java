@@ -28,16 +28,34 @@ class TimeSearchTest {
         assertThat(findSeqno(offsetMillis, 2100)).isEqualTo(2001);
     }
 
+    /** Site 1 is the sequencer, so the other sites' leases are older than the entries that precede them. */
+    @ParameterizedTest
+    @ValueSource(ints = {150, 250, 500, 1000})
+    void longLinksAdmitNoLaterEntry(int linkDelayMillis) {
+        assertThat(findSeqno(0, linkDelayMillis, 2300)).isEqualTo(2004);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2000, 3_600_000})
+    void fastClockIsDetectedOnLongLinks(long offsetMillis) {
+        assertThat(findSeqno(offsetMillis, 250, 2300)).isEqualTo(2006);
+    }
+
     private static long findSeqno(long offsetMillis, int endSeqno) {
+        return findSeqno(offsetMillis, 0, endSeqno);
+    }
+
+    private static long findSeqno(long offsetMillis, int linkDelayMillis, int endSeqno) {
         TimeSearch search = new TimeSearch(Instant.ofEpochMilli(START_MILLIS + 2000 * 50));
         long foundSeqno = 0;
         for (int seqno = 1; foundSeqno == 0 && seqno < endSeqno; seqno++) {
             int siteId = 1 + seqno % 4;
-            long clockMillis = START_MILLIS + seqno * 50L + (siteId == 1 ? offsetMillis : 0);
+            long clockMillis = START_MILLIS + seqno * 50L + (siteId == 1 ? offsetMillis : -linkDelayMillis);
+            long stableSeqno = Math.max(0, seqno - 1 - 2 * linkDelayMillis / 50);
             byte[] batch = MessageCodec.encodeBatch(
                     seqno, MessageCodec.encodeMessage(new Message.Lease(clockMillis, 3, 0, 0, false, false, 0)));
             foundSeqno = search.addEntry(
-                    new DecodedEntry(new Entry(seqno, 0, 0, new Payload(siteId, 1, seqno, false, batch))));
+                    new DecodedEntry(new Entry(seqno, 0, stableSeqno, new Payload(siteId, 1, seqno, false, batch))));
         }
         return foundSeqno;
     }
