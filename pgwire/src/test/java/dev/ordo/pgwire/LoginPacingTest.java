@@ -84,7 +84,8 @@ class LoginPacingTest {
             for (WireClient client : clients.subList(1, 1 + loginCount)) {
                 client.send();
             }
-            clients.getFirst().add('Q', "SELECT clock_timestamp()").send();
+            // The event loop fixes now(). A worker, whose start depends on the scheduler, may evaluate the query.
+            clients.getFirst().add('Q', "SELECT now()").send();
         } finally {
             acceptPermit.release();
         }
