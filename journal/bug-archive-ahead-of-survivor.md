@@ -8,13 +8,12 @@ Symptom: the survivor of `recover-majority` had archived more than it still held
 archived, and no error was logged. A restore gave the discarded history, without 20 acknowledged sales, and was later refused.
 
 Cause: the archiver went back only for a forced view that preceded its start, and only to that start.
-Also, `ArchiveHistory` missed a forced view at the start of a file that had a successor, and so refused a complete archive.
 
 Fix: before it continues an archive, the archiver waits until the log reaches its end or a later generation. It then continues at that generation's
-first retained entry. `ArchiveHistory` also reads each generation's first file.
+first retained entry.
 
 Failed attempts: none.
 
-Cost: a restore reads one more file for each site and forced view.
+Cost: none.
 
-Tests: `ArchiveTest.survivorThatIsBehindItsArchiveArchivesTheForcedView` and `findsAForcedViewThatStartsASegment`.
+Test: `ArchiveTest.survivorThatIsBehindItsArchiveArchivesTheForcedView`.
