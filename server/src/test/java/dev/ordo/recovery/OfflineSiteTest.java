@@ -10,6 +10,7 @@ import dev.ordo.server.TestSites;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.statemachine.BufferedTransaction;
@@ -134,6 +135,15 @@ class OfflineSiteTest {
 
         assertThat(directories.prepareStore()).isEqualTo(store);
         assertThat(readCatalog(directories.dataDirectory()).findRole("bob")).isNotNull();
+    }
+
+    @Test
+    void keptStoreIsBackedUpBeforeItsNextStart() throws IOException {
+        interruptCopy();
+        OfflineSite.keepStore(configuration);
+
+        ExpectedFailure.assertStillFails(
+                "manifest is missing", () -> OfflineSite.createBackup(configuration, directory.resolve("backup")));
     }
 
     @Test
