@@ -1,18 +1,26 @@
-# The stream omits the changes of a table that their transaction drops
+# The stream omitted the changes of a table that their transaction drops
 
-Status: open
+Status: fixed, except for changes that follow a redefinition of the table, and below cluster version 4
 
-Found by the independent test of the latest changes at 98b4f52. 13a8d40 has it too.
+Found by the independent tests of the latest changes and of clients at 98b4f52. 13a8d40 has it too.
 
-Symptom: after `INSERT INTO t ...; DROP TABLE t` in one transaction, a subscriber that keeps the table lacks the row. PostgreSQL sends it.
+Symptom: after `INSERT INTO t ...; DROP TABLE t` in one transaction, a subscriber that keeps the table lacked the row. PostgreSQL sends it.
+After `TRUNCATE t; DROP TABLE t; CREATE TABLE t ...`, the subscriber kept the old rows beside the new ones, without an error.
 
-Cause: the capture knows only the tables of the transaction's final catalog.
+Cause: the commit carried only net writes, and the capture knew only the tables of the transaction's final catalog.
 
-Fix: none yet. Use two transactions.
+Fix: while a slot exists, `DroppedTables` puts the table's writes and truncations before those of the catalog, so that they are captured with its previous definition.
+The stream keeps that definition for the dropping transaction.
 
-Failed attempts: none was made. A refusal would break migrations that empty a table before they drop it, and sending the changes
-would stop a subscriber that has already dropped it.
+Open: the previous definition cannot express a write after the transaction has changed the table's name, columns, enums, primary key or publications.
+Those writes are still omitted, as all are below cluster version 4. If one of them is a deletion or truncation, and another published table takes the name,
+the commit gets 0A000. Sending them needs a definition for each statement in the stream, which was not attempted.
 
-Cost: none.
+Failed attempts: none. The other omissions are not refused, because that would break migrations that add a column, fill it, copy the table and drop it.
 
-Test: `ChangeSenderTest.sendsTheChangesOfATableThatItsTransactionDrops`, which is expected to fail.
+Cost: those writes are now replicated, and count twice toward the heap's limit. A subscriber that has dropped or altered the table first now stops with an error
+until it has the table again, as it does behind PostgreSQL. Commits have a new marker at cluster version 4.
+
+Tests: in `ChangeSenderTest`, `sendsTheChangesOfATableThatItsTransactionDrops`, `changesOfADroppedTablePrecedeThoseOfItsNamesake`,
+`truncationOfADroppedTableNamesItsReferencingTables` and `refusesToReplaceATableAfterAnOmittedDeletion`; `PublishedMigrationTest.refusesToReplaceATruncatedTableBeforeFinalization`.
+`sendsTheChangesOfADroppedTableAfterAChangeOfItsColumns` is expected to fail.

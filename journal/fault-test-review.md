@@ -14,6 +14,15 @@ Reviewers who wrote none of these tests read each change through 03e5ff4, and co
 | `verifyFindsTheSameWrongRowAtMajority` | Asks another site for the report | The same assertion. It no longer needs an answer from the outvoted site, which stops at once |
 | All changes since 784a217 | Expected failures became plain tests, and cases were added | No limit, timing, workload or seed is less strict |
 
+## `PublishedMigrationTest.streamAndRowsAgree`
+
+cc32a1bc let this test accept 0A000 from the publisher, and then run the statements one by one. A reviewer who did not write that change checked it.
+
+- It was justified. The seed, statements and 400 rounds are the same, and 2 rounds are refused. Both delete the rows of a table without a primary key and then add a column
+  with a default, which [a subscriber can silently skip](bug-later-ddl-changes-old-row.md). The original required that to commit, and its copy of stored bytes cannot see that harm.
+- It was less strict than necessary: it accepted any number of refusals, also on a table with a primary key, and ignored errors of all split statements but the last.
+- It now allows at most those 2, only without a primary key, and every split statement must succeed. The other 398 rounds have the original's assertions.
+
 ## Tests that had not been seen to fail
 
 - `ReplayableSyntaxTest` fails when a parser gets a new keyword.

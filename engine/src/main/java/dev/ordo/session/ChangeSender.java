@@ -1,7 +1,10 @@
 package dev.ordo.session;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.session.replication.RelationEncoder;
 import dev.ordo.session.replication.ReplicationCommand;
@@ -26,9 +29,12 @@ import dev.ordo.transaction.MemoryReservation;
 import dev.ordo.transaction.ReplicationSlots;
 import dev.ordo.transaction.SlotLease;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -77,7 +83,7 @@ public final class ChangeSender {
     private final Map<Integer, StreamRecord.Rewrite> untruncatedRewritesByOid = new HashMap<>();
 
     /** Its other rewrites, whose deletions and temporary updates a truncation replaces. */
-    private final Set<Integer> truncatedRewriteOids = new HashSet<>();
+    private final Map<Integer, StreamRecord.Rewrite> truncatedRewritesByOid = new LinkedHashMap<>();
 
     /** The tables that the current transaction redefines, and those of them that it sends without their new primary key. */
     private final Set<Integer> redefinedTableOids = new HashSet<>();
@@ -279,10 +285,10 @@ public final class ChangeSender {
                 case StreamRecord.Rewrite rewrite -> {
                     if ((rewrite.keepsKeys() && !rewrite.isTruncatable())
                             || !getEncoder(rewrite.tableOid(), part.transactionStart(), snapshot)
-                                    .isPublished(Publication.Operation.TRUNCATE)) {
+                                    .isFullyPublished()) {
                         untruncatedRewritesByOid.put(rewrite.tableOid(), rewrite);
                     } else {
-                        truncatedRewriteOids.add(rewrite.tableOid());
+                        truncatedRewritesByOid.put(rewrite.tableOid(), rewrite);
                     }
                 }
                 case StreamRecord.OldRowDeletion deletion ->
@@ -290,7 +296,7 @@ public final class ChangeSender {
                 case StreamRecord.RewriteEnd(int tableOid) -> untruncatedRewritesByOid.remove(tableOid);
                 case StreamRecord.RowChange change
                 when change.operation() != Publication.Operation.INSERT -> {
-                    if (!truncatedRewriteOids.contains(change.tableOid())) {
+                    if (!truncatedRewritesByOid.containsKey(change.tableOid())) {
                         sendChange(change, position, part, partBytes, snapshot);
                     }
                 }
@@ -325,7 +331,7 @@ public final class ChangeSender {
             }
             hasSentBegin = false;
             untruncatedRewritesByOid.clear();
-            truncatedRewriteOids.clear();
+            truncatedRewritesByOid.clear();
             rekeyedTableOids.forEach(this::forgetDefinition);
             rekeyedTableOids.clear();
             previousDefinitionsByOid.keySet().forEach(this::forgetDefinition);
@@ -337,30 +343,61 @@ public final class ChangeSender {
 
     /** Returns tableOids without the empty tables and the untruncated rewrites, except those that refer to a returned table. */
     private List<Integer> selectTruncatedTables(List<Integer> tableOids, StreamLog.Part part, Snapshot snapshot) {
-        if (untruncatedRewritesByOid.isEmpty()) {
+        if (untruncatedRewritesByOid.isEmpty() && truncatedRewritesByOid.isEmpty()) {
             return tableOids;
         }
-        int replacedCount = untruncatedRewritesByOid.values().iterator().next().replacedTableCount();
+        int replacedCount = Iterables.concat(untruncatedRewritesByOid.values(), truncatedRewritesByOid.values())
+                .iterator()
+                .next()
+                .replacedTableCount();
         Multimap<Integer, Integer> oidsByReferencedOid = ArrayListMultimap.create();
+        Set<Integer> partlyPublishedOids = new HashSet<>();
         for (int oid : tableOids) {
-            if (getEncoder(oid, part.transactionStart(), snapshot).isPublished(Publication.Operation.TRUNCATE)) {
+            RelationEncoder encoder = getEncoder(oid, part.transactionStart(), snapshot);
+            if (encoder.isPublished(Publication.Operation.TRUNCATE)) {
                 StreamLog.readTable(snapshot, oid, part.transactionStart())
                         .table()
                         .foreignKeys()
                         .forEach(key -> oidsByReferencedOid.put(key.referencedTableOid(), oid));
+                if (!encoder.isFullyPublished()) {
+                    partlyPublishedOids.add(oid);
+                }
             }
         }
-        List<Integer> selectedOids = new ArrayList<>(tableOids.subList(0, replacedCount));
+        // Only a TRUNCATE statement may empty a partly published table, so updates are preferred for those that it
+        // refers to.
+        if (!Collections.disjoint(oidsByReferencedOid.values(), partlyPublishedOids)) {
+            untruncatedRewritesByOid.putAll(Maps.filterValues(truncatedRewritesByOid, StreamRecord.Rewrite::keepsKeys));
+            truncatedRewritesByOid.keySet().removeAll(untruncatedRewritesByOid.keySet());
+        } else if (untruncatedRewritesByOid.isEmpty()) {
+            return tableOids;
+        }
+        Set<Integer> selectedOids = new LinkedHashSet<>(tableOids.subList(0, replacedCount));
         selectedOids.removeAll(untruncatedRewritesByOid.keySet());
-        for (int index = 0; index < selectedOids.size(); index++) {
-            selectedOids.addAll(oidsByReferencedOid.removeAll(selectedOids.get(index)));
-        }
+        selectedOids.removeAll(truncatedRewritesByOid.keySet());
+        addReferencingOids(selectedOids, oidsByReferencedOid);
+        selectedOids.addAll(truncatedRewritesByOid.keySet());
+        addReferencingOids(
+                selectedOids, Multimaps.filterValues(oidsByReferencedOid, oid -> !partlyPublishedOids.contains(oid)));
         for (int oid : selectedOids) {
-            if (untruncatedRewritesByOid.remove(oid) != null) {
-                truncatedRewriteOids.add(oid);
+            StreamRecord.Rewrite rewrite = untruncatedRewritesByOid.remove(oid);
+            if (rewrite != null) {
+                truncatedRewritesByOid.put(oid, rewrite);
             }
         }
-        return selectedOids.stream().distinct().toList();
+        return List.copyOf(selectedOids);
+    }
+
+    /** Adds to oids the tables that refer to them, also indirectly. */
+    private static void addReferencingOids(Set<Integer> oids, Multimap<Integer, Integer> oidsByReferencedOid) {
+        ArrayDeque<Integer> pendingOids = new ArrayDeque<>(oids);
+        while (!pendingOids.isEmpty()) {
+            for (int oid : oidsByReferencedOid.get(pendingOids.remove())) {
+                if (oids.add(oid)) {
+                    pendingOids.add(oid);
+                }
+            }
+        }
     }
 
     private void sendChange(

@@ -35,7 +35,9 @@ public final class CapturedRewrites {
         /** The transaction deletes the old row whose key follows. That precedes the truncation, which some consumers ignore. */
         DELETED_OLD_ROW,
         /** Its writes precede the change of its definition, and are sent with the previous one. */
-        PREVIOUS_DEFINITION;
+        PREVIOUS_DEFINITION,
+        /** It is truncated here, with the tables whose oids follow, and the transaction drops it later. */
+        TRUNCATED_BEFORE_DROP;
 
         public byte[] createKey(int tableOid, byte... rowKey) {
             return new ByteWriter()
@@ -82,6 +84,13 @@ public final class CapturedRewrites {
             case DELETED_OLD_ROW -> oldRowDeletions.add(decodeDeletion(tableOid, in));
             case DELETED_ROW -> {
                 return decodeDeletion(tableOid, in).toRowChange();
+            }
+            case TRUNCATED_BEFORE_DROP -> {
+                List<Integer> tableOids = new ArrayList<>(List.of(tableOid));
+                while (in.hasRemaining()) {
+                    tableOids.add(in.readInt());
+                }
+                return new StreamRecord.Truncation(tableOids);
             }
             case NEW_ROWS -> {
                 return new StreamRecord.RewriteEnd(tableOid);

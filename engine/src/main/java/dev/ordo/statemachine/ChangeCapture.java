@@ -154,7 +154,8 @@ final class ChangeCapture {
     }
 
     /**
-     * Call it before each write of a commit is applied. A schema change writes the catalog before the rows.
+     * Call it before each write of a commit is applied. A schema change writes the catalog before the rows, except those of
+     * the tables that it drops.
      *
      * @param validReads reads of the same statement that hold on the state before the transaction
      */
@@ -252,7 +253,9 @@ final class ChangeCapture {
             if (Arrays.equals(old.value(), definition)) {
                 return;
             }
-            writer.put(StreamLog.createTableKey(tableOid, transactionStart), old.value());
+            // The last definition of a table also applies to the transaction that drops it.
+            long validityEnd = definition == null && isCorrectedVersion() ? transactionStart + 1 : transactionStart;
+            writer.put(StreamLog.createTableKey(tableOid, validityEnd), old.value());
             appendRecord(new StreamRecord.Redefinition(tableOid));
             if (rewrites.previousDefinitionOids.contains(tableOid)) {
                 appendRecord(new StreamRecord.PreviousDefinition(tableOid, old.value()));

@@ -178,6 +178,9 @@ final class HeapLimit {
         CapturedTables oldTables = getTables(oldCatalog);
         CapturedTables newTables = getTables(newCatalog);
         long byteCount = transaction.hasStructuralWrites() ? newTables.estimateRedefinitionBytes(oldTables) : 0;
+        for (Write write : transaction.droppedTableWrites) {
+            byteCount += oldTables.estimateBytes(write, transaction.getSnapshot());
+        }
         if (!newTables.isEmpty()) {
             for (Write write : transaction.getWrites(0, transaction.getWriteCount())) {
                 byteCount += newTables.estimateBytes(write, transaction.getSnapshot());

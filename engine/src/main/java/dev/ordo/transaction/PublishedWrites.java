@@ -2,6 +2,7 @@ package dev.ordo.transaction;
 
 import com.google.common.collect.Streams;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.catalog.RewriteMarker;
@@ -22,9 +23,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares the writes of a transaction with DDL, TRUNCATE or setval for the change stream. */
@@ -60,6 +64,8 @@ final class PublishedWrites {
         try {
             transaction.setReadMode(ReadMode.BLOCKING);
             new AlteredPublications(site, transaction, oldCatalog, newCatalog).checkWrites();
+            transaction.droppedTableWrites =
+                    new DroppedTables(site, transaction, oldCatalog, newCatalog, clusterVersion).listWrites();
             markTables();
         } finally {
             site.memory.release(context.takeReservedByteCount());
@@ -95,10 +101,7 @@ final class PublishedWrites {
                 } else if (oldTable.storageId() != table.storageId()) {
                     markRewrite(oldTable, table);
                 } else {
-                    if (!wasEmpty(oldTable)) {
-                        checkTruncationPublished(table); // Its rows were deleted, and it has got a primary key.
-                    }
-                    rekeyedTables.add(table);
+                    markNewPrimaryKey(oldTable, table);
                 }
             }
         }
@@ -108,6 +111,32 @@ final class PublishedWrites {
             truncatedTables.forEach(table -> referencing.addTables(table, false));
             referencing.resentTables.forEach(this::resendRows);
         }
+    }
+
+    /** Handles a table that was empty when it got a primary key. */
+    private void markNewPrimaryKey(Table oldTable, Table table) {
+        if (clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION && wasEmpty(oldTable) && mayEraseKeptRows(table)) {
+            transaction.delete(Marker.COPIED_WITH_SAME_KEYS.createKey(table.oid()));
+            transaction.orderedWrites.addAll(Objects.requireNonNull(orderWrites(oldTable, table, List.of())));
+            return;
+        }
+        checkUnmarkedRewrite(oldTable, table);
+        rekeyedTables.add(table);
+    }
+
+    private void checkUnmarkedRewrite(Table oldTable, Table table) {
+        if (!wasEmpty(oldTable) || mayEraseKeptRows(table)) {
+            checkTruncationPublished(table);
+        }
+    }
+
+    /** Returns whether a truncation of table may reach a subscriber that keeps the deleted rows. */
+    private boolean mayEraseKeptRows(Table table) {
+        List<Publication> publications = Publication.listByTable(newCatalog, table.oid());
+        return publications.stream()
+                .map(Publication::operations)
+                .anyMatch(operations -> operations.contains(Publication.Operation.TRUNCATE)
+                        && !operations.contains(Publication.Operation.DELETE));
     }
 
     private void resendRows(Table table) {
@@ -121,9 +150,11 @@ final class PublishedWrites {
         ReferencingTables.readRows(transaction, table, transaction::put);
     }
 
-    /** Returns the net writes of transaction, with its ordered writes last, and then all writes to its ordered storage. */
+    /** Returns the writes of the dropped tables, the net writes of transaction with its ordered writes last, and then all writes to its ordered storage. */
     static List<Write> listWrites(RecordingTransaction transaction) {
-        if (transaction.orderedStorageIds.isEmpty() && transaction.orderedWrites.isEmpty()) {
+        if (transaction.orderedStorageIds.isEmpty()
+                && transaction.orderedWrites.isEmpty()
+                && transaction.droppedTableWrites.isEmpty()) {
             return transaction.getNetWrites();
         }
         Set<byte[]> orderedKeys = new TreeSet<>(Arrays::compareUnsigned);
@@ -131,6 +162,7 @@ final class PublishedWrites {
         Predicate<Write> isOrdered =
                 write -> transaction.orderedStorageIds.contains(TableWatches.getStorageId(write.key()));
         return Streams.concat(
+                        transaction.droppedTableWrites.stream(),
                         transaction.getNetWrites().stream()
                                 .filter(write -> !isOrdered.test(write) && !orderedKeys.contains(write.key())),
                         transaction.orderedWrites.stream(),
@@ -160,9 +192,7 @@ final class PublishedWrites {
             }
         }
         if (clusterVersion < ValueContext.CORRECTED_CLUSTER_VERSION) {
-            if (!wasEmpty(oldTable)) {
-                checkTruncationPublished(table);
-            }
+            checkUnmarkedRewrite(oldTable, table);
             return;
         }
         List<Write> orderedWrites = orderWrites(oldTable, table, changedKeys);
@@ -183,8 +213,7 @@ final class PublishedWrites {
         List<Publication> publications = Publication.listByTable(newCatalog, table.oid());
         RewriteDifference difference = new RewriteDifference(transaction, context, oldTable, table, publications);
         difference.markDeletedRows(changedKeys);
-        if (newCatalog.getReferencingKeys(table.oid()).isEmpty()
-                && UpdateOrder.isAlwaysPublished(publications, Publication.Operation.TRUNCATE)) {
+        if (newCatalog.getReferencingKeys(table.oid()).isEmpty() && UpdateOrder.canResendRows(publications)) {
             return null;
         }
         MemoryReservation memory = new MemoryReservation(site.memory);
@@ -211,18 +240,40 @@ final class PublishedWrites {
         return state.scanUnrecorded(prefix, KeyCodec.getPrefixEnd(prefix), false);
     }
 
-    /** An unmarked rewrite is sent as a TRUNCATE and insertions, which alone would duplicate the rows. */
+    /** An unmarked rewrite is sent as a TRUNCATE and insertions, which suit only a consumer of all kinds of change. */
     private void checkTruncationPublished(Table table) {
-        for (Publication publication : Publication.listByTable(newCatalog, table.oid())) {
-            if (!publication.operations().contains(Publication.Operation.TRUNCATE)
-                    && !HeapLimit.requireNoSlot(transaction)) {
-                throw SqlException.unsupported("this rewrite of table \"%s\", whose publication \"%s\" omits truncate,"
-                                .formatted(table.name(), publication.name()))
+        for (Publication publication : listTruncatedPublications(table)) {
+            List<String> omittedNames = Stream.of(Publication.Operation.values())
+                    .filter(operation -> !publication.operations().contains(operation))
+                    .map(operation -> operation.name().toLowerCase(Locale.ROOT))
+                    .toList();
+            if (!omittedNames.isEmpty() && !HeapLimit.requireNoSlot(transaction)) {
+                throw SqlException.unsupported(
+                                "this rewrite of table \"%s\", which affects publication \"%s\" without %s,"
+                                        .formatted(
+                                                table.name(), publication.name(), String.join(" and ", omittedNames)))
                         .withHint(
                                 clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION
                                         ? "Change its rows in another transaction."
                                         : "Upgrade all sites, and call ordo_finalize_upgrade().");
             }
         }
+    }
+
+    /** Returns the publications of table, and those that carry the truncation of the tables that refer to it. */
+    private List<Publication> listTruncatedPublications(Table table) {
+        List<Publication> publications = new ArrayList<>(Publication.listByTable(newCatalog, table.oid()));
+        List<Integer> tableOids = new ArrayList<>(List.of(table.oid()));
+        for (int index = 0; index < tableOids.size(); index++) {
+            for (ForeignKey key : newCatalog.getReferencingKeys(tableOids.get(index))) {
+                if (!tableOids.contains(key.tableOid())) {
+                    tableOids.add(key.tableOid());
+                    Publication.listByTable(newCatalog, key.tableOid()).stream()
+                            .filter(publication -> publication.operations().contains(Publication.Operation.TRUNCATE))
+                            .forEach(publications::add);
+                }
+            }
+        }
+        return publications;
     }
 }

@@ -98,6 +98,9 @@ final class RecordingTransaction extends BufferedTransaction {
     /** The net writes that the change stream needs in this order. */
     List<Write> orderedWrites = List.of();
 
+    /** The writes of dropped tables that the change stream needs before all others. */
+    List<Write> droppedTableWrites = List.of();
+
     private final SiteServices site;
     private Snapshot snapshot;
     private long snapshotSeqno;
@@ -502,6 +505,7 @@ final class RecordingTransaction extends BufferedTransaction {
     /** Frees the read and write sets before they are encoded, because encoding and applying them each take as much memory again. */
     void discardReadsAndWrites() {
         orderedWrites = List.of();
+        droppedTableWrites = List.of();
         disableReplay(LARGE_OBSTACLE);
         reads.clear();
         steps.clear();

@@ -204,7 +204,7 @@ final class RedefinedTables {
             }
             return !sendsWholeOldRows
                     && (!newCatalog.getReferencingKeys(table.oid()).isEmpty()
-                            || !UpdateOrder.isAlwaysPublished(publications, Publication.Operation.TRUNCATE));
+                            || !UpdateOrder.canResendRows(publications));
         }
 
         boolean mayBeMisapplied() {

@@ -133,8 +133,7 @@ final class RewriteDifference {
         if (CapturedTables.isIdentityInKey(table) && UpdateOrder.canSplitUpdates(publications)) {
             cyclicUpdates.forEach(write -> splitKeys.add(write.key()));
             insertions.addAll(cyclicUpdates);
-        } else if (!cyclicUpdates.isEmpty()
-                && UpdateOrder.isAlwaysPublished(publications, Publication.Operation.TRUNCATE)) {
+        } else if (!cyclicUpdates.isEmpty() && UpdateOrder.canResendRows(publications)) {
             return null;
         } else {
             updates.addAll(cyclicUpdates);

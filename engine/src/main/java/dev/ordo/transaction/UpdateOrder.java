@@ -104,7 +104,13 @@ final class UpdateOrder {
                 && isAlwaysPublished(publications, Publication.Operation.INSERT);
     }
 
-    static boolean isAlwaysPublished(List<Publication> publications, Publication.Operation operation) {
+    /** Returns whether a truncation and insertions can stand for a rewrite. They would erase what omitted changes have left at a subscriber. */
+    static boolean canResendRows(List<Publication> publications) {
+        return Stream.of(Publication.Operation.values())
+                .allMatch(operation -> isAlwaysPublished(publications, operation));
+    }
+
+    private static boolean isAlwaysPublished(List<Publication> publications, Publication.Operation operation) {
         return publications.stream()
                 .allMatch(publication -> publication.operations().contains(operation));
     }

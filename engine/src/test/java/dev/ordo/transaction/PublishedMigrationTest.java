@@ -53,17 +53,24 @@ class PublishedMigrationTest {
             copy = new StreamCopy(snapshot);
         }
         SplittableRandom random = new SplittableRandom(1);
+        int refusalCount = 0;
         for (int round = 0; round < 400; round++) {
             List<String> statements = random.ints(random.nextInt(1, 7), 0, STATEMENTS.size())
                     .mapToObj(index -> STATEMENTS.get(index).replace("#", String.valueOf(random.nextInt(6))))
                     .toList();
+            boolean hadPrimaryKey = !reference
+                    .run("SELECT 1 FROM pg_constraint WHERE conname = 'seats_pkey'")
+                    .isEmpty();
             List<String> expected = runTransaction(reference, statements);
             List<String> actual = runTransaction(publisher, statements);
             if (!actual.equals(expected) && actual.equals(List.of("0A000"))) {
                 assertThat(String.join(";", statements)).containsPattern("(UPDATE|DELETE).*EXISTS class");
+                assertThat(hadPrimaryKey).as("%s", statements).isFalse();
+                refusalCount++;
                 for (String statement : statements) {
-                    actual = runTransaction(publisher, List.of(statement));
+                    publisher.run(statement);
                 }
+                actual = runTransaction(publisher, List.of());
             }
             assertThat(actual).as("%s", statements).isEqualTo(expected);
             try (Snapshot snapshot = cluster.getSite(1).store.acquireSnapshot()) {
@@ -71,6 +78,7 @@ class PublishedMigrationTest {
             }
         }
         assertThat(copy.getChangeCount()).isGreaterThan(100);
+        assertThat(refusalCount).isLessThanOrEqualTo(2);
     }
 
     @Test
@@ -110,6 +118,23 @@ class PublishedMigrationTest {
 
         assertThat(runTransaction(client, List.of("DELETE FROM seats", "ALTER TABLE seats DROP price")))
                 .containsExactly("0A000");
+    }
+
+    @Test
+    void refusesToReplaceATruncatedTableBeforeFinalization() {
+        VirtualCluster cluster = new VirtualCluster(1, 3);
+        TestClient client = cluster.connect(1);
+        client.run("CREATE TABLE seats (id int)");
+        client.run("INSERT INTO seats VALUES (1)");
+        client.run("CREATE PUBLICATION everything FOR ALL TABLES");
+        cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 1, 0));
+        String drop = "DROP TABLE seats";
+        String creation = "CREATE TABLE seats (id int)";
+
+        assertThat(runTransaction(client, List.of("TRUNCATE seats", drop, creation)))
+                .containsExactly("0A000");
+        assertThat(runTransaction(client, List.of("UPDATE seats SET id = 2", drop, creation)))
+                .isEmpty();
     }
 
     /** Returns the rows after the transaction, or its SQLSTATE. */

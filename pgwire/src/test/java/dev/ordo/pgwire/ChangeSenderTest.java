@@ -571,8 +571,108 @@ class ChangeSenderTest extends ServerFixture {
         runTransactions(
                 "CREATE TABLE holds (id int)", "DELETE FROM seats; INSERT INTO holds VALUES (7); DROP TABLE holds");
         startStream("sales");
+        assertThat(readTransaction()).containsExactly("I 7", "D 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            UPDATE seats SET sold = 3; INSERT INTO seats VALUES (2, 0)                | U 1 3, I 2 0
+            DELETE FROM seats                                                         | D 1
+            TRUNCATE seats; INSERT INTO seats VALUES (1, 5); UPDATE seats SET sold = 6 | T tableCount=1, I 1 5, U 1 6
+            UPDATE seats SET sold = 3; TRUNCATE seats; INSERT INTO seats VALUES (1, 5); TRUNCATE seats | U 1 3, T tableCount=1, I 1 5, T tableCount=1
+            ALTER TABLE seats ALTER sold TYPE text; DELETE FROM seats; INSERT INTO seats VALUES (2, ''); TRUNCATE seats | T tableCount=1
+            CREATE INDEX ON seats (sold); UPDATE seats SET sold = 3                   | U 1 3
+            UPDATE seats SET sold = 3; SAVEPOINT s; TRUNCATE seats; ROLLBACK TO s     | U 1 3
+            """)
+    void changesOfADroppedTablePrecedeThoseOfItsNamesake(String change, String expectedChanges) throws IOException {
+        runTransactions("BEGIN; %s; DROP TABLE seats; CREATE TABLE seats (id int); INSERT INTO seats VALUES (9); COMMIT"
+                .formatted(change));
+        startStream("sales");
+        assertThat(String.join(", ", readTransaction())).isEqualTo(expectedChanges + ", I 9");
+        assertThat(relationNames).containsExactly("seats", "seats");
+    }
+
+    @Test
+    void truncationOfADroppedTableNamesItsReferencingTables() throws IOException {
+        createReferencingRow();
+        runTransactions("TRUNCATE seats CASCADE; DROP TABLE seats, bookings");
+        assertThat(readTransaction()).startsWith("T tableCount=2");
+    }
+
+    @Test
+    void sendsTheChangesOfADroppedTableInALargeTransaction() throws IOException {
+        runTransactions("INSERT INTO seats SELECT generate_series(2, 50000), 0; DROP TABLE seats");
+        startStream("sales");
+        assertThat(readTransaction()).hasSize(49_999);
+    }
+
+    @Test
+    void sendsNoUnpublishedChangeOfADroppedTable() throws IOException {
+        runTransactions("CREATE TABLE holds (id int); CREATE PUBLICATION audit FOR TABLE seats, holds", """
+                ALTER PUBLICATION audit DROP TABLE seats; UPDATE seats SET sold = 1; TRUNCATE seats;
+                INSERT INTO holds VALUES (7); DROP TABLE seats, holds""");
+        startStream("audit");
+        assertThat(readTransaction()).containsExactly("I 7");
+    }
+
+    @Test
+    void sendsTheChangesOfADroppedTableAfterAChangeOfItsColumns() throws IOException {
+        runTransactions("""
+                ALTER TABLE seats ADD class int; UPDATE seats SET class = 2;
+                CREATE TABLE copies AS SELECT * FROM seats; DROP TABLE seats""");
+        startStream("sales");
         List<String> messages = readTransaction();
-        ExpectedFailure.assertStillFails("I 7", () -> assertThat(messages).contains("I 7"));
+        assertThat(messages).contains("I 1 0 2");
+        ExpectedFailure.assertStillFails("U 1 0 2", () -> assertThat(messages).contains("U 1 0 2"));
+    }
+
+    @Test
+    void refusesToReplaceATableAfterAnOmittedDeletion() throws IOException {
+        String text =
+                "ALTER TABLE seats ADD class int; DELETE FROM seats; DROP TABLE seats; CREATE TABLE seats (id int)";
+        assertThat(client.query(text)).contains("E:0A000");
+        runTransactions("SELECT pg_drop_replication_slot('slot')", text);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"update, delete, truncate", "insert, update, truncate"})
+    void rewriteUnderAPartialPublicationIsSentAsUpdates(String operations) throws IOException {
+        runTransactions(
+                "ALTER PUBLICATION sales SET (publish = '%s')".formatted(operations),
+                "ALTER TABLE seats ALTER sold TYPE numeric(8, 2)",
+                "ALTER TABLE seats ALTER id TYPE int USING id + 1",
+                "UPDATE seats SET sold = 3");
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("U 1 0.00");
+        assertThat(readTransaction()).containsExactly("U 2 3.00");
+        assertThat(client.query("UPDATE seats SET sold = 4; ALTER TABLE seats ALTER id TYPE int USING id + 1"))
+                .contains("E:0A000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ADD PRIMARY KEY (gate)", "ALTER gate TYPE text"})
+    void rewriteOfAnEmptyTableKeepsTheArchivedRows(String action) throws IOException {
+        runTransactions(
+                "ALTER PUBLICATION sales SET (publish = 'insert, truncate'); CREATE TABLE scans (gate int)",
+                "ALTER TABLE scans %s; INSERT INTO scans VALUES ('4')".formatted(action));
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("I 4");
+    }
+
+    @Test
+    void onlyAStatementTruncatesAPartlyPublishedReferencingTable() throws IOException {
+        runTransactions(
+                "DROP PUBLICATION sales; CREATE TABLE bookings (seat_id int PRIMARY KEY REFERENCES seats, price int)",
+                "CREATE PUBLICATION sales FOR TABLE seats",
+                "CREATE PUBLICATION archive FOR TABLE bookings WITH (publish = 'insert, truncate')",
+                "ALTER TABLE seats ALTER sold TYPE numeric(8, 2)",
+                "ALTER TABLE bookings ALTER price TYPE text; TRUNCATE seats, bookings");
+        startStream("sales,archive");
+        assertThat(readTransaction()).containsExactly("U 1 0.00");
+        assertThat(readTransaction()).containsExactly("T tableCount=2");
+        runTransactions("INSERT INTO seats VALUES (1, 0)");
+        assertThat(client.query("UPDATE seats SET sold = 4; ALTER TABLE seats ALTER id TYPE int USING id + 1"))
+                .contains("E:0A000");
     }
 
     @Test

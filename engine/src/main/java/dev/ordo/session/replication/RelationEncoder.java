@@ -93,6 +93,11 @@ public final class RelationEncoder {
         return operations.contains(operation);
     }
 
+    /** Returns whether the consumer gets every kind of change, so that a truncation and insertions can stand for a rewrite. */
+    public boolean isFullyPublished() {
+        return operations.size() == Publication.Operation.values().length;
+    }
+
     /** Returns a Type message for each column of a user-defined type, and then the Relation message. */
     public List<ByteWriter> encodeDefinition() {
         List<ByteWriter> messages = new ArrayList<>();

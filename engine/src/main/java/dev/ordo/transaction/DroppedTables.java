@@ -1,0 +1,238 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.catalog.PublishedTable;
+import dev.ordo.sql.catalog.RewriteMarker;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.codec.KeyCodec;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.type.ValueContext;
+import dev.ordo.statemachine.CapturedRewrites.Marker;
+import dev.ordo.statemachine.TableWatches;
+import dev.ordo.statemachine.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restores the writes that a transaction's net writes omit because it drops their published table. They are applied before the
+ * catalog changes, so the stream captures them with the previous definitions. The net writes then delete their storage.
+ */
+final class DroppedTables {
+    private static final class DroppedTable {
+        final PublishedTable previous;
+
+        /** Whether the stream omits a write since the last truncation. Later writes may depend on it, so they are omitted too. */
+        boolean hasOmittedWrite;
+
+        /** Whether one of them is a published deletion or truncation under the previous name. */
+        boolean hasOmittedDeletion;
+
+        DroppedTable(PublishedTable previous) {
+            this.previous = previous;
+        }
+    }
+
+    private final SiteServices site;
+    private final RecordingTransaction transaction;
+    private final Catalog oldCatalog;
+    private final Catalog newCatalog;
+    private final boolean canSendChanges;
+    private final Map<Integer, PublishedTable> oldTablesByOid;
+    private final Map<Integer, DroppedTable> tablesByStorageId = new TreeMap<>();
+    private final List<Write> writes = new ArrayList<>();
+
+    /** The catalog of the last examined write, and its published tables. */
+    private Catalog currentCatalog;
+
+    private Map<Integer, PublishedTable> currentTablesByOid;
+
+    /** By table oid, whether the previous definition decodes the rows that are written under currentCatalog. */
+    private final Map<Integer, Boolean> formatMatchesByOid = new HashMap<>();
+
+    DroppedTables(
+            SiteServices site,
+            RecordingTransaction transaction,
+            Catalog oldCatalog,
+            Catalog newCatalog,
+            int clusterVersion) {
+        this.site = site;
+        this.transaction = transaction;
+        this.oldCatalog = oldCatalog;
+        this.newCatalog = newCatalog;
+        this.canSendChanges = clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION;
+        this.oldTablesByOid = mapPublishedTables(oldCatalog);
+        this.currentCatalog = oldCatalog;
+        this.currentTablesByOid = oldTablesByOid;
+        oldTablesByOid.forEach((oid, published) -> {
+            if (newCatalog.findObject(oid) == null) {
+                tablesByStorageId.put(published.table().storageId(), new DroppedTable(published));
+            }
+        });
+    }
+
+    /** Returns the writes to apply first. Throws 0A000 if a subscriber would keep deleted rows in a new table of the same name. */
+    List<Write> listWrites() {
+        if (tablesByStorageId.isEmpty()) {
+            return List.of();
+        }
+        examineWrites();
+        DroppedTable refusedTable = tablesByStorageId.values().stream()
+                .filter(table -> table.hasOmittedDeletion
+                        && PublishedTable.listAll(newCatalog).stream()
+                                .anyMatch(published -> hasSameName(published, table.previous)))
+                .findFirst()
+                .orElse(null);
+        if (refusedTable != null) {
+            if (HeapLimit.requireNoSlot(transaction)) {
+                return List.of();
+            }
+            throw SqlException.unsupported(
+                            "replacing published table \"%s\" after this deletion of its rows in the same transaction"
+                                    .formatted(refusedTable.previous.table().name()))
+                    .withHint("A subscriber would keep the rows. Delete them in an earlier transaction.");
+        }
+        return writes.isEmpty()
+                        || (site.stateMachine.getCapturedTables() == null && HeapLimit.requireNoSlot(transaction))
+                ? List.of()
+                : writes;
+    }
+
+    private void examineWrites() {
+        CatalogHistory history = new CatalogHistory(site, transaction);
+        RewriteMarker rewrite = null;
+        for (Write write : transaction.getWrites(0, transaction.getWriteCount())) {
+            history.applyWrite(write);
+            int storageId = TableWatches.getStorageId(write.key());
+            DroppedTable table = tablesByStorageId.get(storageId);
+            if (rewrite != null) {
+                // The copies of a rewrite are no changes of rows.
+                if (write.end() != null && storageId == rewrite.oldStorageId()) {
+                    rewrite = null;
+                }
+            } else if (storageId < 0) {
+                rewrite = RewriteMarker.decodeKey(write.key());
+                DroppedTable rewrittenTable = rewrite == null ? null : tablesByStorageId.get(rewrite.oldStorageId());
+                if (rewrite != null && rewrittenTable != null) {
+                    rewrittenTable.hasOmittedWrite = true;
+                    tablesByStorageId.put(rewrite.newStorageId(), rewrittenTable);
+                }
+            } else if (table != null) {
+                advanceCatalog(history.loadCatalog());
+                if (write.end() == null) {
+                    examineRowWrite(table, write);
+                } else if (currentCatalog.findObject(table.previous.table().oid()) instanceof Table current
+                        && current.storageId() != storageId) {
+                    // TRUNCATE has allocated new storage before this deletion, unlike DROP TABLE.
+                    tablesByStorageId.put(current.storageId(), table);
+                    examineTruncation(table);
+                }
+            }
+        }
+    }
+
+    private void advanceCatalog(Catalog catalog) {
+        if (!catalog.getVersion().equals(currentCatalog.getVersion())) {
+            currentCatalog = catalog;
+            currentTablesByOid = mapPublishedTables(catalog);
+            formatMatchesByOid.clear();
+        }
+    }
+
+    private void examineRowWrite(DroppedTable table, Write write) {
+        Table oldTable = table.previous.table();
+        if (!table.hasOmittedWrite
+                && formatMatchesByOid.computeIfAbsent(oldTable.oid(), _ -> hasPreviousFormat(table.previous))) {
+            writes.add(new Write(RewriteDifference.moveToStorage(write.key(), oldTable), write.value(), null));
+        } else {
+            omitWrite(table, write.value() == null ? Publication.Operation.DELETE : null);
+        }
+    }
+
+    private void examineTruncation(DroppedTable table) {
+        if (!hasPreviousConsumers(table.previous)) {
+            omitWrite(table, Publication.Operation.TRUNCATE);
+            return;
+        }
+        table.hasOmittedWrite = false;
+        table.hasOmittedDeletion = false;
+
+        // The statement has named the referencing tables too, which a subscriber must truncate at once.
+        Table oldTable = table.previous.table();
+        List<Integer> oids = new ArrayList<>(List.of(oldTable.oid()));
+        ByteWriter referencingOids = new ByteWriter();
+        for (int index = 0; index < oids.size(); index++) {
+            currentCatalog.getReferencingKeys(oids.get(index)).forEach(key -> {
+                PublishedTable referencing = oldTablesByOid.get(key.tableOid());
+                if (referencing != null && !oids.contains(key.tableOid()) && hasPreviousConsumers(referencing)) {
+                    oids.add(key.tableOid());
+                    referencingOids.writeInt(key.tableOid());
+                }
+            });
+        }
+        byte[] prefix = TableLayout.encodePrefix(oldTable.storageId());
+        writes.add(new Write(
+                Marker.TRUNCATED_BEFORE_DROP.createKey(oldTable.oid(), referencingOids.toByteArray()), null, null));
+        writes.add(new Write(prefix, null, KeyCodec.getPrefixEnd(prefix)));
+    }
+
+    /** deletionKind is null for an insertion or an update. */
+    private void omitWrite(DroppedTable table, Publication.@Nullable Operation deletionKind) {
+        PublishedTable current = currentTablesByOid.get(table.previous.table().oid());
+        table.hasOmittedWrite = true;
+        table.hasOmittedDeletion |= deletionKind != null
+                && current != null
+                && hasSameName(current, table.previous)
+                && current.memberships().stream().anyMatch(membership -> membership.operation() == deletionKind);
+    }
+
+    /** Returns whether previous routes a change under currentCatalog to the right consumers and the right table of theirs. */
+    private boolean hasPreviousConsumers(PublishedTable previous) {
+        int oid = previous.table().oid();
+        PublishedTable current = currentTablesByOid.get(oid);
+        // The sender resolves the names of the publications as the transaction leaves them.
+        return canSendChanges
+                && current != null
+                && hasSameName(current, previous)
+                && current.memberships().equals(previous.memberships())
+                && Publication.listByTable(oldCatalog, oid).stream()
+                        .allMatch(old -> !(newCatalog.findObject(old.oid()) instanceof Publication publication)
+                                || publication.name().equals(old.name()));
+    }
+
+    private boolean hasPreviousFormat(PublishedTable previous) {
+        if (!hasPreviousConsumers(previous)) {
+            return false;
+        }
+        PublishedTable current =
+                Objects.requireNonNull(currentTablesByOid.get(previous.table().oid()));
+        return current.enums().equals(previous.enums())
+                && current.table().columns().equals(previous.table().columns())
+                && getPrimaryKeyOid(current.table()) == getPrimaryKeyOid(previous.table());
+    }
+
+    /** Returns 0 if table has no primary key. */
+    private static int getPrimaryKeyOid(Table table) {
+        Index key = table.findPrimaryKey();
+        return key == null ? 0 : key.oid();
+    }
+
+    private static boolean hasSameName(PublishedTable first, PublishedTable second) {
+        return first.schemaName().equals(second.schemaName())
+                && first.table().name().equals(second.table().name());
+    }
+
+    private static Map<Integer, PublishedTable> mapPublishedTables(Catalog catalog) {
+        return PublishedTable.listAll(catalog).stream()
+                .collect(Collectors.toMap(published -> published.table().oid(), published -> published));
+    }
+}
