@@ -71,8 +71,6 @@ class LoginPacingTest {
     void answersOpenSessionBetweenLogins() throws IOException {
         int loginCount = 30;
         logIn(Map.of());
-        // A site's first statement moves to a worker, whose start would race with the logins.
-        clients.getFirst().queryRows("SELECT clock_timestamp()");
         for (int count = 0; count < loginCount; count++) {
             WireClient client = openSocket();
             client.addStartupPacket(WireClient.PROTOCOL_3_0, "ordo", Map.of()).send();
