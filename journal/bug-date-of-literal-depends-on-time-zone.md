@@ -10,7 +10,7 @@ Cause: The literal was read as a `timestamptz`. PostgreSQL takes such a call for
 
 Fix: So does a statement, and a new definition stores only the literal's date. Shared plans keep it a literal. From cluster version 4, stored
 text reads the literal as a date too. Release 0.2.0 stored it with its creator's offset, as in `date('2020-01-02 00:00:00+09')`, and refused
-it in an index or a generated column, so no stored key changes.
+it in an index or a generated column, so no stored key changes. [A function](bug-date-of-literal-in-function.md) keeps the old reading.
 
 Failed attempts: none.
 

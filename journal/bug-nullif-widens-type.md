@@ -8,7 +8,7 @@ Symptom: `nullif(day, now())` gave a `timestamptz`. PostgreSQL keeps the first t
 
 Cause: The comparison casts both arguments to the wider type, and only integers kept their own.
 
-Fix: In a statement, a routine's body, CREATE TABLE AS and the arguments of CALL, a `date` or `timestamp` keeps its type too (`NullIfBinder`).
+Fix: In a statement, a procedure, a trigger function, CREATE TABLE AS and the arguments of CALL, a `date` or `timestamp` keeps its type too (`NullIfBinder`).
 The stored text of a view keeps the wider type, so CREATE VIEW writes a cast into it (`NullIfCasts`).
 
 Failed attempts: The first fix covered only queries and modifications, and [no longer matched indexes](bug-nullif-misses-its-index.md). It cast a

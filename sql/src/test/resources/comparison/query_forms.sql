@@ -94,10 +94,10 @@ create table visits (day date, starts_at timestamp default '2024-01-01', hit_cou
 create unique index on visits (nullif(day, starts_at)) where nullif(day, starts_at) is not null
 insert into visits values ('2024-01-31')
 insert into visits values ('2024-01-31') on conflict (nullif(day, starts_at)) where nullif(day, starts_at) is not null do update set hit_count = 2 returning nullif(day, starts_at), hit_count
-create function add_visit() returns text language sql begin atomic insert into visits values ('2024-01-31') on conflict (nullif(day, starts_at)) where nullif(day, starts_at) is not null do update set hit_count = 3 returning nullif(day, starts_at)::text; end
+create function add_visit() returns text language sql begin atomic insert into visits values ('2024-01-31') on conflict (nullif(day, starts_at)) where nullif(day, starts_at) is not null do update set hit_count = 3 returning nullif(day, starts_at)::date::text; end
 select add_visit()
-create function get_next_day(day date) returns date language sql return nullif(day, now()) + 1
-select get_next_day('2024-01-31')
+create procedure advance_day(inout day date) language sql begin atomic select nullif(day, now()) + 1; end
+call advance_day('2024-01-31')
 create procedure format_day(day date, inout label text) language sql as 'select day::text'
 call format_day(nullif(date '2024-01-31', now()), null)
 create view known_readings as select nullif(day, now()), nullif(nullif(day, taken_at), now())+1 as next_day, nullif(day,taken_at)as day, nullif(taken_at, now())::date as taken_on from readings

@@ -65,6 +65,23 @@ class NullIfTest extends ServerFixture {
     }
 
     @Test
+    void functionSeesTheTypeOfTheFirstArgument() throws IOException {
+        List<String> rows = client.queryRows("""
+                CREATE FUNCTION format_day(day date) RETURNS text RETURN nullif(day, localtimestamp)::text;
+                SELECT format_day('2024-01-31')""");
+        ExpectedFailure.assertStillFails(
+                "2024-01-31 00:00:00", () -> assertThat(rows).containsExactly("2024-01-31"));
+    }
+
+    @Test
+    void functionIgnoresTheOffsetInTheDateOfALiteral() throws IOException {
+        List<String> rows = client.queryRows("""
+                CREATE FUNCTION get_day() RETURNS date LANGUAGE sql AS $$SELECT date('2020-01-02 23:00-11')$$;
+                SET TIME ZONE 'UTC'; SELECT get_day()""");
+        ExpectedFailure.assertStillFails("2020-01-03", () -> assertThat(rows).containsExactly("2020-01-02"));
+    }
+
+    @Test
     void defaultSeesTheTypeOfTheFirstArgument() throws IOException {
         List<String> rows = client.queryRows("""
                 CREATE TABLE days (label text DEFAULT nullif(date '2024-01-31', localtimestamp)::text);

@@ -406,6 +406,14 @@ final class Binder {
                                 || NameRewriter.findReferences(catalog, value).isEmpty());
     }
 
+    /** Returns whether the text being bound is in a function, whose results an index of an earlier release may have as its keys. */
+    boolean isInIndexableFunction() {
+        Routine routine = variables instanceof RoutineParameters parameters
+                ? parameters.routine()
+                : variables == null ? null : variables.findCalledRoutine();
+        return routine != null && !routine.isProcedure() && !routine.isTriggerFunction();
+    }
+
     private boolean isInStandardBody() {
         return variables != null && variables.isInStandardBody();
     }

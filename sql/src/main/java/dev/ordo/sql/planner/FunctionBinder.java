@@ -148,13 +148,15 @@ final class FunctionBinder {
         }
         // Below cluster version 4, stored text reads that literal as a timestamptz, whose date depends on the time
         // zone.
-        // So does the recording of names, which must find the call in order to qualify it.
+        // So do a function, and the recording of names, which must find the call in order to qualify it.
         if (argumentCount == 1
                 && name.equals("date")
                 && call.arguments().getFirst() instanceof Expression.StringLiteral literal) {
-            if (binder.refusesConstruct("the date of a literal")
-                    || (binder.findNameRecorder().isEmpty()
-                            && binder.environment.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION)) {
+            if (!binder.isInIndexableFunction()
+                    && (binder.refusesConstruct("the date of a literal")
+                            || (binder.findNameRecorder().isEmpty()
+                                    && binder.environment.getClusterVersion()
+                                            >= ValueContext.CORRECTED_CLUSTER_VERSION))) {
                 return coercions.coerce(expressions.bind(literal), Types.DATE, CastContext.EXPLICIT);
             }
             if (binder.isInStatementText()) {

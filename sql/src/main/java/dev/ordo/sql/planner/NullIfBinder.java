@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Binds the NULLIF expressions of one statement. If a date or timestamp is compared with a wider type, NULLIF has two
  * forms. The narrow form has the type of the first argument, as in PostgreSQL. The wide form has the type of the comparison:
- * earlier releases had no other, so the stored text of a view or table keeps it.
+ * earlier releases had no other, so the stored text of a view, table or function keeps it.
  */
 final class NullIfBinder {
     private final Binder binder;
@@ -47,8 +47,11 @@ final class NullIfBinder {
                 : null;
         if (!binder.isInStatementText()
                 || binder.usesDefinitionTypes
+                || binder.isInIndexableFunction()
                 || binder.usesOldBehavior("NULLIF of two types")) {
-            if (localForm != null && binder.environment.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+            if (localForm != null
+                    && !binder.isInIndexableFunction()
+                    && binder.environment.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
                 narrowFormsByWideForm.put(wideForm, localForm);
             }
             return wideForm;

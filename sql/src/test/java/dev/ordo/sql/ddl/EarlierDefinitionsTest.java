@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Definitions as release 0.1.0 has stored them. */
@@ -57,6 +58,46 @@ class EarlierDefinitionsTest {
         database.setClusterVersion(4);
         assertThat(database.query("SELECT day FROM season")).containsExactly("2020-01-02");
         assertThat(database.query(insert)).containsExactly("2020-01-02");
+    }
+
+    /** An index of release 0.2.0 can have those results as its keys, also through another function. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            nullif(day, starts_at)::text       | 2024-01-31 00:00:00
+            date('2020-01-02 23:00-11')::text  | 2020-01-03
+            """)
+    void functionKeepsTheResultOfEarlierReleases(String expression, String expectedResult) {
+        database.executeScript("""
+                CREATE FUNCTION get_standard(day date, starts_at timestamp) RETURNS text IMMUTABLE RETURN '';
+                CREATE FUNCTION get_quoted(day date, starts_at timestamp) RETURNS text LANGUAGE sql AS $$SELECT %s$$;
+                CREATE FUNCTION get_procedural(day date, starts_at timestamp) RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN %<s; END$$""".formatted(expression));
+        editObject(Routine.class, routine -> routine.withBody(Routine.STANDARD_BODY_MARKER + "SELECT " + expression));
+
+        for (String name : List.of("get_standard", "get_quoted", "get_procedural")) {
+            assertThat(database.query("SELECT " + name + "('2024-01-31', '2024-02-01')"))
+                    .containsExactly(expectedResult);
+        }
+    }
+
+    @Test
+    void bodyWithTheWiderTypeOfNullIfFollowsARenamedColumn() {
+        database.executeScript("""
+                CREATE TABLE trips (day date); INSERT INTO trips VALUES ('2024-01-31');
+                CREATE FUNCTION get_hour() RETURNS text RETURN (SELECT nullif(day, localtimestamp)::time FROM trips);
+                ALTER TABLE trips RENAME day TO starts_on""");
+        assertThat(database.query("SELECT get_hour()")).containsExactly("00:00:00");
+    }
+
+    /** The first body gives what release 0.2.0 has computed for the second. */
+    @Test
+    void indexFindsARowWhoseFunctionResultWasCorrected() {
+        database.executeScript("""
+                CREATE FUNCTION format_year(day date) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT to_char(day, 'Y","YYY')$$;
+                CREATE TABLE trips (day date); CREATE INDEX ON trips (format_year(day)); INSERT INTO trips VALUES ('2024-12-30')""");
+        editObject(Routine.class, routine -> routine.withBody("SELECT to_char(day, 'Y,YYY')"));
+
+        List<String> counts = database.query("SELECT count(*) || ' rows' FROM trips WHERE format_year(day) = '2,024'");
+        ExpectedFailure.assertStillFails("0 rows", () -> assertThat(counts).containsExactly("1 rows"));
     }
 
     @Test
