@@ -9,10 +9,10 @@ If the restore went on, that routine was missing, and the body called another ov
 
 Cause: The first overload gave the call a meaning, and `StoredDefinitionGuard` kept the second from changing it.
 
-Fix: In a restore, the owner's new overload may take the calls of a body that is not newer than all existing overloads.
+Fix: In a restore, the owner's new overload may take a call whose present routine is newer than the body, or has the body's own name.
 
-Failed attempts: none.
+Failed attempts: [The first rule was too wide](bug-later-routine-outdates-index.md).
 
-Cost: Any session with an empty search path counts as a restore. A body that is newer than all overloads keeps its meaning there too.
+Cost: Any session with an empty search path counts as a restore. There, a new overload can take a call that another overload of its name makes.
 
 Test: `StoredNamesTest`.

@@ -2,6 +2,7 @@ package dev.ordo.sql.ddl;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ResolvedNames;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.DdlStatement;
@@ -21,10 +22,13 @@ import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.type.ValueContext;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -234,15 +238,43 @@ final class StoredDefinitionGuard {
         if (!(statement instanceof DdlStatement.CreateFunction create) || !old.isStatement()) {
             return false;
         }
+        String createdName = create.name().name();
         // A dump orders routines by name, so the overloads that follow a body are complete only after the last.
         boolean isRestoringOverloads = context.isRestore()
-                && oldCatalog.getRoutines(create.name(), context.searchPath).stream()
-                        .anyMatch(overload -> overload.oid() >= old.owner().oid());
-        return isRestoringOverloads
-                || StandardBodies.listCalledNames(old.getText()).stream()
-                        .anyMatch(
-                                name -> oldCatalog.getRoutines(name, List.of()).isEmpty()
-                                        && !catalog.getRoutines(name, List.of()).isEmpty());
+                && (old.owner().name().equals(createdName)
+                        || old.resolveNames(oldCatalog, context.support).calls().stream()
+                                .anyMatch(call -> call.name().name().equals(createdName)
+                                        && call.routineOid() > old.owner().oid()));
+        return (isRestoringOverloads
+                        || StandardBodies.listCalledNames(old.getText()).stream()
+                                .anyMatch(name ->
+                                        oldCatalog.getRoutines(name, List.of()).isEmpty()
+                                                && !catalog.getRoutines(name, List.of())
+                                                        .isEmpty()))
+                && !mayHaveStoredResults(old.owner());
+    }
+
+    /** Returns whether an index, a generated column or a check of a table with rows may call routine, also indirectly. */
+    private boolean mayHaveStoredResults(SchemaObject routine) {
+        Set<Integer> callerOids = new HashSet<>(Set.of(routine.oid()));
+        Queue<String> calledNames = new ArrayDeque<>(List.of(routine.name()));
+        while (!calledNames.isEmpty()) {
+            Pattern call = Pattern.compile(
+                    "(?<!\\w)" + Pattern.quote(calledNames.remove()) + "(?!\\w)", Pattern.CASE_INSENSITIVE);
+            for (Routine caller : oldCatalog.getObjects(Routine.class)) {
+                if (call.matcher(caller.body()).find() && callerOids.add(caller.oid())) {
+                    calledNames.add(caller.name());
+                }
+            }
+        }
+        return oldCatalog.getObjects(Table.class).stream()
+                .filter(table -> StoredDefinition.listDefinitions(table).values().stream()
+                        .filter(definition -> definition.kind() == DdlSupport.ExpressionKind.CHECK)
+                        .flatMap(definition ->
+                                NameRewriter.findReferences(oldCatalog, Objects.requireNonNull(definition.expression()))
+                                        .stream())
+                        .anyMatch(referenced -> callerOids.contains(referenced.oid())))
+                .anyMatch(table -> context.support.hasMoreRowsThan(table, 0));
     }
 
     /** Returns whether statement drops, with CASCADE, a column that old uses. */

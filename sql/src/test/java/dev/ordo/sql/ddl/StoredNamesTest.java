@@ -114,8 +114,25 @@ class StoredNamesTest {
         database.executeScript("""
                 CREATE FUNCTION f(value bigint) RETURNS text RETURN 'bigint';
                 CREATE FUNCTION a() RETURNS text RETURN f(5);
+                CREATE FUNCTION f(value text) RETURNS text RETURN 'text';
                 SET search_path = ''""");
         assertThatThrownBy(() -> database.execute("CREATE FUNCTION public.f(value integer) RETURNS text RETURN ''"))
+                .hasMessageContaining("would denote another object");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE INDEX ON codes (get_key(code))",
+                "CREATE INDEX ON codes (code) WHERE wrap_key(code) > ''",
+                "ALTER TABLE codes ADD key text GENERATED ALWAYS AS (wrap_key(code)) STORED"
+            })
+    void laterRoutineCannotChangeAResultThatATableHasStored(String statement) {
+        database.executeScript("""
+                CREATE FUNCTION get_key(code text) RETURNS text IMMUTABLE RETURN public.reverse(code);
+                CREATE FUNCTION wrap_key(code text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT GET_KEY(code)';
+                CREATE TABLE codes AS SELECT 'xyz' AS code;""" + statement);
+        assertThatThrownBy(() -> database.execute("CREATE FUNCTION reverse(code text) RETURNS text RETURN ''"))
                 .hasMessageContaining("would denote another object");
     }
 
