@@ -36,6 +36,10 @@ public final class QuarantinedLog {
         this.directory = directories.dataDirectory().resolve("quarantined-log");
     }
 
+    boolean hasSavedEntries() {
+        return Files.exists(directory);
+    }
+
     /** Like {@link #saveEntries(LongSupplier)}, for a closed store. */
     public void saveEntries() {
         saveEntries(() -> StoreFiles.readSeqno(directories.getStore()));

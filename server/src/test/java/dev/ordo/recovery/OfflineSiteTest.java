@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.ordo.broadcast.Vote;
 import dev.ordo.log.LogReader;
 import dev.ordo.log.SegmentedLog;
+import dev.ordo.log.StateFile;
 import dev.ordo.server.TestSites;
 import dev.ordo.server.config.ClusterInitializer;
+import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.sql.ExpectedFailure;
@@ -205,6 +208,72 @@ class OfflineSiteTest {
         OfflineSite.keepStore(configuration);
 
         assertThat(readCatalog(directories.dataDirectory()).findRole("bob")).isNotNull();
+    }
+
+    @Test
+    void readableStoreHasTheSavedEntriesOfALogThatACopyHasReset() throws IOException {
+        StoreDirectories directories = new StoreDirectories(configuration.getDataDirectory());
+        UnreadableStore unreadableStore = beginCopyOfUnreadableStore(Vote.LOST);
+
+        assertThat(unreadableStore.canEndQuarantine()).isTrue();
+        unreadableStore.endQuarantine();
+
+        assertThat(directories.prepareStore()).isEqualTo(store);
+        assertThat(readCatalog(directories.dataDirectory()).findRole("bob")).isNotNull();
+    }
+
+    @Test
+    void readmittedSiteKeepsItsLogAndTheSavedEntries() throws IOException {
+        StoreDirectories directories = new StoreDirectories(configuration.getDataDirectory());
+        UnreadableStore unreadableStore = beginCopyOfUnreadableStore(new Vote(2, 0, false));
+
+        assertThat(unreadableStore.canEndQuarantine()).isFalse();
+        unreadableStore.endQuarantine();
+
+        assertThat(directories.prepareStore()).isNotEqualTo(store);
+        assertThat(directories.getDiscarded()).doesNotExist();
+    }
+
+    @Test
+    void readableStoreIsBackedUpIfTheCopyCompletesFirst() throws IOException {
+        StoreDirectories directories = new StoreDirectories(configuration.getDataDirectory());
+        UnreadableStore unreadableStore = beginCopyOfUnreadableStore(Vote.LOST);
+        Files.createDirectory(directories.getReceived());
+
+        unreadableStore.endQuarantine();
+        directories.prepareStore();
+
+        assertThat(CheckpointFile.listDirectory(directories.getDiscarded()))
+                .singleElement()
+                .satisfies(backup ->
+                        assertThat(readCatalog(backup).findRole("bob")).isNotNull());
+    }
+
+    @Test
+    void readableStoreStaysInQuarantineIfTheSavedEntriesAreDamaged() throws IOException {
+        StoreDirectories directories = new StoreDirectories(configuration.getDataDirectory());
+        UnreadableStore unreadableStore = beginCopyOfUnreadableStore(Vote.LOST);
+        Files.writeString(
+                SegmentedLog.getManifestFile(directories.dataDirectory().resolve("quarantined-log")), "damaged");
+
+        assertThatThrownBy(unreadableStore::endQuarantine).hasMessageContaining("keep-store");
+
+        assertThat(directories.isQuarantined()).isTrue();
+        assertThat(unreadableStore.canEndQuarantine()).isFalse();
+    }
+
+    /** Leaves the site with vote, in quarantine after read errors, and with a log that a state transfer has reset. */
+    private UnreadableStore beginCopyOfUnreadableStore(Vote vote) throws IOException {
+        try (DataDirectory data = DataDirectory.open(configuration)) {
+            new QuarantinedLog(new StoreDirectories(data.getPath())).saveEntries();
+            UnreadableStore unreadableStore = new UnreadableStore(data);
+            unreadableStore.beginQuarantine("test");
+            StateFile.write(data.getVoteFile(), vote.encode());
+            try (SegmentedLog log = SegmentedLog.open(data.getLogDirectory(), 1 << 20)) {
+                log.reset(2, Recovery.readStoredOrderState(store).encode());
+            }
+            return unreadableStore;
+        }
     }
 
     @Test
