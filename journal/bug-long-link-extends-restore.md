@@ -13,6 +13,7 @@ Fix: a lease is compared only with the entries that were stable when it got its 
 
 Failed attempts: none.
 
-Cost: the archive must extend one round trip further past the target.
+Cost: the archive must extend one round trip further past the target. A clock must lead by that much more to be recognized: on links of 80 ms,
+a lead of 0.55 s omitted commits that were acknowledged up to 342 ms before the target, within the documented 0.4 s.
 
 Test: `TimeSearchTest.longLinksAdmitNoLaterEntry`.

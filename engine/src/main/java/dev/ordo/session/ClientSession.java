@@ -134,7 +134,6 @@ public final class ClientSession implements AutoCloseable {
             }
             objects.addStatement(statementName, statement);
             isUnnamedStatementUnused |= statementName.isEmpty();
-            block.heldResults.recordParse(statementName);
             writer.writeParseComplete();
             return null;
         });
@@ -270,7 +269,6 @@ public final class ClientSession implements AutoCloseable {
     public void closeStatement(String statementName) {
         start(false, _ -> {
             objects.removeStatement(statementName);
-            block.heldResults.recordClose(statementName);
             block.heldResults.writeCloseComplete();
             return null;
         });

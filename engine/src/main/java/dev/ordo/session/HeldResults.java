@@ -8,9 +8,7 @@ import dev.ordo.sql.type.ValueContext;
 import dev.ordo.transaction.ClientContext;
 import dev.ordo.transaction.QueryResult;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The results of the open transaction that are in the output buffer and that the client has not received. */
@@ -31,12 +29,6 @@ final class HeldResults {
     private final SessionSettings settings;
     private final List<Entry> entries = new ArrayList<>();
 
-    /** The statements whose ParseComplete follows the first entry. */
-    private final Set<String> laterStatementNames = new HashSet<>();
-
-    /** The statements whose CloseComplete follows the first entry. */
-    private final Set<String> closedStatementNames = new HashSet<>();
-
     private long lastResponseStart;
     private long lastResponseEnd = -1;
 
@@ -51,6 +43,7 @@ final class HeldResults {
         lastResponseStart = start;
         lastResponseEnd = writer.getPosition();
         if (portal.result instanceof QueryResult result) {
+            objects.trackStatements();
             entries.add(new Entry(
                     portal.formats,
                     result,
@@ -65,37 +58,15 @@ final class HeldResults {
 
     void clear() {
         entries.clear();
-        laterStatementNames.clear();
-        closedStatementNames.clear();
+        objects.confirmStatements();
         lastResponseEnd = -1;
     }
 
-    void recordParse(String statementName) {
-        if (!entries.isEmpty()) {
-            laterStatementNames.add(statementName);
-        }
-    }
-
-    void recordClose(String statementName) {
-        if (!entries.isEmpty()) {
-            closedStatementNames.add(statementName);
-        }
-    }
-
-    /**
-     * Removes the output from the first held result on, as if its statement had failed. The client may count a later Parse as done
-     * or as skipped, so its statement can be bound or parsed again, unless the client could expect an earlier text under its name.
-     */
+    /** Removes the output from the first held result on, as if its statement had failed. */
     void retractAllResults() {
         if (!entries.isEmpty()) {
             writer.truncate(entries.getFirst().start());
-            for (String name : laterStatementNames) {
-                if (name.isEmpty() || closedStatementNames.contains(name)) {
-                    objects.removeStatement(name);
-                } else {
-                    objects.markReplaceable(name);
-                }
-            }
+            objects.retractStatements();
             clear();
         }
     }

@@ -20,7 +20,10 @@ final class SessionObjects {
     private final Map<String, PreparedStatement> statements = new HashMap<>();
     private final Map<String, Portal> namedPortals = new HashMap<>(4);
     private final Set<String> replaceableNames = new HashSet<>();
+    private final Set<String> addedNames = new HashSet<>();
+    private final Set<String> removedNames = new HashSet<>();
     private final SessionMemory memory;
+    private boolean isTracking;
     private long unnamedStatementBytes;
     private @Nullable Portal unnamedPortal;
 
@@ -53,6 +56,9 @@ final class SessionObjects {
         }
         // The sessions of a pool use the same names, so a shared key stays in the CPU's cache.
         statements.put(name.intern(), statement);
+        if (isTracking) {
+            addedNames.add(name);
+        }
     }
 
     PreparedStatement getStatement(String name) {
@@ -79,10 +85,29 @@ final class SessionObjects {
         return rows;
     }
 
-    /** Lets the next {@link #addStatement} of name replace its statement. */
-    void markReplaceable(String name) {
-        if (statements.containsKey(name)) {
-            replaceableNames.add(name);
+    /** Notes the statements that are added and removed from now on, because their responses may be retracted. */
+    void trackStatements() {
+        isTracking = true;
+    }
+
+    /** Ends {@link #trackStatements}. */
+    void confirmStatements() {
+        isTracking = false;
+        addedNames.clear();
+        removedNames.clear();
+    }
+
+    /**
+     * The client may count a tracked statement as prepared or as skipped, so it can be bound or prepared again. It is removed if the
+     * client could expect an earlier text under its name.
+     */
+    void retractStatements() {
+        for (String name : addedNames) {
+            if (name.isEmpty() || removedNames.contains(name)) {
+                removeStatement(name);
+            } else {
+                replaceableNames.add(name);
+            }
         }
     }
 
@@ -93,6 +118,9 @@ final class SessionObjects {
             unnamedStatementBytes = 0;
         } else if (statement != null) {
             memory.releaseStatement(name, statement);
+            if (isTracking) {
+                removedNames.add(name);
+            }
         }
     }
 

@@ -81,7 +81,7 @@ final class SessionValueContext implements ValueContext {
 
     @Override
     public long resolveObjectOid(SqlType type, String name) {
-        Transaction transaction = block.findWritingTransaction();
+        Transaction transaction = block.findReadingTransaction();
         return transaction == null
                 ? getCommittedNames().resolveOid(type, name)
                 : lookUp(transaction, names -> names.resolveObjectOid(type, name));
@@ -109,8 +109,8 @@ final class SessionValueContext implements ValueContext {
     }
 
     private ObjectNames getCommittedNames() {
-        return new ObjectNames(
-                context.engine.getCatalog(), Catalog.expandSearchPath(context.getSearchPath(), context.getRoleName()));
+        Catalog catalog = block.findReadingTransaction() != null ? block.getCatalog() : context.engine.getCatalog();
+        return new ObjectNames(catalog, Catalog.expandSearchPath(context.getSearchPath(), context.getRoleName()));
     }
 
     /** It does not block in practice, because the transaction's statements have already loaded its catalog. */

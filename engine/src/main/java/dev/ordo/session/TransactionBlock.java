@@ -120,6 +120,12 @@ final class TransactionBlock {
         return transaction != null && outcome == null && transaction.hasWrites() ? transaction : null;
     }
 
+    /** Returns the transaction if it has a snapshot, and its commit has not begun. */
+    @Nullable
+    Transaction findReadingTransaction() {
+        return transaction != null && outcome == null && transaction.hasSnapshot() ? transaction : null;
+    }
+
     /** Returns the catalog that the next statement sees: the transaction's, or the latest before its first statement. */
     Catalog getCatalog() {
         Catalog catalog = transaction == null ? null : transaction.findCatalog();

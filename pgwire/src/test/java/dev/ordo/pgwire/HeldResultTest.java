@@ -161,6 +161,17 @@ class HeldResultTest extends ServerFixture {
         assertThat(client.parse("later", "SHOW TimeZone").sync()).contains("E:42P05");
     }
 
+    @ParameterizedTest
+    @CsvSource({"DEALLOCATE reused", "DEALLOCATE ALL"})
+    void unknownOutcomeDropsAStatementThatWasDeallocatedAndPreparedAgain(String deallocation) throws IOException {
+        client.parse("reused", "SELECT 1").sync();
+        server.engine.cutOff();
+        client.pipeline(SELL).pipeline(deallocation).pipeline("PREPARE reused AS SELECT 2");
+        assertThat(client.sync()).startsWith("1", "2", "E:40003");
+
+        assertThat(client.bind("", "reused").sync()).contains("E:26000");
+    }
+
     @Test
     void replayedResultIsFormattedWithTheSettingsOfItsStatement() throws IOException {
         client.pipeline("SET TimeZone = 'Asia/Tokyo'")

@@ -3,7 +3,9 @@ package dev.ordo.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,6 +50,32 @@ class ReadFreshnessTest extends ServerFixture {
         int barrierCount = server.engine.getBarrierCount();
         assertThat(client.bind("", "lookup", name).sync()).contains("2");
         assertThat(server.engine.getBarrierCount()).isEqualTo(barrierCount + 1);
+    }
+
+    @Test
+    void objectNamesInParametersAndResultsAreThoseOfTheSnapshot() throws IOException {
+        String oid = client.queryRows("BEGIN; SELECT oid FROM pg_class WHERE relname = 'seats'")
+                .getFirst();
+        otherClient.queryRows("ALTER TABLE seats RENAME TO old_seats; CREATE TABLE seats (id int)");
+
+        assertThat(client.queryRows("SELECT oid::regclass FROM pg_class WHERE oid = " + oid))
+                .containsExactly("seats");
+        client.parse("", "SELECT $1::regclass::oid").bind("", "", "seats").execute("", 0);
+        assertThat(client.sync()).contains("D:" + oid);
+    }
+
+    @Test
+    void strictLoginPassesABarrierBeforeItReadsTheRolesSettings() throws IOException {
+        int barrierCount = server.engine.getBarrierCount();
+        try (WireClient strictClient = new WireClient(server.server.getAddress())) {
+            assertThat(strictClient.logIn("ordo", TestServer.PASSWORD, Map.of("options", "-c ordo.read_mode=strict")))
+                    .endsWith("Z:I");
+        }
+        ExpectedFailure.assertStillFails(
+                "barrier count",
+                () -> assertThat(server.engine.getBarrierCount())
+                        .as("barrier count")
+                        .isGreaterThan(barrierCount));
     }
 
     @Test
