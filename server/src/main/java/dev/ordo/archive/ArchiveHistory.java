@@ -2,6 +2,7 @@ package dev.ordo.archive;
 
 import dev.ordo.broadcast.Entry;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -90,6 +91,11 @@ final class ArchiveHistory {
     /** Returns whether the archives hold two histories from seqno on. */
     boolean hasFork(long seqno) {
         return forkSeqnos.contains(seqno);
+    }
+
+    /** Returns whether two forced views of one generation part before seqno. */
+    boolean hasForkBefore(long seqno) {
+        return !forkSeqnos.isEmpty() && Collections.min(forkSeqnos) < seqno;
     }
 
     /** Returns false if a later generation has replaced the entry of generation at seqno, or starts at an unknown seqno. */

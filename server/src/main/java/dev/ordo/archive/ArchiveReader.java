@@ -5,12 +5,14 @@ import dev.ordo.broadcast.OrderState;
 import dev.ordo.broadcast.Payload;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -97,17 +99,17 @@ final class ArchiveReader implements Closeable {
 
     /** Returns the entry at seqno, which must not be below that of an earlier call. */
     Entry readEntry(long seqno) throws IOException {
-        if (history.hasFork(seqno)) {
-            throw new IOException(
-                    "the archive holds two histories from seqno=%d, because recover-majority was run at two sites. Name only the subdirectories of sites with the history to restore"
-                            .formatted(seqno));
-        }
         while (!segments.isEmpty() && segments.getFirst().seqno() <= seqno) {
             ArchiveSegment segment = segments.removeFirst().segment();
             SegmentCursor replaced = cursorsByDirectory.put(segment.getDirectory(), new SegmentCursor(segment));
             if (replaced != null) {
                 replaced.close();
             }
+        }
+        if (history.hasFork(seqno) || (history.hasForkBefore(seqno) && hasDifferentEntries(seqno))) {
+            throw new IOException(
+                    "the archive holds two histories from seqno=%d, because recover-majority was run at two sites. Name only the subdirectories of sites with the history to restore"
+                            .formatted(seqno));
         }
         for (SegmentCursor cursor : List.copyOf(cursorsByDirectory.values())) {
             Entry entry = cursor.findEntry(seqno);
@@ -118,6 +120,18 @@ final class ArchiveReader implements Closeable {
             }
         }
         throw new IOException(describeGap(seqno));
+    }
+
+    /** Returns whether two sites' archives hold different entries at seqno, neither of which is known to be discarded. */
+    private boolean hasDifferentEntries(long seqno) {
+        Set<ByteBuffer> encodedEntries = new HashSet<>();
+        for (SegmentCursor cursor : cursorsByDirectory.values()) {
+            Entry entry = cursor.findEntry(seqno);
+            if (entry != null && history.containsEntry(Entry.getGeneration(entry.view()), seqno)) {
+                encodedEntries.add(ByteBuffer.wrap(entry.encode()));
+            }
+        }
+        return encodedEntries.size() > 1;
     }
 
     private String describeGap(long seqno) {

@@ -13,6 +13,7 @@ import dev.ordo.broadcast.View;
 import dev.ordo.recovery.Backup;
 import dev.ordo.replica.AppliedLog;
 import dev.ordo.server.TestSites;
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
@@ -154,6 +155,37 @@ class ArchiveTest {
         writeSegment(3, createEntries(1, 40, 11));
         assertThat(readViews(10)).hasSize(10);
         assertThatThrownBy(() -> readViews(11)).hasMessageContaining("two histories from seqno=11");
+    }
+
+    @Test
+    void refusesTwoHistoriesAfterTheirFork() throws IOException {
+        writeForkedHistories();
+        assertThatThrownBy(() -> readEntry(25)).hasMessageContaining("two histories from seqno=25");
+        assertThat(readEntry(31).seqno()).isEqualTo(31);
+    }
+
+    @Test
+    void followsTheSecondHistoryFromABackupAfterTheFork() throws IOException {
+        writeForkedHistories();
+        ExpectedFailure.assertStillFails(
+                "two histories", () -> assertThat(readEntry(25).body()).isEqualTo(new Rejoin(1, 25)));
+    }
+
+    /** Site 3 forces a view at seqno 11 and is abandoned at seqno 30. Site 1 then forces one at seqno 21. */
+    private void writeForkedHistories() throws IOException {
+        List<Entry> abandonedEntries = createEntries(1, 30, 11).stream()
+                .map(entry -> entry.seqno() <= 11
+                        ? entry
+                        : new Entry(entry.seqno(), entry.view(), 0, new Rejoin(3, entry.seqno())))
+                .toList();
+        writeSegment(3, abandonedEntries);
+        writeSegment(1, createEntries(1, 40, 21));
+    }
+
+    private Entry readEntry(long seqno) throws IOException {
+        try (ArchiveReader reader = new ArchiveReader(List.of(getArchive()), seqno)) {
+            return reader.readEntry(seqno);
+        }
     }
 
     @Test
