@@ -246,7 +246,7 @@ class ArchiveTest {
             entries.add(new Entry(
                     seqno,
                     0,
-                    0,
+                    seqno - 1,
                     new Payload(
                             siteId,
                             0,
