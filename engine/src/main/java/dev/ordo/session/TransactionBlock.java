@@ -383,7 +383,7 @@ final class TransactionBlock {
         if (!outcome.isDone()) {
             return new Suspension.Completion(outcome);
         }
-        if (outcome.isCompletedExceptionally() && outcome.exceptionNow() instanceof SqlException) {
+        if (outcome.isCompletedExceptionally()) {
             commitReport.reset();
         }
         RepeatableOperation operation = repeatableOperation;

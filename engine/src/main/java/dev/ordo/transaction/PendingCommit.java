@@ -87,7 +87,7 @@ final class PendingCommit {
         this.deadlineNanos = gate.getAnswerStartNanos() + site.timeouts.getAnswerNanos();
     }
 
-    /** Takes over the transaction's resources, unless it throws {@link SqlException}. Yields the commit's seqno. */
+    /** Takes over the transaction's resources, unless it throws, in which case it has submitted nothing. Yields the commit's seqno. */
     CompletableFuture<Long> start(ConflictPredictor predictor, CompletableFuture<Void> leaseWait) {
         Outcome.Conflict conflict = intents == null ? null : predictor.predictConflict(message, intents);
         if (conflict != null) {
@@ -102,7 +102,7 @@ final class PendingCommit {
         }
         transaction.releaseSnapshot();
         if (leaseWait.isDone()) {
-            send();
+            Futures.whenDone(leaseWait, _ -> send(), this::handleInternalError);
         } else {
             Futures.whenDone(leaseWait, _ -> handleLeaseWaitEnd(), this::handleInternalError);
         }

@@ -17,6 +17,7 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.RequestTable;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.WouldBlockException;
 import java.util.List;
@@ -206,7 +207,7 @@ public final class Transaction {
         return site.catalogStore.load(ForwardingTransaction.withUnrecordedReads(current));
     }
 
-    /** Prepares a statement against the catalog that this transaction sees. It does not fix the snapshot. */
+    /** Prepares a statement against the catalog that this transaction sees. Only an error after a savepoint fixes the snapshot. */
     public PreparedSql prepare(String text, List<? extends @Nullable SqlType> declaredTypes, ReadMode mode) {
         Operation<PreparedSql> operation = (transaction, sqlContext) ->
                 site.sqlEngine.prepareForClient(text, declaredTypes, transaction, sqlContext);
@@ -221,6 +222,11 @@ public final class Transaction {
                 return operation.run(transaction, context);
             });
         } catch (SqlException e) {
+            if (current == null && hasSavepoints) {
+                // The transaction can outlive the error, so its read of the catalog must be certified.
+                enterStatement(false, mode);
+                return prepare(text, declaredTypes, mode);
+            }
             // Any other error may stem from an outdated catalog.
             if (!e.code().equals(SqlState.SYNTAX_ERROR.code())) {
                 if (current == null) {
@@ -379,7 +385,11 @@ public final class Transaction {
     }
 
     private RecordingTransaction catchUpWithLocks(ReadMode mode) {
-        context.lockVisibility.catchUp(Objects.requireNonNull(recording), mode, this::tryReexecute);
+        try {
+            context.lockVisibility.catchUp(Objects.requireNonNull(recording), mode, this::tryReexecute);
+        } catch (SnapshotExpiredException e) {
+            throw StatementExecutor.createSnapshotExpiredError(e);
+        }
         snapshotSeqno = Objects.requireNonNull(recording).getSnapshotSeqno();
         return recording;
     }
@@ -521,13 +531,18 @@ public final class Transaction {
             return Futures.DONE;
         }
         hasRequestedWatches = true;
-        return gate.countWait(new RangeValidation(site, current).requestWatches());
+        try {
+            return gate.countWait(new RangeValidation(site, current).requestWatches());
+        } catch (SnapshotExpiredException e) {
+            finishFailure = StatementExecutor.createSnapshotExpiredError(e);
+            return Futures.DONE;
+        }
     }
 
     /**
      * Commits, and ends the transaction unless it throws {@link WouldBlockException}. The future yields the seqno of
      * the commit, or that of the snapshot if nothing was written, and is already complete in that case. It fails with
-     * a {@link SqlException}. After success, see {@link QueryResult#getReplayedResult} for the held results.
+     * a {@link SqlException}, or with another exception if nothing was submitted. After success, see {@link QueryResult#getReplayedResult} for the held results.
      */
     public CompletableFuture<Long> commit(ReadMode mode) {
         finishExecution(mode);
@@ -540,14 +555,15 @@ public final class Transaction {
             rollback();
             return CompletableFuture.completedFuture(snapshotSeqno);
         }
-        if (mode == ReadMode.NON_BLOCKING && (current.isLarge() || PublishedWrites.mayReadTables(site, current))) {
-            throw WouldBlockException.INSTANCE;
-        }
-        List<Message.SkipSequenceValues> skips = current.privateSequences.listRollbackSkips();
-        List<Runnable> creationUndos = current.privateSequences.listCreationUndos();
+        List<Message.SkipSequenceValues> skips;
+        List<Runnable> creationUndos;
         CompletableFuture<Long> outcome;
         try {
-
+            if (mode == ReadMode.NON_BLOCKING && (current.isLarge() || PublishedWrites.mayReadTables(site, current))) {
+                throw WouldBlockException.INSTANCE;
+            }
+            skips = current.privateSequences.listRollbackSkips();
+            creationUndos = current.privateSequences.listCreationUndos();
             growthGate.checkCommit(site.cluster);
             context.checkLocksEnforced();
             // Replay finds the role by its name, which may denote another role by now.
@@ -573,7 +589,10 @@ public final class Transaction {
             throw e;
         } catch (RuntimeException e) {
             rollback();
-            return CompletableFuture.failedFuture(e);
+            return CompletableFuture.failedFuture(
+                    e instanceof SnapshotExpiredException expired
+                            ? StatementExecutor.createSnapshotExpiredError(expired)
+                            : e);
         }
         if (!skips.isEmpty() || !creationUndos.isEmpty()) {
             sequenceRollback = () -> {
@@ -650,6 +669,8 @@ public final class Transaction {
             }
         } catch (SqlException e) {
             finishFailure = e;
+        } catch (SnapshotExpiredException e) {
+            finishFailure = StatementExecutor.createSnapshotExpiredError(e);
         }
         isExecutionFinished = true;
     }
@@ -722,6 +743,14 @@ public final class Transaction {
 
     /** Checks that the site may answer, and takes the snapshot if this is the first statement. */
     private RecordingTransaction enterStatement(boolean isUpdate, ReadMode mode) {
+        try {
+            return refreshSnapshot(isUpdate, mode);
+        } catch (SnapshotExpiredException e) {
+            throw StatementExecutor.createSnapshotExpiredError(e);
+        }
+    }
+
+    private RecordingTransaction refreshSnapshot(boolean isUpdate, ReadMode mode) {
         if (isEnded) {
             throw new IllegalStateException("the transaction has ended");
         }

@@ -11,6 +11,7 @@ import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.storage.MemoryStore;
+import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Instant;
@@ -23,6 +24,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * A single site without a log or a network, for tests of the layers above the engine. Its order is immediate, and
@@ -47,10 +49,17 @@ public final class LocalEngine implements AutoCloseable {
     /** Emulates a partition that the site has not detected yet. */
     volatile boolean dropsPayloads;
 
+    /** Null, or the holder of the exception that reads of the next snapshots throw. */
+    private volatile AtomicReference<RuntimeException> snapshotFailure;
+
     private LocalEngine(String password) {
         MemoryStore memoryStore = new MemoryStore();
         Store store = Reflection.newProxy(Store.class, (_, method, arguments) -> {
             try {
+                AtomicReference<RuntimeException> failure = snapshotFailure;
+                if (failure != null && method.getName().equals("acquireSnapshot")) {
+                    return wrapSnapshot(memoryStore.acquireSnapshot(), failure);
+                }
                 if (Set.of("getOverlayBytes", "getReclaimableBytes").contains(method.getName())) {
                     return (long) (writePressure * Runtime.getRuntime().maxMemory() / 2)
                             + (method.getName().equals("getOverlayBytes") ? pinnedBytes : 0);
@@ -77,6 +86,30 @@ public final class LocalEngine implements AutoCloseable {
         LocalEngine local = new LocalEngine(password);
         local.engine.start();
         return local;
+    }
+
+    private static Snapshot wrapSnapshot(Snapshot snapshot, AtomicReference<RuntimeException> failure) {
+        return Reflection.newProxy(Snapshot.class, (_, method, arguments) -> {
+            if (failure.get() != null && Set.of("get", "scan").contains(method.getName())) {
+                throw failure.get();
+            }
+            try {
+                return method.invoke(snapshot, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
+    }
+
+    /** Makes later snapshots subject to {@link #failTrackedSnapshots}. */
+    public void trackSnapshots() {
+        snapshotFailure = new AtomicReference<>();
+    }
+
+    /** Makes each read throw failure in the snapshots that were acquired since {@link #trackSnapshots}. */
+    public void failTrackedSnapshots(RuntimeException failure) {
+        snapshotFailure.set(failure);
+        snapshotFailure = null;
     }
 
     public void setCaughtUp(boolean hasCaughtUp) {
