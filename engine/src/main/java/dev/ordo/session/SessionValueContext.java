@@ -83,7 +83,7 @@ final class SessionValueContext implements ValueContext {
     public long resolveObjectOid(SqlType type, String name) {
         Transaction transaction = block.findReadingTransaction();
         return transaction == null
-                ? getCommittedNames().resolveOid(type, name)
+                ? getCommittedNames().resolveListedOid(type, name, _ -> false)
                 : lookUp(transaction, names -> names.resolveObjectOid(type, name));
     }
 

@@ -102,6 +102,46 @@ class ConflictScopeTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TABLE missing                     | CREATE TABLE missing (id int)
+            SELECT note FROM staging          | ALTER TABLE staging ADD note text
+            INSERT INTO staging VALUES (1, 2) | ALTER TABLE staging ADD price int
+            """)
+    void failedFirstStatementDependsOnTheCatalog(String statement, String ddl) {
+        int savepoint = client.getTransaction().createSavepoint();
+        catchError(() -> client.execute(statement));
+        client.getTransaction().rollbackToSavepoint(savepoint);
+        client.execute("INSERT INTO trips VALUES (3, 0)");
+        other.run(ddl);
+
+        assertThat(catchError(client::commit).code()).isEqualTo("40001");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            false | (SELECT 'staging'::regclass)    | DROP TABLE staging
+            false | (SELECT 'staging'::regclass)    | ALTER TABLE staging RENAME TO archive
+            false | (SELECT 'staging_id'::regclass) | DROP INDEX staging_id
+            false | (SELECT 'numbers'::regclass)    | DROP SEQUENCE numbers
+            false | 'numbers'::text::regclass       | DROP SEQUENCE numbers
+            true  | (SELECT 'staging'::regclass)    | DROP SEQUENCE numbers
+            """)
+    void regclassValueDependsOnItsObject(boolean commits, String expression, String ddl) {
+        client.execute("CREATE INDEX staging_id ON staging (id)");
+        client.execute("CREATE SEQUENCE numbers");
+        client.run("CREATE TABLE audit (target oid, pid int)");
+        cluster.settle();
+        client.execute("INSERT INTO audit VALUES (" + expression + ", pg_backend_pid())");
+        other.run(ddl);
+
+        if (commits) {
+            client.commit();
+        } else {
+            assertThat(catchError(client::commit).code()).isEqualTo("40001");
+        }
+    }
+
     @Test
     void ddlWithoutEffectConflictsWithTheCreationOfItsObject() {
         client.execute("INSERT INTO trips VALUES (3, 0)");

@@ -433,13 +433,16 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     @Override
     public long resolveObjectOid(SqlType type, String name) {
-        long oid = new ObjectNames(catalog, getExpandedSearchPath()).resolveOid(type, name);
+        long oid =
+                new ObjectNames(catalog, getExpandedSearchPath()).resolveListedOid(type, name, this::usesOldBehavior);
         if (catalog.findObject((int) oid) instanceof SchemaObject object
                 && !getAccessControl().hasSchemaUsage(object)
                 && !usesOldBehavior(AccessControl.UNCHECKED_PRIVILEGE)) {
             getAccessControl().checkSchemaUsage(object);
         }
-        if (!(catalog.findObject((int) oid) instanceof Sequence)) {
+        if (catalog.findObject((int) oid) instanceof Sequence) {
+            reportRowTypes(List.of((int) oid));
+        } else {
             reportCatalogRead();
         }
         return oid;

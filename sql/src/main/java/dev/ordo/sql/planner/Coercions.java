@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SourcePosition;
 import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Call;
@@ -237,9 +238,13 @@ final class Coercions {
                 && target.kind() == TypeKind.OBJECT_ID
                 && target.name().startsWith("reg")
                 && !((String) value).chars().allMatch(Character::isDigit)) {
-            long oid = new ObjectNames(binder.catalog, binder.searchPath).resolveOid(target, (String) value);
+            long oid = new ObjectNames(binder.catalog, binder.searchPath)
+                    .resolveListedOid(target, (String) value, binder::usesOldBehavior);
             binder.checkSchemaUsage((int) oid);
             binder.addDependency((int) oid, 0);
+            // Certification covers the definition of the named object. That of an index is part of its table's.
+            TableIndex index = binder.catalog.findIndex((int) oid);
+            binder.addRowType(index != null ? index.table().oid() : (int) oid);
             return new Scalar.Constant(target, oid);
         }
         if (isLiteral && binder.isInStatementText() && mayDependOnStyles(target, (String) value)) {

@@ -22,6 +22,7 @@ import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between oids and names as one search path sees them, for regclass and the other reg types. */
@@ -49,6 +50,17 @@ public final class ObjectNames {
             case "regrole" -> createUndefinedError(SqlState.UNDEFINED_OBJECT, "role", text);
             default -> createUndefinedError(SqlState.UNDEFINED_FUNCTION, "function", text);
         };
+    }
+
+    /** As {@link #resolveOid}, but the index of an unfinished schema change does not exist, unless usesOldBehavior. */
+    public long resolveListedOid(SqlType regType, String text, Predicate<String> usesOldBehavior) {
+        long oid = resolveOid(regType, text);
+        if (catalog.findIndex((int) oid) != null
+                && CatalogEntries.listPendingOids(catalog).contains((int) oid)
+                && !usesOldBehavior.test("the name of an unfinished index")) {
+            throw createUndefinedError(SqlState.UNDEFINED_TABLE, "relation", text);
+        }
+        return oid;
     }
 
     private static SqlException createUndefinedError(SqlState state, String kind, String text) {
