@@ -9,7 +9,8 @@ Symptom: The site of an online `ALTER TABLE ADD UNIQUE` was killed. A migration 
 
 Cause: An online change stores its indexes and constraints at its start. Only [the catalog of pg_dump](bug-dump-has-pending-constraints.md) omitted them.
 
-Fix: All system relations but `ordo_schema_changes` omit them, and so does `to_regclass`. The migration then repeats its DDL, which waits for the
+Fix: The system relations that name them, except `ordo_schema_changes`, omit them, and so does `to_regclass`.
+[Counts and dependencies](bug-catalog-counts-include-unfinished-member.md) still include them. The migration then repeats its DDL, which waits for the
 abandoned change to expire.
 
 Failed attempts: none.

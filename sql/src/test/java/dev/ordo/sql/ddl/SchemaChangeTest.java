@@ -3,6 +3,7 @@ package dev.ordo.sql.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.TestDatabase;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Interleaves writes with the transactions of online schema changes. */
 class SchemaChangeTest {
@@ -143,6 +145,19 @@ class SchemaChangeTest {
 
         runToEnd(driver);
         assertThat(database.query(query)).contains("added");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT relchecks FROM pg_class WHERE relname = 't'", "SELECT count(*) FROM pg_depend"})
+    void countsOmitAMemberUntilItsChangeHasFinished(String query) {
+        List<String> expectedRows = database.query(query);
+        runTransaction(createDriver("ALTER TABLE t ADD CONSTRAINT added CHECK (code > 0)"));
+
+        ExpectedFailure.assertStillFails(
+                "rows during the change",
+                () -> assertThat(database.query(query))
+                        .as("rows during the change")
+                        .isEqualTo(expectedRows));
     }
 
     @Test
