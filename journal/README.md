@@ -106,10 +106,12 @@ One entry for each design decision: the problem, the options with their numbers,
 ### Open
 
 - [A BEGIN ATOMIC body of an earlier release follows its caller's search path](bug-earlier-body-is-captured.md)
+- [A backup after a second forced recovery is not rolled forward from a shared archive](bug-backup-after-second-forced-recovery.md)
 - [A bridge that has just restarted stalls the sites behind it](bug-k37-restarted-bridge.md)
 - [A cut-off site serves unmarked reads during its lease](bug-lease-outlives-partition.md)
 - [A forced recovery beside a live majority splits the cluster](bug-forced-recovery-splits-cluster.md)
 - [A generated key column stops a subscriber](bug-generated-key-stops-subscriber.md)
+- [A login misses a role's latest settings](bug-login-misses-own-role-default.md)
 - [A range reservation in two statements repeats values](bug-two-statement-reservation-repeats-values.md)
 - [A replica stays on a link that is too slow for small rows](bug-replica-stays-at-slow-upstream.md)
 - [A restart beside an absent voter stops commits for 10 s](bug-restart-beside-absent-voter-stalls-commits.md)
@@ -119,16 +121,19 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A row that changes in memory is served](bug-memory-error-changes-row.md)
 - [A stalled upload holds the budget for large messages for 20 s](bug-stalled-upload-holds-budget.md)
 - [A swap of unique values reset a subscriber's own columns](bug-swap-resets-subscriber-columns.md)
+- [An index on a function keeps the keys that an earlier release computed wrongly](bug-other-corrections-outdate-function-index.md)
+- [An offline backup is refused just after keep-store](bug-kept-store-refuses-offline-backup.md)
 - [An unstaged large commit delays others](bug-unstaged-large-commit-delays-others.md)
+- [Catalog counts and dependencies include the member of an unfinished schema change](bug-catalog-counts-include-unfinished-member.md)
 - [Confirmed transactions are sent again after a failure](bug-change-stream-repeats-confirmed.md)
 - [Debezium's incremental snapshot fails on a hot row](bug-debezium-incremental-snapshot-is-empty.md)
-- [Later DDL changes the old row of a published change](bug-later-ddl-changes-old-row.md)
-- [NULLIF in a definition returns the wider type of its arguments](bug-nullif-widens-type-in-definitions.md)
+- [NULLIF in a function or a table's expression returns the wider type of its arguments](bug-nullif-widens-type-in-definitions.md)
 - [One large message on slow links ends leases](bug-large-message-on-slow-links-ends-leases.md)
 - [Shifted unique values with a USING conversion stop a subscriber](bug-converted-unique-values-stop-subscriber.md)
 - [The first queue after a deep fall of the bandwidth outlasts the deadline](bug-deep-link-cap-outlasts-the-deadline.md)
 - [The routes of a long chain form slowly](bug-long-chain-forms-slowly.md)
 - [The same error at a majority outvotes the correct site](bug-same-error-at-majority-outvotes-correct-site.md)
+- [date() of a literal with an offset depends on the time zone in a function](bug-date-of-literal-in-function.md)
 
 ### In other software
 
@@ -160,6 +165,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A batch of updates with long IN lists never committed](bug-filtered-updates-never-commit.md)
 - [A block committed with an outdated enum label or row type](bug-catalog-use-escapes-certification.md)
 - [A block committed with an outdated row type of a function's signature](bug-signature-row-type-escapes-certification.md)
+- [A block committed with the outdated definition of a table that it had not read](bug-unread-table-escapes-certification.md)
 - [A bound FOR UPDATE portal returned deleted rows](bug-bound-portal-locks-deleted-rows.md)
 - [A bound locking portal with LIMIT returned too few rows](bug-bound-portal-with-limit-returns-too-few-rows.md)
 - [A bound portal made an update of a hot row abort](bug-bound-portal-aborts-hot-update.md)
@@ -169,6 +175,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A cap of all links in two steps ends leases](bug-k48-link-cap-in-two-steps.md)
 - [A capitalized CSV header in another order swapped columns](bug-import-swaps-columns-under-capitalized-header.md)
 - [A cascade ran without a search path](bug-error-cascade-runs-without-search-path.md)
+- [A cast to regclass found the index of an unfinished schema change](bug-regclass-cast-finds-unfinished-index.md)
 - [A chained replica drops open requests](bug-chained-replica-drops-requests.md)
 - [A change of to_char outdated indexes of 0.2.0](bug-upgrade-outdates-to-char-index.md)
 - [A check that calls an earlier RETURN body left its restored table empty](bug-earlier-return-body-loses-restored-rows.md)
@@ -196,9 +203,11 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A dump cut a `char(n)` default to one character](bug-dump-truncates-char-default.md)
 - [A dump had the constraints of an unfinished schema change](bug-dump-has-pending-constraints.md)
 - [A failed autocommit statement returned its rows if Close preceded Sync](bug-failed-commit-returns-rows-before-close.md)
+- [A failed first statement under a savepoint was not certified](bug-failed-first-statement-escapes-certification.md)
 - [A failed fsync damaged the archive](bug-k68-failed-fsync-damages-archive.md)
 - [A fast clock stops a stamper](bug-fast-clock-stops-stamper.md)
 - [A flush on a slow disk could fail the store](bug-flush-during-write-stop-fails-store.md)
+- [A forced view at the start of an archive file blocked every restore](bug-forced-view-at-segment-start.md)
 - [A former only voter deposes the majority](bug-reverted-sole-voter-deposes-majority.md)
 - [A former owner kept its privileges](bug-former-owner-keeps-privileges.md)
 - [A former serial column repeated its identity values after a restore](bug-identity-after-serial-restarts-after-restore.md)
@@ -209,9 +218,11 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A joined volatile subquery ran for each row](bug-rows-random-window-recomputed-in-join.md)
 - [A joiner could apply an entry that the sites had skipped](bug-joiner-applies-skipped-entry.md)
 - [A kill during a log write stops a bare majority for 60 s](bug-kill-during-log-write-stops-majority.md)
+- [A kill while the saved log was applied left out its commits](bug-kill-abandons-saved-log.md)
 - [A large COPY is not staged if Sync arrives late](bug-late-sync-prevents-staged-copy.md)
 - [A large deferred check never committed](bug-deferred-foreign-key-never-commits.md)
 - [A large transaction delayed others while a change stream was captured](bug-k52-large-transaction-delays-others.md)
+- [A later routine took the call of a body that an index used](bug-later-routine-outdates-index.md)
 - [A literal before BETWEEN lost its time of day](bug-rows-string-literal-compared-with-two-types.md)
 - [A lock before the first read got 40001 after a migration](bug-lock-taken-first-gets-40001.md)
 - [A lock during a scan missed the previous holder's writes](bug-advisory-lock-in-scan-reads-old-row.md)
@@ -224,6 +235,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A locking portal with side effects returns changed rows](bug-locking-portal-with-side-effects-returns-changed-rows.md)
 - [A locking query with more rows than its fetch size was not replayed](bug-fetchval-with-inner-lock-is-not-replayed.md)
 - [A log repair on a slow link never makes progress](bug-log-repair-silences-its-source.md)
+- [A long link made a point-in-time restore end late](bug-long-link-extends-restore.md)
 - [A migration in a DO block omitted unrelated reads under load](bug-do-block-migration-under-load-loses-updates.md)
 - [A migration in a DO block omitted unrelated reads](bug-do-block-migration-loses-update.md)
 - [A migration of 60 tables never committed](bug-migration-of-many-tables-never-commits.md)
@@ -256,6 +268,9 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A record result became NULLs](bug-rows-record-result-becomes-nulls.md)
 - [A recursive modification could overflow the stack before its depth limit](bug-recursive-modification-overflows-stack.md)
 - [A recursive query computed a joined volatile subquery once](bug-recursion-keeps-volatile-subquery.md)
+- [A regclass literal was not certified](bug-regclass-literal-escapes-certification.md)
+- [A regclass parameter named a former object](bug-regclass-parameter-misses-commit.md)
+- [A regclass parameter or result ignored the snapshot](bug-regclass-parameter-escapes-snapshot.md)
 - [A regtype literal in a view prevented renaming its type](bug-regtype-literal-blocks-rename.md)
 - [A reload after TRUNCATE stalled all sites](bug-truncate-and-reload-stalls-apply.md)
 - [A removal that must be refused applies later](bug-site-removal-applies-after-failure.md)
@@ -267,6 +282,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A replay over deleted rows stalls all sites](bug-replay-over-deleted-rows-stalls-all-sites.md)
 - [A replay's outcome depended on the plan cache](bug-search-path-plan-cache-diverges-replay.md)
 - [A replayed locking portal was not serializable](bug-replayed-portal-is-not-serializable.md)
+- [A replayed result was formatted with later settings](bug-replayed-result-uses-later-settings.md)
 - [A replica copied checkpoints for ever](bug-replica-copies-for-ever.md)
 - [A replica deletes the last copy of commits that a forced recovery has lost](bug-replica-deletes-lost-commits.md)
 - [A replica drops commits while it sends large rows](bug-replica-drops-commits-beside-large-rows.md)
@@ -278,10 +294,13 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A reset of an unseen escrow row became a difference](bug-escrow-reset-becomes-difference.md)
 - [A restart erases the evidence of a reverted volume](bug-restart-erases-rollback-evidence.md)
 - [A restarted statement could deadlock on an inherited lock](bug-inherited-lock-deadlocks.md)
+- [A restore followed the history that a second forced recovery had abandoned](bug-restore-after-second-forced-recovery.md)
 - [A restore followed the history that recover-majority had discarded](bug-archive-restores-discarded-history.md)
 - [A restore from a mount point failed on lost+found](bug-restore-fails-on-lost-and-found.md)
 - [A restore left the tables of an ordinary owner empty](bug-dump-restore-loses-rows-of-ordinary-owner.md)
 - [A restore refused a trigger on a table with a generated column](bug-upgraded-trigger-is-not-restored.md)
+- [A restore refused an overload that followed its caller](bug-restore-refuses-overload-after-body.md)
+- [A restored body called a built-in function in place of the user's](bug-restored-body-calls-built-in-function.md)
 - [A restored cluster repeated stream positions](bug-restore-reuses-stream-positions.md)
 - [A restored dump lacked a table whose CHECK names a row type](bug-restore-omits-table-with-row-type-check.md)
 - [A restored dump lacked an index on a RETURN body](bug-restore-omits-unique-index.md)
@@ -293,6 +312,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A retry got 23505 on its first attempt's row](bug-request-retry-gets-unique-violation.md)
 - [A reused `ordo init` directory loses a commit](bug-reused-init-directory-loses-commit.md)
 - [A rewrite duplicated a subscriber's rows](bug-rewrite-duplicates-subscriber-rows.md)
+- [A rewrite erased the rows of a subscriber whose publication omits insert or delete](bug-rewrite-empties-partial-subscriber.md)
 - [A rewrite of a referenced table stopped a subscriber](bug-parent-rewrite-stops-subscriber.md)
 - [A rewrite that was sent as updates still truncated empty tables](bug-rewrite-beside-empty-child-stops-subscriber.md)
 - [A rewrite with unchanged keys was not sent as updates](bug-rewrite-with-unchanged-keys-is-not-streamed.md)
@@ -311,6 +331,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A site served its diverged state after an internal error in replay](bug-k28-local-replay-error-serves-diverged-state.md)
 - [A site that catches up on large rows exhausts its heap](bug-large-rows-backlog-check.md)
 - [A site that has missed a large row never rejoins over slow links](bug-large-row-stops-lagging-site.md)
+- [A site that returned to its readable store discarded its saved log](bug-readable-store-discards-saved-log.md)
 - [A site that was down during the upgrade from 0.1.0 ran under neither release](bug-upgrade-halts-site-that-was-down.md)
 - [A site three links from the sequencer counts as cut off](bug-k45-site-three-links-away.md)
 - [A site with a smaller heap crashed at every start](bug-smaller-heap-crash-loop.md)
@@ -355,6 +376,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [ALTER TYPE parsed a quoted default as the new type](bug-type-change-parses-default-again.md)
 - [AND CHAIN lost the access mode after an error](bug-rows-and-chain-after-error.md)
 - [About one in 400 asyncpg logins failed](bug-asyncpg-login-fails-on-nonce.md)
+- [After 40003, a statement's name had an unacknowledged text](bug-retracted-deallocate-keeps-new-text.md)
+- [After 40003, psycopg's prepared statement was missing](bug-retracted-parse-breaks-connection.md)
 - [After ALTER TYPE, ON CONFLICT missed a partial index](bug-type-change-breaks-partial-upsert.md)
 - [After RENAME COLUMN, a BEGIN ATOMIC body deleted every row](bug-renamed-column-makes-body-delete-all-rows.md)
 - [After UPDATE ... FROM, an escrow read counted for the wrong row](bug-update-from-misattributes-escrow-read.md)
@@ -365,6 +388,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [An absent site cannot copy from added sites](bug-absent-site-cannot-copy-from-added-sites.md)
 - [An aggregate sorted by another value than its argument](bug-aggregate-sorts-by-second-evaluation.md)
 - [An application's setting became undefined when its first value was undone](bug-custom-setting-becomes-undefined.md)
+- [An archive that was ahead of its site skipped a forced view](bug-archive-ahead-of-survivor.md)
 - [An array function blocked an event loop](bug-array-function-blocks-event-loop.md)
 - [An earlier index on a time zone prevented the replay of other statements](bug-earlier-index-denies-replay.md)
 - [An early abort gave a false 23505](bug-early-abort-false-unique-violation.md)
@@ -395,6 +419,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [An update of no row before a lock wait was not certified](bug-empty-update-before-lock-is-not-certified.md)
 - [An upgraded site aborted a replay that passed NULL to `set_config`](bug-upgrade-aborts-replay-with-null-set-config.md)
 - [BETWEEN, IN, OFFSET, DISTINCT and MATERIALIZED evaluated other rows](bug-k15-volatile-evaluation-counts.md)
+- [COMMIT on an expired snapshot reported an unknown outcome](bug-expired-snapshot-commit-reports-unknown-outcome.md)
 - [COPY of a PostgreSQL dump removes a leading U+FEFF](bug-postgres-dump-loses-leading-bom.md)
 - [CREATE INDEX was not online if Close preceded Sync](bug-close-before-sync-prevents-online-change.md)
 - [CREATE TABLE with a key got 40001 beside other DDL](bug-create-table-with-key-is-not-repeated.md)
@@ -436,6 +461,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [LOCK TABLE let a migration run twice](bug-lock-table-excludes-nothing.md)
 - [LOCK TABLE prevented the retry of an autocommit statement](bug-lock-table-prevents-retry.md)
 - [Lasting write errors end the process](bug-write-errors-end-the-process.md)
+- [Later DDL changed the old row of a published change](bug-later-ddl-changes-old-row.md)
 - [Lock waiters took all workers](bug-lock-waiters-block-unlock.md)
 - [Lost payloads are fetched too slowly from distant peers](bug-lost-payloads-are-fetched-slowly.md)
 - [Many TRUNCATEs in one transaction stalled all sites](bug-many-truncates-stall-all-sites.md)
@@ -444,6 +470,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Many old snapshots beside large commits exhausted a small heap](bug-old-snapshots-exhaust-heap.md)
 - [Mixed releases decided one replay differently](bug-mixed-releases-replay-diverges.md)
 - [Moved data directories stop the cluster](bug-k45-moved-directories-stop-the-cluster.md)
+- [NULLIF of two types no longer matched its index](bug-nullif-misses-its-index.md)
 - [NULLIF returned the type of its second argument](bug-nullif-widens-type.md)
 - [Net changes stopped a subscriber with a partial or expression index](bug-altered-table-order-stops-subscriber.md)
 - [ON CONFLICT updated a row that its own trigger had changed](bug-k13-upsert-updates-row-of-own-trigger.md)
@@ -483,6 +510,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Retaking a lost transaction lock succeeded](bug-lost-transaction-lock-is-retaken.md)
 - [Rows of 400 KB starved a large transaction at their site](bug-medium-rows-starve-large-transaction.md)
 - [SET (a, b) = (SELECT ...) ran its subquery for each column](bug-rows-multiple-column-assignment-repeats-subquery.md)
+- [SET ROLE missed the client's own commit](bug-set-role-misses-own-commit.md)
 - [SET ROLE outlived the revocation of the membership](bug-set-role-outlives-revocation.md)
 - [Sequences repeated values around setval and undone DDL](bug-sequence-anomalies.md)
 - [Session and slot functions ignored SECURITY DEFINER](bug-site-functions-ignore-function-owner.md)
@@ -495,13 +523,17 @@ One entry for each design decision: the problem, the options with their numbers,
 - [The backup of a crashed site lacked acknowledged commits](bug-offline-backup-lacks-commits.md)
 - [The backup of a crashed site was refused as damaged](bug-offline-backup-fails-after-crash.md)
 - [The catalog had no limit](bug-large-catalog-halts-all-sites.md)
+- [The catalogs listed a constraint whose online change then failed](bug-catalogs-list-unfinished-constraint.md)
 - [The change stream skipped new commits after recover-majority](bug-recover-majority-skips-new-commits.md)
 - [The changelog's index repair did nothing](bug-documented-index-repair-does-nothing.md)
+- [The copy that replaced a damaged store destroyed a longer log](bug-damage-quarantine-drops-log.md)
+- [The final publication filtered a transaction's earlier changes](bug-final-publication-filters-earlier-changes.md)
 - [The first site of a grown cluster exits on a damaged store](bug-grown-cluster-first-site-exits.md)
 - [The first slot copied a large enum for each published table](bug-slot-creation-with-large-enum-halts-all-sites.md)
 - [The idle timeout ended a client that was reading](bug-idle-timeout-ends-reading-client.md)
 - [The last site quarantines the only copy](bug-last-site-quarantines-only-copy.md)
 - [The plan cache exhausted the heap](bug-plan-cache-exhausts-heap.md)
+- [The stream omitted the changes of a table that their transaction drops](bug-dropped-table-omits-earlier-changes.md)
 - [The upgrade from 0.1.0 forgot request ids and locks](bug-upgrade-forgets-ids-and-locks.md)
 - [The upload timer retains a closed session](bug-upload-timer-retains-closed-session.md)
 - [The wait for absent voters ends beside a connected holder](bug-wait-ends-beside-connected-holder.md)
@@ -509,6 +541,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Transactions of 240 MB ended the leases](bug-concurrent-large-transactions-stall-sales.md)
 - [Transient read errors quarantine all stores](bug-transient-read-errors-quarantine-all-sites.md)
 - [Two archives did not fill each other's damage](bug-archives-do-not-fill-each-other.md)
+- [Two corrections changed the results of functions that an index had stored](bug-corrected-function-outdates-its-index.md)
 - [Two kinds of read under a lock were not compared](bug-lock-holder-reads-outdated-row.md)
 - [Two volatile keys of equal text got one value](bug-equal-volatile-group-keys-are-merged.md)
 - [USING could not read a column that its statement drops](bug-error-alter-table-subcommand-order.md)

@@ -23,4 +23,7 @@ The scheduler's statistics show why: the cold commit path fills the core at a ra
 so it now has that priority too. One of two later restarts still lost the lease. The loop with the new sessions starves in the same way. Raising it for 30 s after the catch-up still left an answer of 3.8 s,
 and sites behind a restarted bridge fared worse, so that was undone. Equal priorities for all threads lost the lease.
 
+In 100 random faults at 98b4f529, at a load average above 100, a read and an `ordo_resolve_request` at such sites took 3.0 and 5.2 s. The latter
+starts its own deadline after the statement's wait, which may have contributed; that was not reproduced.
+
 Test: `LoginPacingTest` and `EngineSchedulerTest`. `ContentionTest.keepsTheLeaseOfARestartedSiteWhileItsClientsReconnect` models the shortage of CPU, and is expected to fail.

@@ -1,6 +1,6 @@
 # Review of changed fault tests
 
-Reviewers who wrote none of these tests read each change through 03e5ff4, and compared it with its original.
+Reviewers who wrote none of these tests read each change, and compared it with its original.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
@@ -12,7 +12,9 @@ Reviewers who wrote none of these tests read each change through 03e5ff4, and co
 | `keepsTheBoundWhenALateCommitWaitsForACutOffAttachedSite` | Another schedule; the original is a test of its own | As strict |
 | `TimestampOrderTest` | Other bounds for a changed algorithm, in f939697 | Less strict by 1 to 3 ms at five sites, and stricter at four. `commitsInTwoOneWayDelays` restores the upper bounds, and is expected to fail, by 1 to 2 ms at four sites. Meeting them would make every commit depend on all nine sites again |
 | `verifyFindsTheSameWrongRowAtMajority` | Asks another site for the report | The same assertion. It no longer needs an answer from the outvoted site, which stops at once |
-| All changes since 784a217 | Expected failures became plain tests, and cases were added | No limit, timing, workload or seed is less strict |
+| `OnlineMigrationTest`, `RestoreOrderTest` | They find a started change in `ordo_schema_changes`, since the catalogs omit it | As strict. The latter now also asserts that its query differs outside a dump |
+| `answersOpenSessionBetweenLogins` | Reads `now()`, which the event loop fixes, instead of a worker's clock | As strict, with the same limit. It failed on busy cores, and still fails without the pacing |
+| All other changes since 784a217 | Expected failures became plain tests, and cases were added | No limit, timing, workload or seed is less strict |
 
 ## `PublishedMigrationTest.streamAndRowsAgree`
 
