@@ -427,8 +427,7 @@ final class ExpressionBinder {
         if (cast.operand() instanceof Expression.ArrayConstructor array && type.isArray()) {
             return bindArray(array, type);
         }
-        Scalar operand = binder.nullIfs.prepareCastOperand(bind(cast.operand()), type);
-        return toRecordValue(coercions.coerce(operand, type, CastContext.EXPLICIT));
+        return toRecordValue(coercions.coerce(bind(cast.operand()), type, CastContext.EXPLICIT));
     }
 
     private Scalar bindArray(Expression.ArrayConstructor array, @Nullable SqlType castType) {

@@ -9,7 +9,6 @@ import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
-import dev.ordo.sql.type.ValueContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class NullIfBinder {
     private final Binder binder;
     private final Map<Scalar, Scalar> wideFormsByNarrowForm = new HashMap<>();
-    private final Map<Scalar, Scalar> narrowFormsByWideForm = new HashMap<>();
 
     NullIfBinder(Binder binder) {
         this.binder = binder;
@@ -41,34 +39,20 @@ final class NullIfBinder {
         if (Stream.of(Types.DATE, Types.TIMESTAMP).noneMatch(type::isSameAs) || type.isSameAs(comparedType)) {
             return wideForm;
         }
-        // A cast back from timestamptz would move a local time that the session's time zone skips.
-        Scalar localForm = comparedType.isSameAs(Types.TIMESTAMPTZ)
-                ? Construct.createNullIf(first, Casts.resolve(type, comparedType, CastContext.IMPLICIT), equality)
-                : null;
         if (!binder.isInStatementText()
                 || binder.usesDefinitionTypes
                 || binder.isInIndexableFunction()
                 || binder.usesOldBehavior("NULLIF of two types")) {
-            if (localForm != null
-                    && !binder.isInIndexableFunction()
-                    && binder.environment.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
-                narrowFormsByWideForm.put(wideForm, localForm);
-            }
             return wideForm;
         }
         binder.findNameRecorder().ifPresent(recorder -> recorder.recordNarrowNullIf(call, type));
-        if (localForm != null) {
-            return localForm;
+        // A cast back from timestamptz would move a local time that the session's time zone skips.
+        if (comparedType.isSameAs(Types.TIMESTAMPTZ)) {
+            return Construct.createNullIf(first, Casts.resolve(type, comparedType, CastContext.IMPLICIT), equality);
         }
         Scalar narrowForm = binder.coercions.coerce(wideForm, type, CastContext.EXPLICIT);
         wideFormsByNarrowForm.put(narrowForm, wideForm);
         return narrowForm;
-    }
-
-    /** Returns the narrow form of operand if a cast to targetType would change its value, and otherwise operand. */
-    Scalar prepareCastOperand(Scalar operand, SqlType targetType) {
-        Scalar narrowForm = narrowFormsByWideForm.get(operand);
-        return narrowForm != null && narrowForm.getType().isSameAs(targetType) ? narrowForm : operand;
     }
 
     /** Returns the wide form of expression, which has the same order, or expression if it has none. */

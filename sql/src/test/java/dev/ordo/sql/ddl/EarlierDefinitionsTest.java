@@ -101,6 +101,18 @@ class EarlierDefinitionsTest {
     }
 
     @Test
+    void storedCastOfNullIfMatchesItsGroupingKey() {
+        database.executeScript(
+                "CREATE TABLE trips AS SELECT date '2024-01-31' AS day; CREATE VIEW days AS SELECT day FROM trips");
+        editObject(
+                View.class,
+                view -> view.withQueryText(
+                        "SELECT nullif(day, now())::date AS day FROM public.trips GROUP BY nullif(day, now())"));
+
+        assertThat(database.query("SELECT day FROM days")).containsExactly("2024-01-31");
+    }
+
+    @Test
     void storedNullIfKeepsTheWiderType() {
         database.execute("CREATE VIEW days AS SELECT localtimestamp AS day");
         editObject(View.class, view -> view.withQueryText("SELECT nullif(date '2024-01-31', localtimestamp) AS day"));
