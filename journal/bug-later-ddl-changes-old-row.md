@@ -13,7 +13,7 @@ Cause: the stream decoded all changes of a transaction with its final definition
 
 Fix: `RedefinedTables` finds these transactions at their origin. If all writes of the table precede the DDL, a marker makes the capture add a
 `PreviousDefinition` record, and they are sent as PostgreSQL sends them. Otherwise, and below cluster version 4, the commit gets 0A000 while a slot exists.
-So does an added default, where the subscriber's own default decides which definition finds the row.
+So does an added default, where the subscriber's own default decides which definition finds the row. [A reused name](bug-truncated-swap-fills-wrong-table.md) is always refused.
 
 Open: a table with `REPLICA IDENTITY FULL` and a primary key is not refused for another column, because a subscriber with that key applies the changes correctly.
 One without the key can still skip them.
@@ -24,6 +24,6 @@ migrations that one of Ordo follows, such as adding, filling and renaming a colu
 Cost: PostgreSQL accepts the refused transactions. They must be split, as `PublishedMigrationTest` now does. A subscriber that makes the change first now stops
 with an error at the others, as it does behind PostgreSQL. The stream has a new kind of record at cluster version 4.
 
-Tests: in `ChangeSenderTest`, `deletedRowHasAColumnThatItsTransactionDropsLater`, `earlierChangeHasThePreviousDefinitionIfTheFinalOneIsUnsafe`,
-`earlierChangesHaveThePreviousTableNamesIfANameIsReused` and `refusesAnEarlierChangeThatNeitherDefinitionExpresses`.
+Tests: in `ChangeSenderTest`, `deletedRowHasAColumnThatItsTransactionDropsLater`, `earlierChangeHasThePreviousDefinitionIfTheFinalOneIsUnsafe`
+and `refusesAnEarlierChangeThatNeitherDefinitionExpresses`.
 `fullIdentityBesideAPrimaryKeyHasAColumnThatIsDroppedBetweenChanges` is expected to fail.

@@ -90,8 +90,8 @@ public final class ChangeSender {
 
     private final Set<Integer> rekeyedTableOids = new HashSet<>();
 
-    /** The encoded definitions with which the current transaction is sent in place of its final ones. */
-    private final Map<Integer, byte[]> previousDefinitionsByOid = new HashMap<>();
+    /** The tables that the current transaction sends with their previous definitions. */
+    private final Set<Integer> previousDefinitionOids = new HashSet<>();
 
     private ByteWriter message = new ByteWriter();
 
@@ -280,8 +280,7 @@ public final class ChangeSender {
                     forgetDefinition(tableOid);
                     redefinedTableOids.add(tableOid);
                 }
-                case StreamRecord.PreviousDefinition(int tableOid, byte[] definition) ->
-                    previousDefinitionsByOid.put(tableOid, definition);
+                case StreamRecord.PreviousDefinition(int tableOid) -> previousDefinitionOids.add(tableOid);
                 case StreamRecord.Rewrite rewrite -> {
                     if ((rewrite.keepsKeys() && !rewrite.isTruncatable())
                             || !getEncoder(rewrite.tableOid(), part.transactionStart(), snapshot)
@@ -334,8 +333,8 @@ public final class ChangeSender {
             truncatedRewritesByOid.clear();
             rekeyedTableOids.forEach(this::forgetDefinition);
             rekeyedTableOids.clear();
-            previousDefinitionsByOid.keySet().forEach(this::forgetDefinition);
-            previousDefinitionsByOid.clear();
+            previousDefinitionOids.forEach(this::forgetDefinition);
+            previousDefinitionOids.clear();
             redefinedTableOids.clear();
             sentPosition = readPosition;
         }
@@ -355,7 +354,7 @@ public final class ChangeSender {
         for (int oid : tableOids) {
             RelationEncoder encoder = getEncoder(oid, part.transactionStart(), snapshot);
             if (encoder.isPublished(Publication.Operation.TRUNCATE)) {
-                StreamLog.readTable(snapshot, oid, part.transactionStart())
+                readFinalTable(oid, part.transactionStart(), snapshot)
                         .table()
                         .foreignKeys()
                         .forEach(key -> oidsByReferencedOid.put(key.referencedTableOid(), oid));
@@ -436,6 +435,13 @@ public final class ChangeSender {
         describedOids.remove(tableOid);
     }
 
+    private PublishedTable readFinalTable(int tableOid, long transactionStart, Snapshot snapshot) {
+        return StreamLog.readTable(
+                snapshot,
+                tableOid,
+                previousDefinitionOids.contains(tableOid) ? transactionStart + 1 : transactionStart);
+    }
+
     private RelationEncoder getEncoder(int tableOid, long transactionStart, Snapshot snapshot) {
         RelationEncoder encoder = encodersByOid.get(tableOid);
         if (encoder == null) {
@@ -443,10 +449,9 @@ public final class ChangeSender {
                 encodersByOid.clear();
                 cachedLabelCount = 0;
             }
-            PublishedTable published = StreamLog.readTable(snapshot, tableOid, transactionStart);
-            byte[] previousDefinition = previousDefinitionsByOid.get(tableOid);
-            if (previousDefinition != null) {
-                PublishedTable previous = PublishedTable.decode(previousDefinition);
+            PublishedTable published = readFinalTable(tableOid, transactionStart, snapshot);
+            if (previousDefinitionOids.contains(tableOid)) {
+                PublishedTable previous = StreamLog.readTable(snapshot, tableOid, transactionStart);
                 published = new PublishedTable(
                         previous.schemaName(), previous.table(), published.memberships(), previous.enums());
             } else if (redefinedTableOids.contains(tableOid)

@@ -5,6 +5,7 @@ import dev.ordo.broadcast.Configuration;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.error.SqlException;
@@ -13,6 +14,7 @@ import dev.ordo.sql.type.ValueContext;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -240,10 +242,26 @@ final class ChangeCapture {
                     current.addEmptyReferencingTables(replacedTableOids, rewrites.emptiedTableOids, writer);
             rewrites.listRecords(current.containsReferencingTables(truncatedOids), replacedTableOids.size())
                     .forEach(this::appendRecord);
-            appendRecord(new StreamRecord.Truncation(truncatedOids));
+            appendRecord(new StreamRecord.Truncation(addDroppedReferencingTables(truncatedOids, previous, current)));
         }
         rewrites.clear();
         return current;
+    }
+
+    /** Returns tableOids, and the tables that referred to them and that the transaction has truncated and dropped. */
+    private List<Integer> addDroppedReferencingTables(
+            List<Integer> tableOids, CapturedTables previous, CapturedTables current) {
+        List<Integer> oids = new ArrayList<>(tableOids);
+        for (int index = 0; index < oids.size(); index++) {
+            for (ForeignKey key : previous.catalog.getReferencingKeys(oids.get(index))) {
+                if (rewrites.emptiedTableOids.contains(key.tableOid())
+                        && current.catalog.findObject(key.tableOid()) == null
+                        && !oids.contains(key.tableOid())) {
+                    oids.add(key.tableOid());
+                }
+            }
+        }
+        return oids;
     }
 
     private void replaceDefinition(int tableOid, byte @Nullable [] definition) {
@@ -253,12 +271,15 @@ final class ChangeCapture {
             if (Arrays.equals(old.value(), definition)) {
                 return;
             }
-            // The last definition of a table also applies to the transaction that drops it.
-            long validityEnd = definition == null && isCorrectedVersion() ? transactionStart + 1 : transactionStart;
+            // The old definition also applies to a transaction that drops the table, or whose changes precede its DDL.
+            boolean usesPrevious = rewrites.previousDefinitionOids.contains(tableOid);
+            long validityEnd = usesPrevious || (definition == null && isCorrectedVersion())
+                    ? transactionStart + 1
+                    : transactionStart;
             writer.put(StreamLog.createTableKey(tableOid, validityEnd), old.value());
             appendRecord(new StreamRecord.Redefinition(tableOid));
-            if (rewrites.previousDefinitionOids.contains(tableOid)) {
-                appendRecord(new StreamRecord.PreviousDefinition(tableOid, old.value()));
+            if (usesPrevious) {
+                appendRecord(new StreamRecord.PreviousDefinition(tableOid));
             }
             slots.endPosition += old.value().length; // It counts toward the retention.
         }

@@ -87,7 +87,7 @@ public final class StreamLog {
         return last.endPosition;
     }
 
-    /** Returns the table as the transaction at transactionStart has left it, or has found it if it drops it. */
+    /** Returns the table as the transaction at transactionStart has left it, or has found it if it drops it or has a PreviousDefinition of it. */
     public static PublishedTable readTable(StoreReader state, int tableOid, long transactionStart) {
         try (Cursor rows = state.scan(
                 createTableKey(tableOid, transactionStart + 1),

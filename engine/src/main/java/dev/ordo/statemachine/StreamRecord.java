@@ -37,12 +37,8 @@ public sealed interface StreamRecord {
     /** The result of {@link StreamLog#readTable} differs from this transaction on. */
     record Redefinition(int tableOid) implements StreamRecord {}
 
-    /**
-     * Follows a {@link Redefinition}, and tells that the table's changes in this transaction precede it.
-     *
-     * @param definition the encoded PublishedTable, whose stored row can be deleted before this transaction
-     */
-    record PreviousDefinition(int tableOid, byte[] definition) implements StreamRecord {}
+    /** Follows a {@link Redefinition}, and tells that the table's changes in this transaction precede it. */
+    record PreviousDefinition(int tableOid) implements StreamRecord {}
 
     /**
      * Precedes a {@link Truncation}, and tells that the table's insertions in this transaction are copies of its old rows.
@@ -89,9 +85,7 @@ public sealed interface StreamRecord {
             case OldRowDeletion deletion ->
                 out.writeByte(OLD_ROW_DELETION).writeVarInt(deletion.tableOid).writeSizedBytes(deletion.key);
             case PreviousDefinition previous ->
-                out.writeByte(PREVIOUS_DEFINITION)
-                        .writeVarInt(previous.tableOid)
-                        .writeSizedBytes(previous.definition);
+                out.writeByte(PREVIOUS_DEFINITION).writeVarInt(previous.tableOid);
             case RewriteEnd end -> out.writeByte(REWRITE_END).writeVarInt(end.tableOid);
             case Redefinition redefinition -> out.writeByte(REDEFINITION).writeVarInt(redefinition.tableOid);
         }
@@ -108,7 +102,7 @@ public sealed interface StreamRecord {
                         Stream.generate(in::readVarInt).limit(in.readVarInt()).toList());
             case REWRITE -> new Rewrite(in.readVarInt(), in.readBoolean(), in.readBoolean(), in.readVarInt());
             case OLD_ROW_DELETION -> new OldRowDeletion(in.readVarInt(), in.readSizedBytes());
-            case PREVIOUS_DEFINITION -> new PreviousDefinition(in.readVarInt(), in.readSizedBytes());
+            case PREVIOUS_DEFINITION -> new PreviousDefinition(in.readVarInt());
             case REWRITE_END -> new RewriteEnd(in.readVarInt());
             case REDEFINITION -> new Redefinition(in.readVarInt());
             default -> throw new IllegalStateException("unknown stream record: kind=" + kind);

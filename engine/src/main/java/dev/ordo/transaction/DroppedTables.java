@@ -37,6 +37,11 @@ final class DroppedTables {
         /** Whether one of them is a published deletion or truncation under the previous name. */
         boolean hasOmittedDeletion;
 
+        boolean hasSentWrite;
+
+        /** Whether its last write in the stream is a truncation. */
+        boolean endsWithTruncation;
+
         DroppedTable(PublishedTable previous) {
             this.previous = previous;
         }
@@ -48,6 +53,7 @@ final class DroppedTables {
     private final Catalog newCatalog;
     private final boolean canSendChanges;
     private final Map<Integer, PublishedTable> oldTablesByOid;
+    private final Map<Integer, PublishedTable> newTablesByOid;
     private final Map<Integer, DroppedTable> tablesByStorageId = new TreeMap<>();
     private final List<Write> writes = new ArrayList<>();
 
@@ -71,6 +77,7 @@ final class DroppedTables {
         this.newCatalog = newCatalog;
         this.canSendChanges = clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION;
         this.oldTablesByOid = mapPublishedTables(oldCatalog);
+        this.newTablesByOid = mapPublishedTables(newCatalog);
         this.currentCatalog = oldCatalog;
         this.currentTablesByOid = oldTablesByOid;
         oldTablesByOid.forEach((oid, published) -> {
@@ -80,16 +87,15 @@ final class DroppedTables {
         });
     }
 
-    /** Returns the writes to apply first. Throws 0A000 if a subscriber would keep deleted rows in a new table of the same name. */
+    /** Returns the writes to apply first. Throws 0A000 if a subscriber could get wrong rows in another table of the same name. */
     List<Write> listWrites() {
         if (tablesByStorageId.isEmpty()) {
             return List.of();
         }
         examineWrites();
         DroppedTable refusedTable = tablesByStorageId.values().stream()
-                .filter(table -> table.hasOmittedDeletion
-                        && PublishedTable.listAll(newCatalog).stream()
-                                .anyMatch(published -> hasSameName(published, table.previous)))
+                .filter(table -> (table.hasOmittedDeletion && hasNamesake(table))
+                        || (table.hasSentWrite && hasRenamedNamesake(table)))
                 .findFirst()
                 .orElse(null);
         if (refusedTable != null) {
@@ -97,14 +103,30 @@ final class DroppedTables {
                 return List.of();
             }
             throw SqlException.unsupported(
-                            "replacing published table \"%s\" after this deletion of its rows in the same transaction"
+                            "replacing published table \"%s\" after this change of its rows in the same transaction"
                                     .formatted(refusedTable.previous.table().name()))
-                    .withHint("A subscriber would keep the rows. Delete them in an earlier transaction.");
+                    .withHint("A subscriber could skip or misapply the change. Make it in an earlier transaction.");
         }
+        // A subscriber that still has such a table can truncate those that it refers to only together with it.
+        tablesByStorageId.values().stream()
+                .distinct()
+                .filter(table -> table.endsWithTruncation && !hasNamesake(table))
+                .forEach(table -> writes.add(new Write(
+                        Marker.EMPTIED.createKey(table.previous.table().oid()), null, null)));
         return writes.isEmpty()
                         || (site.stateMachine.getCapturedTables() == null && HeapLimit.requireNoSlot(transaction))
                 ? List.of()
                 : writes;
+    }
+
+    private boolean hasNamesake(DroppedTable table) {
+        return newTablesByOid.values().stream().anyMatch(published -> hasSameName(published, table.previous));
+    }
+
+    private boolean hasRenamedNamesake(DroppedTable table) {
+        return newTablesByOid.values().stream()
+                .anyMatch(published -> hasSameName(published, table.previous)
+                        && oldCatalog.findObject(published.table().oid()) != null);
     }
 
     private void examineWrites() {
@@ -153,6 +175,8 @@ final class DroppedTables {
         if (!table.hasOmittedWrite
                 && formatMatchesByOid.computeIfAbsent(oldTable.oid(), _ -> hasPreviousFormat(table.previous))) {
             writes.add(new Write(RewriteDifference.moveToStorage(write.key(), oldTable), write.value(), null));
+            table.hasSentWrite = true;
+            table.endsWithTruncation = false;
         } else {
             omitWrite(table, write.value() == null ? Publication.Operation.DELETE : null);
         }
@@ -165,6 +189,8 @@ final class DroppedTables {
         }
         table.hasOmittedWrite = false;
         table.hasOmittedDeletion = false;
+        table.hasSentWrite = true;
+        table.endsWithTruncation = true;
 
         // The statement has named the referencing tables too, which a subscriber must truncate at once.
         Table oldTable = table.previous.table();

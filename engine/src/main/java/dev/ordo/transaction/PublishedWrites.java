@@ -82,7 +82,11 @@ final class PublishedWrites {
             if (oldCatalog.findObject(table.oid()) instanceof Table oldTable) {
                 if (previousDefinitionOids.contains(table.oid())) {
                     transaction.delete(Marker.PREVIOUS_DEFINITION.createKey(table.oid()));
-                    transaction.orderedStorageIds.add(table.storageId());
+                    if (CapturedTables.isReplaced(oldTable, table)) {
+                        truncatedTables.add(table); // A rewritten table never has its previous definition.
+                    } else {
+                        transaction.orderedStorageIds.add(table.storageId());
+                    }
                 } else if (!CapturedTables.isReplaced(oldTable, table)) {
                     // The intermediate rows of an altered table need not satisfy its final definition.
                     List<Write> netWrites = oldTable.equals(table)

@@ -6,6 +6,7 @@ import dev.ordo.sql.catalog.EnumDefinition;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.PublishedTable;
+import dev.ordo.sql.catalog.RewriteMarker;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.TableLayout;
@@ -16,6 +17,7 @@ import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.VersionedValue;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,14 +25,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the definition with which the change stream sends the rows that a transaction changes before its DDL. That is the
- * final one, unless a subscriber would silently misapply such a change: by missing its old row, or by resolving a reused name.
+ * final one, unless a subscriber would silently miss the old row of such a change. No definition is safe before a name is reused:
+ * a subscriber resolves the name to the wrong object either before or after its own DDL.
  */
 final class RedefinedTables {
     private final SiteServices site;
@@ -47,34 +49,52 @@ final class RedefinedTables {
 
     /** Returns the oids of the tables to send with their previous definitions. Throws 0A000 if neither definition is safe. */
     Set<Integer> selectPreviousDefinitions(int clusterVersion) {
-        Map<Integer, Redefinition> redefinitionsByStorageId = findRedefinitions();
-        if (redefinitionsByStorageId.values().stream().noneMatch(Redefinition::mayBeMisapplied)) {
+        // The changes of a dropped table always have the previous schema.
+        boolean sendsDroppedTable = !transaction.droppedTableWrites.isEmpty();
+        List<Redefinition> redefinitions = findRedefinitions();
+        if (redefinitions.stream().noneMatch(redefinition -> sendsDroppedTable || redefinition.mayBeMisapplied())) {
             return Set.of();
         }
-        examineWrites(redefinitionsByStorageId);
+        examineWrites(redefinitions);
+        Set<Integer> truncatableOids = findTruncatableOids();
         Set<Integer> tableOids = new TreeSet<>();
-        boolean isAnyMisapplied = false;
-        for (Redefinition redefinition : redefinitionsByStorageId.values()) {
+        List<Redefinition> finalRedefinitions = new ArrayList<>();
+        for (Redefinition redefinition : redefinitions) {
+            if (!redefinition.hasWrites) {
+                if (!truncatableOids.contains(redefinition.table.oid())) {
+                    continue;
+                }
+                redefinition.isMisapplied = redefinition.netChanges.reusesName;
+            }
             if (clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION && redefinition.canUsePreviousDefinition()) {
                 tableOids.add(redefinition.table.oid());
-                isAnyMisapplied |= redefinition.isMisapplied || redefinition.isMisappliedWithoutKey;
-            } else if (redefinition.isMisapplied) {
+            } else {
+                finalRedefinitions.add(redefinition);
+            }
+        }
+        boolean isAnyMisapplied = redefinitions.stream().anyMatch(redefinition -> redefinition.isMisapplied);
+        for (Redefinition redefinition : finalRedefinitions) {
+            // A subscriber that keeps the previous schema for another table would misapply these changes too.
+            if (redefinition.isMisapplied
+                    || ((isAnyMisapplied || sendsDroppedTable) && redefinition.netChanges.reusesName)
+                    || (isAnyMisapplied && redefinition.isSentByRow && redefinition.netChanges.mayChangeOldRow())) {
                 if (HeapLimit.requireNoSlot(transaction)) {
                     return Set.of();
                 }
-                throw SqlException.unsupported(
-                                "this DDL after a change of published table \"%s\" in the same transaction"
-                                        .formatted(redefinition.oldTable.name()))
+                throw SqlException.unsupported("this DDL and a change of published table \"%s\" in the same transaction"
+                                .formatted(redefinition.oldTable.name()))
                         .withHint(
                                 "A subscriber could skip or misapply the change. Run the DDL in another transaction.");
             }
         }
         // One schema of a subscriber must suit all tables, so the others keep their previous names too.
-        return isAnyMisapplied ? tableOids : Set.of();
+        boolean prefersPreviousSchema = sendsDroppedTable
+                || redefinitions.stream().anyMatch(redefinition -> redefinition.isMisappliedWithoutKey);
+        return isAnyMisapplied || (prefersPreviousSchema && finalRedefinitions.isEmpty()) ? tableOids : Set.of();
     }
 
-    private Map<Integer, Redefinition> findRedefinitions() {
-        Map<Integer, Redefinition> redefinitionsByStorageId = new TreeMap<>();
+    private List<Redefinition> findRedefinitions() {
+        List<Redefinition> redefinitions = new ArrayList<>();
         List<PublishedTable> oldTables = PublishedTable.listAll(oldCatalog);
         Set<List<String>> oldNames = oldTables.stream()
                 .map(published -> getTableName(oldCatalog, published.table()))
@@ -82,24 +102,68 @@ final class RedefinedTables {
         for (PublishedTable published : oldTables) {
             Table oldTable = published.table();
             if (newCatalog.findObject(oldTable.oid()) instanceof Table table
-                    && !hasSameFormat(oldTable, newCatalog, table)) {
-                Redefinition redefinition = new Redefinition(oldTable, table, oldNames);
-                if (redefinition.isSentByRow()) {
-                    redefinitionsByStorageId.put(oldTable.storageId(), redefinition);
-                }
+                    && !hasSameFormat(oldTable, newCatalog, table)
+                    && !Publication.listByTable(newCatalog, table.oid()).isEmpty()) {
+                redefinitions.add(new Redefinition(oldTable, table, oldNames));
             }
         }
-        return redefinitionsByStorageId;
+        return redefinitions;
     }
 
-    /** Passes each write of a row to its redefinition, with the catalog of its time. */
-    private void examineWrites(Map<Integer, Redefinition> redefinitionsByStorageId) {
+    /** Returns the tables that the stream may truncate without a write: the replaced ones, and those that refer to them. */
+    private Set<Integer> findTruncatableOids() {
+        ArrayDeque<Integer> pendingOids = new ArrayDeque<>();
+        for (PublishedTable published : PublishedTable.listAll(newCatalog)) {
+            if (oldCatalog.findObject(published.table().oid()) instanceof Table oldTable
+                    && CapturedTables.isReplaced(oldTable, published.table())) {
+                pendingOids.add(oldTable.oid());
+            }
+        }
+        Set<Integer> oids = new HashSet<>();
+        while (!pendingOids.isEmpty()) {
+            int oid = pendingOids.remove();
+            if (oids.add(oid)) {
+                newCatalog.getReferencingKeys(oid).forEach(key -> pendingOids.add(key.tableOid()));
+            }
+        }
+        return oids;
+    }
+
+    /** Passes each write of a row, truncation and rewrite to its redefinition, with the catalog of its time. */
+    private void examineWrites(List<Redefinition> redefinitions) {
+        Map<Integer, Redefinition> redefinitionsByStorageId = new HashMap<>();
+        for (Redefinition redefinition : redefinitions) {
+            redefinitionsByStorageId.put(redefinition.oldTable.storageId(), redefinition);
+            redefinitionsByStorageId.put(redefinition.table.storageId(), redefinition);
+        }
         CatalogHistory history = new CatalogHistory(site, transaction);
+        RewriteMarker rewrite = null;
         for (Write write : transaction.getWrites(0, transaction.getWriteCount())) {
             history.applyWrite(write);
-            Redefinition redefinition = redefinitionsByStorageId.get(TableWatches.getStorageId(write.key()));
-            if (redefinition != null && write.end() == null) {
-                redefinition.examineWrite(write, history.loadCatalog());
+            int storageId = TableWatches.getStorageId(write.key());
+            Redefinition redefinition = redefinitionsByStorageId.get(storageId);
+            if (rewrite != null) {
+                // The copies of a rewrite are no changes of rows.
+                if (write.end() != null && storageId == rewrite.oldStorageId()) {
+                    rewrite = null;
+                }
+            } else if (storageId < 0) {
+                rewrite = RewriteMarker.decodeKey(write.key());
+                Redefinition rewritten = rewrite == null ? null : redefinitionsByStorageId.get(rewrite.oldStorageId());
+                if (rewrite != null && rewritten != null) {
+                    redefinitionsByStorageId.put(rewrite.newStorageId(), rewritten);
+                    rewritten.examineRewrite(history.loadCatalog());
+                }
+            } else if (redefinition != null) {
+                Catalog catalog = history.loadCatalog();
+                if (write.end() == null) {
+                    redefinition.examineWrite(write, catalog);
+                } else {
+                    // TRUNCATE has allocated new storage before this deletion.
+                    redefinitionsByStorageId.put(
+                            catalog.getTable(redefinition.table.oid()).storageId(), redefinition);
+                    redefinition.examineTruncation(catalog);
+                }
             }
         }
     }
@@ -167,12 +231,18 @@ final class RedefinedTables {
 
         private final boolean sendsWholeOldRows;
 
+        /** It is false if each consumer gets a truncation and all rows, so that no old row must be found. */
+        final boolean isSentByRow;
+
+        /** What the DDL of the whole transaction does. */
+        final LaterChanges netChanges;
+
         /** The catalog of the last examined write. */
         private Catalog currentCatalog = oldCatalog;
 
         private LaterChanges laterChanges;
         private boolean hasPreviousFormat = true;
-        private boolean hasWrites;
+        boolean hasWrites;
         private boolean excludesPreviousDefinition;
 
         /** Whether the final definition lets any subscriber misapply a write, or only one that lacks the primary key. */
@@ -189,7 +259,12 @@ final class RedefinedTables {
             List<Integer> primaryKeyIds = listKeyColumnIds(table);
             this.keyColumnIds = primaryKeyIds.equals(listKeyColumnIds(oldTable)) ? primaryKeyIds : List.of();
             this.sendsWholeOldRows = keyColumnIds.isEmpty() || table.hasFullIdentity();
-            this.laterChanges = findLaterChanges(oldCatalog);
+            this.isSentByRow = !CapturedTables.isReplaced(oldTable, table)
+                    || (!sendsWholeOldRows
+                            && (!newCatalog.getReferencingKeys(table.oid()).isEmpty()
+                                    || !UpdateOrder.canResendRows(publications)));
+            this.netChanges = findLaterChanges(oldCatalog);
+            this.laterChanges = netChanges;
         }
 
         private static List<Integer> listKeyColumnIds(Table version) {
@@ -197,29 +272,47 @@ final class RedefinedTables {
             return identity == null ? List.of() : identity.getColumnIds();
         }
 
-        /** Returns false if no consumer gets the table, or each gets a truncation and all its rows. */
-        boolean isSentByRow() {
-            if (!CapturedTables.isReplaced(oldTable, table)) {
-                return !publications.isEmpty();
-            }
-            return !sendsWholeOldRows
-                    && (!newCatalog.getReferencingKeys(table.oid()).isEmpty()
-                            || !UpdateOrder.canResendRows(publications));
-        }
-
         boolean mayBeMisapplied() {
-            return laterChanges.reusesName || laterChanges.mayChangeOldRow();
+            return laterChanges.reusesName || (isSentByRow && laterChanges.mayChangeOldRow());
         }
 
         boolean canUsePreviousDefinition() {
             // The stream stores no old row if the final key identifies it.
-            return hasWrites
-                    && !excludesPreviousDefinition
-                    && !CapturedTables.isReplaced(oldTable, table)
+            return !excludesPreviousDefinition
+                    && !netChanges.reusesName
+                    && !isOldNameReused()
+                    && (!CapturedTables.isReplaced(oldTable, table)
+                            || (hasWrites && listClusteredColumnIds(oldTable).equals(listClusteredColumnIds(table))))
                     && (CapturedTables.isIdentityInKey(oldTable) || !CapturedTables.isIdentityInKey(table));
         }
 
-        void examineWrite(Write write, Catalog catalog) {
+        private boolean isOldNameReused() {
+            List<String> oldName = getTableName(oldCatalog, oldTable);
+            return !oldName.equals(getTableName(newCatalog, table))
+                    && newCatalog.getObjects(Table.class).stream()
+                            .anyMatch(other -> getTableName(newCatalog, other).equals(oldName));
+        }
+
+        private static List<Integer> listClusteredColumnIds(Table version) {
+            Index index = version.findClusteredIndex();
+            return index == null ? List.of() : index.getColumnIds();
+        }
+
+        void examineTruncation(Catalog catalog) {
+            // The stream omits the earlier writes.
+            excludesPreviousDefinition = false;
+            isMisappliedWithoutKey = false;
+            recordWrite(catalog);
+            isMisapplied = laterChanges.reusesName;
+        }
+
+        void examineRewrite(Catalog catalog) {
+            recordWrite(catalog);
+            excludesPreviousDefinition = true;
+            isMisapplied |= laterChanges.reusesName;
+        }
+
+        private void recordWrite(Catalog catalog) {
             if (!catalog.getVersion().equals(currentCatalog.getVersion())) {
                 currentCatalog = catalog;
                 laterChanges = findLaterChanges(catalog);
@@ -227,6 +320,10 @@ final class RedefinedTables {
             }
             hasWrites = true;
             excludesPreviousDefinition |= !hasPreviousFormat;
+        }
+
+        void examineWrite(Write write, Catalog catalog) {
+            recordWrite(catalog);
             if (!mayBeMisapplied()) {
                 return;
             }
@@ -237,7 +334,7 @@ final class RedefinedTables {
             if (publications.stream()
                     .anyMatch(publication -> publication.operations().contains(operation))) {
                 isMisapplied |= laterChanges.reusesName;
-                if (oldRow != null && laterChanges.mayChangeOldRow()) {
+                if (oldRow != null && isSentByRow && laterChanges.mayChangeOldRow()) {
                     examineOldRow(oldLayout.decodeRow(write.key(), oldRow.value()));
                 }
             }

@@ -107,6 +107,30 @@ class PublishedMigrationTest {
                 "Truncation", () -> assertThat(records).anyMatch(StreamRecord.Rewrite.class::isInstance));
     }
 
+    /** A sender keeps these records until the end of their transaction, without a memory reservation. */
+    @Test
+    void previousDefinitionRecordHasNoCopyOfTheDefinition() {
+        VirtualCluster cluster = new VirtualCluster(1);
+        TestClient client = cluster.connect(1);
+        String label = "x".repeat(60);
+        client.run("CREATE TYPE grade AS ENUM ('low', '%s')".formatted(label));
+        client.run("CREATE TABLE seats (id grade)");
+        client.run("INSERT INTO seats VALUES ('low')");
+        client.run("CREATE PUBLICATION everything FOR ALL TABLES");
+        cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 1, 0));
+
+        runTransaction(client, List.of("DELETE FROM seats", "ALTER TYPE grade RENAME VALUE 'low' TO 'basic'"));
+
+        try (Snapshot snapshot = cluster.getSite(1).store.acquireSnapshot();
+                Cursor parts = StreamLog.scanParts(snapshot, 0)) {
+            assertThat(parts.next()).isTrue();
+            StreamLog.Part part = StreamLog.Part.read(parts);
+            assertThat(part.records().remaining()).isLessThan(label.length());
+            assertThat(StreamRecord.decode(part.records())).isInstanceOf(StreamRecord.Redefinition.class);
+            assertThat(StreamRecord.decode(part.records())).isInstanceOf(StreamRecord.PreviousDefinition.class);
+        }
+    }
+
     @Test
     void refusesToDropAnIdentityColumnAfterAChangeBeforeFinalization() {
         VirtualCluster cluster = new VirtualCluster(1, 3);

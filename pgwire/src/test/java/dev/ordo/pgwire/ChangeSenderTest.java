@@ -25,6 +25,9 @@ class ChangeSenderTest extends ServerFixture {
     /** The type, two positions and a time precede the content of an XLogData. */
     private static final int HEADER_BYTES = 25;
 
+    private static final String NAME_SWAP =
+            "ALTER TABLE seats RENAME TO old; ALTER TABLE staging RENAME TO seats; ALTER TABLE old RENAME TO staging";
+
     private WireClient consumer;
 
     /** The table names of the Relation messages that have been read. */
@@ -701,8 +704,6 @@ class ChangeSenderTest extends ServerFixture {
             PRIMARY KEY (grade)    | DELETE FROM fares; ALTER TYPE grade RENAME VALUE 'low' TO 'basic'                 | D low
             CHECK (true)           | DELETE FROM fares; ALTER TYPE grade RENAME VALUE 'high' TO 'top'                  | D 1 low {high} 5
             PRIMARY KEY (id)       | UPDATE fares SET price = 6; ALTER TYPE grade RENAME VALUE 'low' TO 'basic'        | U 1 basic {high} 6
-            PRIMARY KEY (id)       | UPDATE fares SET price = 6; ALTER TYPE grade RENAME VALUE 'high' TO 'top'; ALTER TYPE grade RENAME VALUE 'low' TO 'high' | U 1 low {high} 6
-            PRIMARY KEY (id)       | UPDATE fares SET price = 6; ALTER TABLE fares DROP grade; ALTER TABLE fares RENAME price TO grade | U 1 low {high} 6
             PRIMARY KEY (id)       | UPDATE fares SET price = 6; ALTER TABLE fares DROP grade                          | U 1 {high} 6
             PRIMARY KEY (id)       | ALTER TABLE fares ADD cents int; UPDATE fares SET cents = price * 100; ALTER TABLE fares DROP price; ALTER TABLE fares RENAME cents TO price | U 1 low {high} 500
             PRIMARY KEY (id), REPLICA IDENTITY FULL | DELETE FROM fares; ALTER TABLE fares DROP price                  | D 1 low {high} 5
@@ -728,6 +729,8 @@ class ChangeSenderTest extends ServerFixture {
             CHECK (true)        | DELETE FROM fares           | ALTER TABLE fares DROP price; INSERT INTO fares VALUES (2)
             CHECK (true)        | ALTER TABLE fares ADD cents int; UPDATE fares SET cents = price | ALTER TABLE fares DROP price
             PRIMARY KEY (grade) | DELETE FROM fares           | ALTER TYPE grade RENAME VALUE 'low' TO 'basic'; INSERT INTO fares VALUES (2, 'basic')
+            PRIMARY KEY (id)    | UPDATE fares SET price = 6  | ALTER TYPE grade RENAME VALUE 'high' TO 'top'; ALTER TYPE grade RENAME VALUE 'low' TO 'high'
+            PRIMARY KEY (id)    | UPDATE fares SET price = 6  | ALTER TABLE fares DROP grade; ALTER TABLE fares RENAME price TO grade
             PRIMARY KEY (id)    | UPDATE fares SET price = 6  | DROP TABLE seats; ALTER TABLE fares RENAME TO seats; DELETE FROM seats
             PRIMARY KEY (grade) | DELETE FROM fares           | ALTER TYPE grade RENAME VALUE 'low' TO 'basic'; ALTER TABLE fares ALTER price TYPE text; ALTER TABLE seats ADD grade grade REFERENCES fares
             """)
@@ -738,18 +741,79 @@ class ChangeSenderTest extends ServerFixture {
         runTransactions("SELECT pg_drop_replication_slot('slot')", change + "; " + ddl);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DELETE FROM seats; UPDATE staging SET sold = 1; DROP TABLE seats; ALTER TABLE staging RENAME TO fares | D 1, U 7 1 | seats, staging
+            DELETE FROM seats; TRUNCATE staging; INSERT INTO staging VALUES (9, 9); DROP TABLE seats; ALTER TABLE staging DROP sold | D 1, T tableCount=1, I 9 9 | seats, staging
+            DELETE FROM seats; UPDATE staging SET sold = 1; DROP TABLE seats; ALTER TABLE staging RENAME TO fares; CREATE TABLE staging () | D 1, U 7 1 | seats, fares
+            UPDATE staging SET sold = 1; #; TRUNCATE seats; INSERT INTO seats VALUES (9, 9) | T tableCount=1, I 9 9 | seats
+            UPDATE seats SET sold = 1; ALTER TABLE seats RENAME TO fares; ALTER TABLE staging RENAME TO seats | U 1 1 | fares
+            """)
+    void truncatedAndDroppedTablesShareOneSchemaWithTheOthers(String text, String expectedChanges, String expectedNames)
+            throws IOException {
+        createStagingTable();
+        runTransactions(text.replace("#", NAME_SWAP));
+        assertThat(String.join(", ", readTransaction())).isEqualTo(expectedChanges);
+        assertThat(String.join(", ", relationNames)).isEqualTo(expectedNames);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE staging SET sold = 1; #",
+                "TRUNCATE staging; INSERT INTO staging VALUES (9, 9); #",
+                "TRUNCATE staging; DROP TABLE seats; ALTER TABLE staging RENAME TO seats",
+                "DELETE FROM seats; DROP TABLE seats; ALTER TABLE staging RENAME TO seats",
+                "ALTER TABLE staging ALTER sold TYPE text; #",
+                "TRUNCATE staging; #; INSERT INTO seats VALUES (9, 9)",
+                "UPDATE seats SET sold = 1; #; UPDATE seats SET sold = 2",
+                "DELETE FROM seats; DROP TABLE seats; ALTER TABLE staging RENAME TO seats; UPDATE seats SET sold = 2"
+            })
+    void refusesAReusedNameThatNoSchemaOfASubscriberResolves(String template) throws IOException {
+        createStagingTable();
+        assertThat(client.query(template.replace("#", NAME_SWAP))).contains("E:0A000");
+    }
+
     @Test
-    void earlierChangesHaveThePreviousTableNamesIfANameIsReused() throws IOException {
-        createFare("PRIMARY KEY (id)");
-        runTransactions("""
-                UPDATE seats SET sold = 1; UPDATE fares SET price = 6;
-                ALTER TABLE seats RENAME TO old_seats; ALTER TABLE fares RENAME TO seats""", "UPDATE seats SET price = 7; ALTER TABLE seats RENAME TO prices");
+    void refusesToTruncateAnEmptyReferencingTableUnderAReusedName() throws IOException {
+        runTransactions("CREATE TABLE holds (id int REFERENCES seats); CREATE TABLE fares (id int)");
+        String text = "TRUNCATE seats, holds; ALTER TABLE fares RENAME TO old_fares; ALTER TABLE holds RENAME TO fares";
+        assertThat(client.query(text)).contains("E:0A000");
+    }
+
+    @Test
+    void truncationOfADroppedTableNamesARenamedReferencingTableByItsPreviousName() throws IOException {
+        runTransactions(
+                "CREATE TABLE holds (id int REFERENCES seats)",
+                "TRUNCATE seats, holds; DROP TABLE seats CASCADE; ALTER TABLE holds RENAME TO fares");
+        startStream("sales");
+        assertThat(readTransaction()).startsWith("T tableCount=2");
+        assertThat(relationNames).contains("holds").doesNotContain("fares");
+    }
+
+    @Test
+    void truncationNamesADroppedReferencingTable() throws IOException {
+        createReferencingRow();
+        runTransactions("TRUNCATE seats CASCADE; DROP TABLE bookings");
+        assertThat(readTransaction()).containsExactly("T tableCount=1", "T tableCount=2");
+    }
+
+    @Test
+    void truncationNamesADroppedReferencingTableThatIsFilledAgain() throws IOException {
+        runTransactions("CREATE TABLE holds (id int REFERENCES seats)", """
+                TRUNCATE seats, holds; INSERT INTO seats VALUES (2, 0); INSERT INTO holds VALUES (2); DROP TABLE holds""");
+        startStream("sales");
+        List<String> messages = readTransaction();
+        assertThat(messages).contains("I 2 0", "I 2");
+        ExpectedFailure.assertStillFails(
+                "T tableCount=1", () -> assertThat(messages).startsWith("T tableCount=2"));
+    }
+
+    private void createStagingTable() throws IOException {
+        runTransactions("CREATE TABLE staging (id int PRIMARY KEY, sold int); INSERT INTO staging VALUES (7, 7)");
         startStream("sales");
         readTransaction();
         relationNames.clear();
-        assertThat(readTransaction()).containsExactly("U 1 1", "U 1 low {high} 6");
-        readTransaction();
-        assertThat(relationNames).containsExactly("seats", "fares", "prices");
     }
 
     @Test
