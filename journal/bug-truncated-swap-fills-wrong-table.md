@@ -12,10 +12,12 @@ Cause: `RedefinedTables` ignored truncated and rewritten tables, and selected ea
 
 Fix: it follows a table through its storage ids. While a slot exists, the commit gets 0A000 if a change, truncation or rewrite precedes the reuse of a name of its table,
 columns or labels. So it does if another table needs the previous schema beside a reused name, and if an existing table takes the name of a dropped one whose changes are sent.
+A new table may take that name unless an inserted row remains until the drop: a subscriber that replaces the table first would keep that row.
 
 Failed attempts: sending truncated tables with their previous names, as PostgreSQL does. That passed the reproduction, but no stream suits both a subscriber
 that swaps first and one that swaps last, and neither reports an error.
 
 Cost: PostgreSQL and 13a8d40 accept the refused transactions. Load a staging table in one transaction, and swap the names in the next.
 
-Tests: in `ChangeSenderTest`, `refusesAReusedNameThatNoSchemaOfASubscriberResolves` and `refusesToTruncateAnEmptyReferencingTableUnderAReusedName`.
+Tests: in `ChangeSenderTest`, `refusesAReusedNameThatNoSchemaOfASubscriberResolves`, `refusesToReplaceATableAfterAnInsertion`
+and `refusesToTruncateAnEmptyReferencingTableUnderAReusedName`.

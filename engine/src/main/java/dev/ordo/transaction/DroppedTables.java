@@ -14,12 +14,16 @@ import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.CapturedRewrites.Marker;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
+import dev.ordo.storage.ReadMode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +42,12 @@ final class DroppedTables {
         boolean hasOmittedDeletion;
 
         boolean hasSentWrite;
+
+        /** The keys of the rows that the stream inserts and does not delete. Only a table with a namesake collects them. */
+        @Nullable
+        Set<byte[]> insertedKeys;
+
+        final Set<byte[]> deletedKeys = new TreeSet<>(Arrays::compareUnsigned);
 
         /** Whether its last write in the stream is a truncation. */
         boolean endsWithTruncation;
@@ -92,10 +102,14 @@ final class DroppedTables {
         if (tablesByStorageId.isEmpty()) {
             return List.of();
         }
+        tablesByStorageId.values().stream()
+                .filter(this::hasNamesake)
+                .forEach(table -> table.insertedKeys = new TreeSet<>(Arrays::compareUnsigned));
         examineWrites();
         DroppedTable refusedTable = tablesByStorageId.values().stream()
                 .filter(table -> (table.hasOmittedDeletion && hasNamesake(table))
-                        || (table.hasSentWrite && hasRenamedNamesake(table)))
+                        || (table.hasSentWrite && hasRenamedNamesake(table))
+                        || (table.insertedKeys != null && !table.insertedKeys.isEmpty()))
                 .findFirst()
                 .orElse(null);
         if (refusedTable != null) {
@@ -177,8 +191,23 @@ final class DroppedTables {
             writes.add(new Write(RewriteDifference.moveToStorage(write.key(), oldTable), write.value(), null));
             table.hasSentWrite = true;
             table.endsWithTruncation = false;
+            recordInsertion(table, write);
         } else {
             omitWrite(table, write.value() == null ? Publication.Operation.DELETE : null);
+        }
+    }
+
+    /** A subscriber that has already replaced the table would keep an inserted row in the new one. */
+    private void recordInsertion(DroppedTable table, Write write) {
+        if (table.insertedKeys == null) {
+            return;
+        }
+        if (write.value() == null) {
+            table.insertedKeys.remove(write.key());
+            table.deletedKeys.add(write.key());
+        } else if (table.deletedKeys.contains(write.key())
+                || transaction.getSnapshot().get(write.key(), ReadMode.BLOCKING) == null) {
+            table.insertedKeys.add(write.key());
         }
     }
 
@@ -191,6 +220,9 @@ final class DroppedTables {
         table.hasOmittedDeletion = false;
         table.hasSentWrite = true;
         table.endsWithTruncation = true;
+        if (table.insertedKeys != null) {
+            table.insertedKeys.clear();
+        }
 
         // The statement has named the referencing tables too, which a subscriber must truncate at once.
         Table oldTable = table.previous.table();

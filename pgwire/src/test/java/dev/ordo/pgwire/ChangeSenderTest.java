@@ -579,9 +579,9 @@ class ChangeSenderTest extends ServerFixture {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            UPDATE seats SET sold = 3; INSERT INTO seats VALUES (2, 0)                | U 1 3, I 2 0
+            UPDATE seats SET sold = 3; INSERT INTO seats VALUES (2, 0); DELETE FROM seats WHERE id = 2 | U 1 3, I 2 0, D 2
             DELETE FROM seats                                                         | D 1
-            TRUNCATE seats; INSERT INTO seats VALUES (1, 5); UPDATE seats SET sold = 6 | T tableCount=1, I 1 5, U 1 6
+            TRUNCATE seats; INSERT INTO seats VALUES (1, 5); UPDATE seats SET sold = 6; DELETE FROM seats | T tableCount=1, I 1 5, U 1 6, D 1
             UPDATE seats SET sold = 3; TRUNCATE seats; INSERT INTO seats VALUES (1, 5); TRUNCATE seats | U 1 3, T tableCount=1, I 1 5, T tableCount=1
             ALTER TABLE seats ALTER sold TYPE text; DELETE FROM seats; INSERT INTO seats VALUES (2, ''); TRUNCATE seats | T tableCount=1
             CREATE INDEX ON seats (sold); UPDATE seats SET sold = 3                   | U 1 3
@@ -593,6 +593,18 @@ class ChangeSenderTest extends ServerFixture {
         startStream("sales");
         assertThat(String.join(", ", readTransaction())).isEqualTo(expectedChanges + ", I 9");
         assertThat(relationNames).containsExactly("seats", "seats");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO seats VALUES (2, 0)",
+                "DELETE FROM seats; INSERT INTO seats VALUES (1, 5)",
+                "TRUNCATE seats; INSERT INTO seats VALUES (1, 5)"
+            })
+    void refusesToReplaceATableAfterAnInsertion(String change) throws IOException {
+        assertThat(client.query(change + "; DROP TABLE seats; CREATE TABLE seats (id int)"))
+                .contains("E:0A000");
     }
 
     @Test
