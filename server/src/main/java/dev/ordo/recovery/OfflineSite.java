@@ -17,6 +17,7 @@ public final class OfflineSite {
     public static void keepStore(SiteConfiguration configuration) throws IOException {
         StoreDirectories directories = findStore(configuration);
         try (DataDirectory directory = DataDirectory.open(configuration)) {
+            directories.finishPendingQuarantine();
             RocksStore.acceptForeignWrites(directories.getStore());
             directories.discardLogOfLaterCheckpoint(directory.getLogDirectory());
             new QuarantinedLog(directories).restoreEntries();

@@ -66,6 +66,20 @@ public final class QuarantinedLog {
      * to any donor's checkpoint, even an older one. Call it before the log is opened. It only logs a failure to copy.
      */
     void saveTrimmedLog() throws IOException {
+        saveLog(false);
+    }
+
+    /**
+     * Copies the log if the store is in quarantine, unless entries are saved. Call it just before the log is reset or discarded:
+     * a site extends and truncates an untrimmed log until then. It only logs a failure to copy.
+     */
+    public void saveLogBeforeReset() throws IOException {
+        if (directories.isQuarantined()) {
+            saveLog(true);
+        }
+    }
+
+    private void saveLog(boolean includesUntrimmedLog) throws IOException {
         Path temporaryDirectory = directory.resolveSibling(directory.getFileName() + ".new");
         StoreDirectories.deleteRecursively(temporaryDirectory);
         if (Files.exists(directory)
@@ -76,7 +90,9 @@ public final class QuarantinedLog {
         try {
             long firstSeqno = LogReader.readFirstSeqno(directories.getLog());
             byte[] base = LogReader.readBase(directories.getLog());
-            if (firstSeqno > (base.length == 0 ? 0 : OrderState.decode(base).getSeqno() + 1)) {
+            boolean isTrimmed =
+                    firstSeqno > (base.length == 0 ? 0 : OrderState.decode(base).getSeqno() + 1);
+            if (isTrimmed || (includesUntrimmedLog && firstSeqno > 0)) {
                 copyEntries(Math.max(firstSeqno, readStoredSeqno() + 1), temporaryDirectory);
                 StoreDirectories.moveDurably(temporaryDirectory, directory);
             }

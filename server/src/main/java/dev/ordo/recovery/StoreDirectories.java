@@ -60,6 +60,11 @@ public record StoreDirectories(Path dataDirectory) {
         return dataDirectory.resolve("quarantine");
     }
 
+    /** Becomes the quarantine marker once the log is discarded. */
+    private Path getPendingQuarantineMarker() {
+        return dataDirectory.resolve("quarantine.pending");
+    }
+
     private Path getDeletionMarker() {
         return dataDirectory.resolve("delete-store");
     }
@@ -104,6 +109,23 @@ public record StoreDirectories(Path dataDirectory) {
     public void quarantineStore(String reason) throws IOException {
         Files.writeString(getQuarantineMarker(), reason);
         StateFile.syncPath(dataDirectory);
+    }
+
+    /** Like {@link #quarantineStore} and {@link #discardLog}, but the next start finishes both after a crash in between. */
+    public void quarantineStoreAndDiscardLog(String reason) throws IOException {
+        Files.writeString(getPendingQuarantineMarker(), reason);
+        StateFile.syncPath(dataDirectory);
+        finishPendingQuarantine();
+    }
+
+    /** Finishes an interrupted {@link #quarantineStoreAndDiscardLog}. Call it before the log is opened. */
+    public void finishPendingQuarantine() throws IOException {
+        if (Files.exists(getPendingQuarantineMarker())) {
+            if (Files.exists(getLog())) {
+                discardLog(getLog());
+            }
+            moveDurably(getPendingQuarantineMarker(), getQuarantineMarker());
+        }
     }
 
     /** Moves the log of another history to {@link #getDiscarded}, and returns its new path. Without its own log, the disk is suspect. */

@@ -10,6 +10,7 @@ import dev.ordo.broadcast.Vote;
 import dev.ordo.log.CorruptionException;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
+import dev.ordo.recovery.QuarantinedLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,6 +56,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
     private final LogWatermark watermark;
     private final VolatileWatermark volatileWatermark;
     private final DroppedEntries droppedEntries;
+    private final QuarantinedLog quarantinedLog;
     private final long retentionBytes;
     private final LongSupplier extraRetentionBytes;
     private final DiskSpaceMonitor diskSpace;
@@ -92,6 +94,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
             LogWatermark watermark,
             VolatileWatermark volatileWatermark,
             DroppedEntries droppedEntries,
+            QuarantinedLog quarantinedLog,
             long retentionBytes,
             LongSupplier extraRetentionBytes,
             DiskSpaceMonitor diskSpace,
@@ -105,6 +108,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
         this.watermark = watermark;
         this.volatileWatermark = volatileWatermark;
         this.droppedEntries = droppedEntries;
+        this.quarantinedLog = quarantinedLog;
         this.retentionBytes = retentionBytes;
         this.extraRetentionBytes = extraRetentionBytes;
         this.diskSpace = diskSpace;
@@ -236,6 +240,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
                 }
                 case Reset(long id, long firstSeqno, byte[] base) -> {
                     droppedEntries.keepEntries(removableSeqno.getAsLong() + 1);
+                    quarantinedLog.saveLogBeforeReset();
                     log.reset(firstSeqno, base);
                     unreadableSeqno.set(0);
                     yield id;

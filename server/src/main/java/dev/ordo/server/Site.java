@@ -18,6 +18,7 @@ import dev.ordo.coordinator.contention.HotRow;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.pgwire.PgServer;
 import dev.ordo.pgwire.PgServerConfig;
+import dev.ordo.recovery.QuarantinedLog;
 import dev.ordo.recovery.Recovery;
 import dev.ordo.recovery.StoreDirectories;
 import dev.ordo.replica.AppliedLog;
@@ -96,6 +97,7 @@ final class Site implements Node, SiteMonitor.Source {
             Consumer<String> restartRequester,
             Closer closer)
             throws IOException {
+        new StoreDirectories(directory.getPath()).finishPendingQuarantine();
         CleanStopFile cleanStop = new CleanStopFile(configuration, directory);
         cleanStop.adoptCurrentCopy();
         long retentionBytes = configuration.get(Setting.LOG_RETENTION);
@@ -152,6 +154,7 @@ final class Site implements Node, SiteMonitor.Source {
                 watermark,
                 volatileWatermark,
                 new DroppedEntries(directory.getPath(), configuration.getClusterId(), log, logRecovery.recoveredLog()),
+                new QuarantinedLog(new StoreDirectories(directory.getPath())),
                 retentionBytes,
                 this::getExtraLogBytes,
                 diskSpace,

@@ -234,10 +234,11 @@ public final class SiteServer implements AutoCloseable {
             if (cause instanceof ForkException) {
                 // In this order, so that a site that crashes in between recognizes the fork again.
                 StoreDirectories directories = new StoreDirectories(directory.getPath());
-                new QuarantinedLog(directories).saveEntries();
+                QuarantinedLog savedLog = new QuarantinedLog(directories);
+                savedLog.saveEntries();
+                savedLog.saveLogBeforeReset();
                 StateFile.write(directory.getVoteFile(), Vote.LOST.encode());
-                directories.discardLog(directory.getLogDirectory());
-                directories.quarantineStore(
+                directories.quarantineStoreAndDiscardLog(
                         "acknowledged commits that only this site holds are lost: " + cause.getMessage());
             } else {
                 LogRecovery.markSuspect(directory.getVoteFile());

@@ -277,6 +277,56 @@ class OfflineSiteTest {
     }
 
     @Test
+    void keptStoreHasTheCommitsOfAnUntrimmedLogThatACopyHasReset() throws IOException {
+        StoreDirectories directories = new StoreDirectories(configuration.getDataDirectory());
+        directories.quarantineStore("test");
+        directories.prepareStore();
+        new QuarantinedLog(directories).saveLogBeforeReset();
+        StoreDirectories.deleteRecursively(directories.getLog());
+
+        OfflineSite.keepStore(configuration);
+
+        assertThat(readCatalog(directories.dataDirectory()).findRole("bob")).isNotNull();
+    }
+
+    @Test
+    void discardedStoreHasTheSavedEntriesAfterACrashBeforeItsQuarantine() throws IOException {
+        StoreDirectories directories = interruptQuarantine();
+
+        directories.finishPendingQuarantine();
+        Files.createDirectory(directories.getReceived());
+        directories.prepareStore();
+
+        assertThat(CheckpointFile.listDirectory(directories.getDiscarded()))
+                .singleElement()
+                .satisfies(backup ->
+                        assertThat(readCatalog(backup).findRole("bob")).isNotNull());
+    }
+
+    @Test
+    void keepStoreEndsAnInterruptedQuarantine() throws IOException {
+        StoreDirectories directories = interruptQuarantine();
+
+        OfflineSite.keepStore(configuration);
+        directories.finishPendingQuarantine();
+
+        assertThat(directories.prepareStore()).isEqualTo(store);
+        assertThat(readCatalog(directories.dataDirectory()).findRole("bob")).isNotNull();
+    }
+
+    /** Leaves the site as after a crash between the move of a fork's log and the quarantine of its store. */
+    private StoreDirectories interruptQuarantine() throws IOException {
+        StoreDirectories directories = new StoreDirectories(configuration.getDataDirectory());
+        new QuarantinedLog(directories).saveEntries();
+        Path obstacle = Files.createFile(directories.getDiscarded());
+        assertThatThrownBy(() -> directories.quarantineStoreAndDiscardLog("test"))
+                .isInstanceOf(IOException.class);
+        Files.delete(obstacle);
+        StoreDirectories.deleteRecursively(directories.getLog());
+        return directories;
+    }
+
+    @Test
     void keepStoreLeavesAnIntactLogToTheSite() throws IOException {
         StoreDirectories directories = new StoreDirectories(configuration.getDataDirectory());
         new QuarantinedLog(directories).saveEntries();

@@ -11,8 +11,10 @@ import dev.ordo.broadcast.Payload;
 import dev.ordo.broadcast.RecoveredLog;
 import dev.ordo.broadcast.Rejoin;
 import dev.ordo.broadcast.Vote;
+import dev.ordo.log.LogReader;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
+import dev.ordo.recovery.Backup;
 import dev.ordo.recovery.OfflineSite;
 import dev.ordo.recovery.StoreDirectories;
 import dev.ordo.recovery.UnreadableStore;
@@ -306,6 +308,72 @@ class SiteFaultTest {
         sites.startSite(1);
         recoverMajority(1);
         execute(1, "INSERT INTO seats VALUES (1)");
+    }
+
+    @Test
+    void untrimmedLogOfQuarantinedStoreIsSavedBeforeALaterCheckpointResetsIt() throws Exception {
+        startSites(3);
+        StoreDirectories directories = new StoreDirectories(getDataDirectory(3));
+        sites.stopSite(3);
+        Backup earlierState = OfflineSite.createBackup(sites.getConfiguration(3), directory.resolve("earlier"), true);
+        sites.startAll();
+        executeWithRetries(3, "INSERT INTO seats VALUES (1)");
+        sites.stopSite(3);
+        // As after a crash, the commit is only in the log.
+        MoreFiles.deleteRecursively(directories.getStore());
+        earlierState.copyStore(directories.getStore(), false);
+        directories.quarantineStore("test");
+        executeWithRetries(1, "CREATE TABLE IF NOT EXISTS notes (body text)");
+        long missedSeqno = getStatus(1).appliedSeqno();
+        for (int index = 0; index < 60; index++) {
+            byte[] body = new byte[200_000];
+            new Random(index).nextBytes(body);
+            executeWithRetries(
+                    1,
+                    "INSERT INTO notes VALUES ('%s')".formatted(HexFormat.of().formatHex(body)));
+        }
+        sites.stopSite(1);
+        sites.stopSite(2);
+        sites.startSite(1);
+        sites.startSite(2);
+        for (int siteId : List.of(1, 2)) {
+            waitUntil(() -> LogReader.readFirstSeqno(getDataDirectory(siteId).resolve("log")) > missedSeqno + 1);
+        }
+
+        sites.startAll();
+
+        assertThat(directories.getDiscarded().toFile().listFiles())
+                .singleElement()
+                .satisfies(backup -> assertThat(Backup.openVerified(backup.toPath())
+                                .getSummary()
+                                .seqno())
+                        .isGreaterThan(earlierState.getSummary().seqno()));
+    }
+
+    @Test
+    void forkIsQuarantinedAlthoughTheMarkerCannotBeCreatedInPlace() throws Exception {
+        sites = new TestSites(directory, 1, Map.of());
+        RestoredDiskTest.copyFiles(getDataDirectory(1), directory.resolve("image"));
+        sites.startAll();
+        execute(1, "CREATE TABLE seats (id int)");
+        addVoters(2, 3);
+        assertThatStoreIsReplaced(1, () -> {
+            restoreImage(1);
+            Files.createSymbolicLink(getDataDirectory(1).resolve("quarantine"), Path.of("missing/marker"));
+        });
+    }
+
+    @Test
+    void startFinishesAnInterruptedQuarantineOfAFork() throws Exception {
+        startSites(3);
+        StoreDirectories directories = new StoreDirectories(getDataDirectory(3));
+        assertThatStoreIsReplaced(3, () -> {
+            Path obstacle = Files.createFile(directories.getDiscarded());
+            assertThatThrownBy(() -> directories.quarantineStoreAndDiscardLog("test"))
+                    .isInstanceOf(IOException.class);
+            Files.delete(obstacle);
+        });
+        assertThat(directories.getDiscarded()).isDirectoryRecursivelyContaining("glob:**-log/segment-*");
     }
 
     @Test
