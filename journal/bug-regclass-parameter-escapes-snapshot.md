@@ -9,10 +9,11 @@ printed the new name beside the old `relname`.
 
 Cause: until a transaction had written, the session resolved and printed these names in the site's latest catalog.
 
-Fix: once it has a snapshot, they use the transaction's catalog. A parameter's lookup is certified, as it is after a write.
+Fix: once it has a snapshot, they use the transaction's catalog. Bind first moves the snapshot after the grant of a lock.
 
-Failed attempts: none.
+Failed attempts: the first fix also [certified the lookup](bug-name-parameter-escapes-certification.md). The independent test of the fixes at cc37024a
+showed needless aborts, so that part was undone.
 
-Cost: a transaction that binds such a name after its first read, and then writes, gets 40001 beside DDL, as with a literal.
+Cost: none.
 
-Test: `ReadFreshnessTest.objectNamesInParametersAndResultsAreThoseOfTheSnapshot`.
+Test: `ReadFreshnessTest.objectNamesInParametersAndResultsAreThoseOfTheSnapshot` and the `objectNameParameter` cases.

@@ -150,6 +150,7 @@ public final class ClientSession implements AutoCloseable {
             PreparedStatement statement = objects.getStatement(statementName);
             block.checkNotFailed(statement.command());
             boolean hasEnum = ParameterLabels.hasEnum(statement.parameterTypes());
+            Catalog catalog = null;
             // Decoding such a parameter reads the catalog.
             if (hasEnum
                     || statement.parameterTypes().stream().anyMatch(type -> TextFormat.isRegType(type.scalarType()))) {
@@ -157,11 +158,11 @@ public final class ClientSession implements AutoCloseable {
                 if (pending != null) {
                     return pending;
                 }
+                catalog = block.refreshCatalog(mode);
             }
-            Catalog catalog = hasEnum ? block.refreshCatalog(mode) : null;
             @Nullable
             Object[] values = decodeParameters(statement.parameterTypes(), parameterFormats, parameters, catalog, mode);
-            if (catalog != null) {
+            if (hasEnum && catalog != null) {
                 block.recordParameterLabels(statement.parameterTypes(), values, catalog);
             }
             Portal portal = preparer.createPortal(statement, values, resultFormats);

@@ -81,7 +81,7 @@ final class SessionValueContext implements ValueContext {
 
     @Override
     public long resolveObjectOid(SqlType type, String name) {
-        Transaction transaction = block.findReadingTransaction();
+        Transaction transaction = block.findWritingTransaction();
         return transaction == null
                 ? getCommittedNames().resolveListedOid(type, name, _ -> false)
                 : lookUp(transaction, names -> names.resolveObjectOid(type, name));
@@ -109,7 +109,7 @@ final class SessionValueContext implements ValueContext {
     }
 
     private ObjectNames getCommittedNames() {
-        Catalog catalog = block.findReadingTransaction() != null ? block.getCatalog() : context.engine.getCatalog();
+        Catalog catalog = block.isReadingSnapshot() ? block.getCatalog() : context.engine.getCatalog();
         return new ObjectNames(catalog, Catalog.expandSearchPath(context.getSearchPath(), context.getRoleName()));
     }
 

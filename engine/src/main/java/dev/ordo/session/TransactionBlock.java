@@ -120,10 +120,9 @@ final class TransactionBlock {
         return transaction != null && outcome == null && transaction.hasWrites() ? transaction : null;
     }
 
-    /** Returns the transaction if it has a snapshot, and its commit has not begun. */
-    @Nullable
-    Transaction findReadingTransaction() {
-        return transaction != null && outcome == null && transaction.hasSnapshot() ? transaction : null;
+    /** Returns whether the transaction has a snapshot, and its commit has not begun. */
+    boolean isReadingSnapshot() {
+        return transaction != null && outcome == null && transaction.hasSnapshot();
     }
 
     /** Returns the catalog that the next statement sees: the transaction's, or the latest before its first statement. */

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +63,41 @@ class ReadFreshnessTest extends ServerFixture {
                 .containsExactly("seats");
         client.parse("", "SELECT $1::regclass::oid").bind("", "", "seats").execute("", 0);
         assertThat(client.sync()).contains("D:" + oid);
+    }
+
+    @Test
+    void objectNameParameterDoesNotConflictWithUnrelatedDdl() throws IOException {
+        client.queryRows("BEGIN; SELECT 1");
+        client.parse("", "SELECT attname FROM pg_attribute WHERE attrelid = $1::regclass");
+        assertThat(client.bind("", "", "seats").execute("", 0).sync()).contains("D:sold");
+        client.queryRows("UPDATE seats SET sold = 1");
+        otherClient.queryRows("CREATE TABLE unrelated (id int)");
+
+        assertThat(client.query("COMMIT")).contains("C:COMMIT");
+    }
+
+    @Test
+    void objectNameParameterSeesTheTableOfALocksPreviousHolder() throws IOException {
+        client.queryRows("BEGIN; SELECT 1");
+        client.parse("lookup", "SELECT $1::regclass").sync();
+        otherClient.queryRows("BEGIN; SELECT pg_advisory_xact_lock(1); CREATE TABLE added (id int); COMMIT");
+        client.queryRows("SELECT pg_advisory_xact_lock(1)");
+
+        assertThat(client.bind("", "lookup", "added").execute("", 0).sync()).contains("D:added");
+    }
+
+    @Test
+    void failedObjectNameParameterIsCertified() throws IOException {
+        client.queryRows("BEGIN; SAVEPOINT probe");
+        assertThat(client.parse("", "SELECT $1::regclass")
+                        .bind("", "", "copied")
+                        .sync())
+                .contains("E:42P01");
+        client.queryRows("ROLLBACK TO probe; UPDATE seats SET sold = 1");
+        otherClient.queryRows("CREATE TABLE copied AS TABLE seats");
+
+        List<String> response = client.query("COMMIT");
+        ExpectedFailure.assertStillFails("C:COMMIT", () -> assertThat(response).contains("E:40001"));
     }
 
     @Test

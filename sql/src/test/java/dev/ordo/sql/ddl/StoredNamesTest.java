@@ -3,6 +3,7 @@ package dev.ordo.sql.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.TestDatabase;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +108,18 @@ class StoredNamesTest {
                 CREATE FUNCTION public.f(value boolean) RETURNS text RETURN public.f(5);
                 CREATE FUNCTION public.f(value integer) RETURNS text RETURN 'integer'""");
         assertThat(database.query("SELECT public.a() || ' ' || public.f(true)")).containsExactly("integer integer");
+    }
+
+    /** pg_dump writes this order if an earlier object depends on the first overload. */
+    @Test
+    void restoredBodyStandsBetweenTwoOverloads() {
+        database.executeScript("""
+                SET search_path = '';
+                CREATE FUNCTION public.f(value bigint) RETURNS text RETURN 'bigint';
+                CREATE FUNCTION public.a() RETURNS text RETURN public.f(5)""");
+        ExpectedFailure.assertStillFails(
+                "would denote another object",
+                () -> database.execute("CREATE FUNCTION public.f(value integer) RETURNS text RETURN 'integer'"));
     }
 
     @Test
