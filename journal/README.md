@@ -112,10 +112,12 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A forced recovery beside a live majority splits the cluster](bug-forced-recovery-splits-cluster.md)
 - [A generated key column stops a subscriber](bug-generated-key-stops-subscriber.md)
 - [A login misses a role's latest settings](bug-login-misses-own-role-default.md)
+- [A name in a parameter escapes certification before the first write](bug-name-parameter-escapes-certification.md)
 - [A range reservation in two statements repeats values](bug-two-statement-reservation-repeats-values.md)
 - [A replica stays on a link that is too slow for small rows](bug-replica-stays-at-slow-upstream.md)
 - [A restart beside an absent voter stops commits for 10 s](bug-restart-beside-absent-voter-stalls-commits.md)
 - [A restarted site answers late after it reports ready](bug-k38-restarted-site-loses-lease.md)
+- [A restore refuses an overload if another one precedes its caller](bug-restore-refuses-overload-around-body.md)
 - [A rewrite of a referenced table stops a subscriber before the upgrade is finalized](bug-parent-rewrite-before-finalization-stops-subscriber.md)
 - [A rollback without a witness loses a commit](bug-rollback-without-witness-loses-commit.md)
 - [A row that changes in memory is served](bug-memory-error-changes-row.md)
@@ -187,6 +189,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A constant setval after an insertion is ignored, or repeats a value](bug-restarted-setval-is-wrong.md)
 - [A consumer that starts at a failing site gets 40003](bug-consumer-start-reports-unknown-outcome.md)
 - [A correlated subquery repeated its random choice](bug-correlated-random-choice-repeats.md)
+- [A crash after the discard of a fork's log skipped the quarantine](bug-fork-crash-skips-quarantine.md)
 - [A cursor WITH HOLD followed later settings](bug-hold-cursor-keeps-settings.md)
 - [A cursor lost rows under a locking WITH query](bug-locked-with-query-loses-cursor-rows.md)
 - [A cursor omitted rows after a failed FETCH](bug-cursor-skips-rows-after-failed-fetch.md)
@@ -222,6 +225,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A large COPY is not staged if Sync arrives late](bug-late-sync-prevents-staged-copy.md)
 - [A large deferred check never committed](bug-deferred-foreign-key-never-commits.md)
 - [A large transaction delayed others while a change stream was captured](bug-k52-large-transaction-delays-others.md)
+- [A later checkpoint destroyed the untrimmed log of a damaged store](bug-later-checkpoint-drops-untrimmed-log.md)
 - [A later routine took the call of a body that an index used](bug-later-routine-outdates-index.md)
 - [A literal before BETWEEN lost its time of day](bug-rows-string-literal-compared-with-two-types.md)
 - [A lock before the first read got 40001 after a migration](bug-lock-taken-first-gets-40001.md)
@@ -268,7 +272,9 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A record result became NULLs](bug-rows-record-result-becomes-nulls.md)
 - [A recursive modification could overflow the stack before its depth limit](bug-recursive-modification-overflows-stack.md)
 - [A recursive query computed a joined volatile subquery once](bug-recursion-keeps-volatile-subquery.md)
+- [A regclass column of an expired snapshot gave XX000](bug-regclass-fetch-reports-internal-error.md)
 - [A regclass literal was not certified](bug-regclass-literal-escapes-certification.md)
+- [A regclass parameter made a transaction conflict with unrelated DDL](bug-name-parameter-prevents-reexecution.md)
 - [A regclass parameter named a former object](bug-regclass-parameter-misses-commit.md)
 - [A regclass parameter or result ignored the snapshot](bug-regclass-parameter-escapes-snapshot.md)
 - [A regtype literal in a view prevented renaming its type](bug-regtype-literal-blocks-rename.md)
@@ -346,16 +352,19 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A strict read after Parse and Flush was outdated](bug-strict-read-after-prepare-is-outdated.md)
 - [A subquery of equal text removed a view's filter](bug-rows-equal-subquery-text-drops-filter.md)
 - [A subquery with a MATERIALIZED query evaluated its unused columns](bug-materialized-query-evaluates-unused-column.md)
+- [A subscriber applied changes to the wrong table after a swap of names](bug-truncated-swap-fills-wrong-table.md)
 - [A subscriber never left a cut-off site](bug-subscriber-stays-at-cut-off-site.md)
 - [A subscriber truncated a temporary value to a duplicate](bug-truncated-temporary-value-stops-subscriber.md)
 - [A subscriber's initial copy omitted a generated key column](bug-initial-copy-omits-generated-key.md)
 - [A successful dump did not restore](bug-dump-is-not-restorable.md)
 - [A sudden cap of all links ends leases](bug-k35-sudden-link-cap.md)
 - [A swap's temporary value failed an index expression at a subscriber](bug-temporary-value-fails-index-expression.md)
+- [A table was truncated without the dropped table that referred to it](bug-dropped-child-splits-truncation.md)
 - [A table's expressions ignored the search path](bug-rows-definition-ignores-search-path.md)
 - [A text literal made a restore lose a generated column or a view](bug-text-literal-breaks-restore.md)
 - [A torn sector loses a commit](bug-damaged-sector-loses-commit.md)
 - [A transaction left its imported snapshot](bug-imported-snapshot-moves.md)
+- [A transaction with a dropped table was sent with two schemas](bug-dropped-table-mixes-schemas.md)
 - [A trigger erased sales beside a second counter](bug-trigger-with-second-counter-loses-sales.md)
 - [A trigger made a checkout erase other sales](bug-trigger-loses-escrow-sales.md)
 - [A trigger that derives an escrow column aborted checkouts](bug-derived-escrow-column-aborts-checkout.md)
@@ -364,6 +373,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A view of 0.1.0 failed after the upgrade](bug-upgrade-breaks-star-view.md)
 - [A view of 0.1.0 that groups by a primary key was not restored](bug-upgraded-grouping-view-is-not-restored.md)
 - [A view of a whole row depended on every column](bug-rows-whole-row-view-after-column-change.md)
+- [A view that grouped by NULLIF failed once the upgrade was finalized](bug-finalization-breaks-grouped-nullif.md)
 - [A view with * over a USING join was refused](bug-error-view-star-with-using.md)
 - [A view with a regtype literal was not restored](bug-dump-leaves-type-literal-unqualified.md)
 - [A view's volatile function ran for unselected rows](bug-rows-volatile-view-column-runs-for-all-rows.md)
@@ -533,6 +543,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [The idle timeout ended a client that was reading](bug-idle-timeout-ends-reading-client.md)
 - [The last site quarantines the only copy](bug-last-site-quarantines-only-copy.md)
 - [The plan cache exhausted the heap](bug-plan-cache-exhausts-heap.md)
+- [The previous definitions of a transaction exhausted a sender's heap](bug-previous-definitions-exhaust-heap.md)
 - [The stream omitted the changes of a table that their transaction drops](bug-dropped-table-omits-earlier-changes.md)
 - [The upgrade from 0.1.0 forgot request ids and locks](bug-upgrade-forgets-ids-and-locks.md)
 - [The upload timer retains a closed session](bug-upload-timer-retains-closed-session.md)

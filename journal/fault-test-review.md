@@ -14,6 +14,7 @@ Reviewers who wrote none of these tests read each change, and compared it with i
 | `verifyFindsTheSameWrongRowAtMajority` | Asks another site for the report | The same assertion. It no longer needs an answer from the outvoted site, which stops at once |
 | `OnlineMigrationTest`, `RestoreOrderTest` | They find a started change in `ordo_schema_changes`, since the catalogs omit it | As strict. The latter now also asserts that its query differs outside a dump |
 | `answersOpenSessionBetweenLogins` | Reads `now()`, which the event loop fixes, instead of a worker's clock | As strict, with the same limit. It failed on busy cores, and still fails without the pacing |
+| `TimeSearchTest`, `ArchiveTest.recoveryIgnoresAFastClockAndAnotherCluster` | Their entries have an advancing stable seqno, as real ones do | As strict, with the same clocks and assertions |
 | All other changes since 784a217 | Expected failures became plain tests, and cases were added | No limit, timing, workload or seed is less strict |
 
 ## `PublishedMigrationTest.streamAndRowsAgree`

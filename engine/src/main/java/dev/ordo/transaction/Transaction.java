@@ -204,7 +204,11 @@ public final class Transaction {
             return null;
         }
         current.setReadMode(ReadMode.BLOCKING); // The last statement has loaded this version.
-        return site.catalogStore.load(ForwardingTransaction.withUnrecordedReads(current));
+        try {
+            return site.catalogStore.load(ForwardingTransaction.withUnrecordedReads(current));
+        } catch (SnapshotExpiredException e) {
+            throw StatementExecutor.createSnapshotExpiredError(e);
+        }
     }
 
     /** Prepares a statement against the catalog that this transaction sees. Only an error after a savepoint fixes the snapshot. */

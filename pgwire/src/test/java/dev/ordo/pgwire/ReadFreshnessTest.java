@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.ordo.sql.ExpectedFailure;
+import dev.ordo.storage.SnapshotExpiredException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,15 @@ class ReadFreshnessTest extends ServerFixture {
         client.queryRows("SELECT pg_advisory_xact_lock(1)");
 
         assertThat(client.bind("", "lookup", "added").execute("", 0).sync()).contains("D:added");
+    }
+
+    @Test
+    void objectNameInAnExpiredSnapshotIsASerializationFailure() throws IOException {
+        server.engine.trackSnapshots();
+        client.queryRows("BEGIN; DECLARE names CURSOR FOR SELECT oid::regclass FROM pg_class");
+        server.engine.failTrackedSnapshots(new SnapshotExpiredException(1));
+
+        assertThat(client.query("FETCH 1 names")).contains("E:40001");
     }
 
     @Test
