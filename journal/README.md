@@ -429,6 +429,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [An update of no row before a lock wait was not certified](bug-empty-update-before-lock-is-not-certified.md)
 - [An upgraded site aborted a replay that passed NULL to `set_config`](bug-upgrade-aborts-replay-with-null-set-config.md)
 - [BETWEEN, IN, OFFSET, DISTINCT and MATERIALIZED evaluated other rows](bug-k15-volatile-evaluation-counts.md)
+- [Beside a dropped table, a subscriber filled the wrong column](bug-unrelated-drop-fills-wrong-column.md)
 - [COMMIT on an expired snapshot reported an unknown outcome](bug-expired-snapshot-commit-reports-unknown-outcome.md)
 - [COPY of a PostgreSQL dump removes a leading U+FEFF](bug-postgres-dump-loses-leading-bom.md)
 - [CREATE INDEX was not online if Close preceded Sync](bug-close-before-sync-prevents-online-change.md)

@@ -281,6 +281,7 @@ final class RedefinedTables {
             return !excludesPreviousDefinition
                     && !netChanges.reusesName
                     && !isOldNameReused()
+                    && !isOldColumnNameReused()
                     && (!CapturedTables.isReplaced(oldTable, table)
                             || (hasWrites && listClusteredColumnIds(oldTable).equals(listClusteredColumnIds(table))))
                     && (CapturedTables.isIdentityInKey(oldTable) || !CapturedTables.isIdentityInKey(table));
@@ -291,6 +292,14 @@ final class RedefinedTables {
             return !oldName.equals(getTableName(newCatalog, table))
                     && newCatalog.getObjects(Table.class).stream()
                             .anyMatch(other -> getTableName(newCatalog, other).equals(oldName));
+        }
+
+        /** A subscriber with the final schema would store the previous column's values in the other one. */
+        private boolean isOldColumnNameReused() {
+            return oldTable.columns().stream()
+                    .anyMatch(oldColumn -> table.columns().stream()
+                            .anyMatch(
+                                    column -> column.name().equals(oldColumn.name()) && column.id() != oldColumn.id()));
         }
 
         private static List<Integer> listClusteredColumnIds(Table version) {

@@ -803,6 +803,16 @@ class ChangeSenderTest extends ServerFixture {
         assertThat(relationNames).contains("holds").doesNotContain("fares");
     }
 
+    @ParameterizedTest
+    @CsvSource({"RENAME sold TO old_sold, U 1 7 5", "DROP sold, U 1 5"})
+    void addedColumnWithAFormerNameGetsNoEarlierValue(String action, String expectedChange) throws IOException {
+        createStagingTable();
+        runTransactions("""
+                UPDATE seats SET sold = 7; DELETE FROM staging; DROP TABLE staging;
+                ALTER TABLE seats %s; ALTER TABLE seats ADD sold int DEFAULT 5""".formatted(action));
+        assertThat(readTransaction()).contains(expectedChange);
+    }
+
     @Test
     void truncationNamesADroppedReferencingTable() throws IOException {
         createReferencingRow();
