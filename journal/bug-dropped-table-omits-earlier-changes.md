@@ -20,6 +20,9 @@ Failed attempts: none. The other omissions are not refused, because that would b
 
 Cost: those writes are now replicated, and count twice toward the heap's limit. A subscriber that has dropped or altered the table first now stops with an error
 until it has the table again, as it does behind PostgreSQL. Commits have a new marker at cluster version 4.
+Of 106 random migrations in the independent test of the fixes at 6013ae24, 42 that worked on 13a8d40 now stop a subscriber that migrates first. Six more need
+a subscriber with both the final schema and the dropped table, and four swaps are refused. Five that silently diverged are refused, and none diverges.
+The fix was kept because an error is better than a silent omission.
 
 Tests: in `ChangeSenderTest`, `sendsTheChangesOfATableThatItsTransactionDrops`, `changesOfADroppedTablePrecedeThoseOfItsNamesake`,
 `truncationOfADroppedTableNamesItsReferencingTables` and `refusesToReplaceATableAfterAnOmittedDeletion`; `PublishedMigrationTest.refusesToReplaceATruncatedTableBeforeFinalization`.
