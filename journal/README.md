@@ -569,6 +569,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [`a[1:2][1]` was an element of the slice](bug-k16-subscript-after-slice.md)
 - [`keep-store` does not start the site](bug-keep-store-does-not-start-site.md)
 - [`now()` was not the time of BEGIN](bug-now-is-time-of-begin.md)
+- [`ordo cluster restart` failed while the killed site was still exiting](bug-cluster-restart-races-exiting-site.md)
 - [`pg_dump` failed in every archive format](bug-pg-dump-archive-formats-fail.md)
 - [`pg_restore --jobs 8` lost triggers](bug-parallel-restore-loses-triggers.md)
 - [`pg_restore --jobs` can fail to create indexes and constraints](bug-parallel-restore-omits-indexes.md)

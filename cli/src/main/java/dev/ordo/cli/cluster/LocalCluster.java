@@ -247,7 +247,7 @@ public final class LocalCluster {
     }
 
     /** Starts the site's process unless it runs, and returns at once. {@code ORDO_SITE_JAVA_OPTIONS} adds JVM options. */
-    public void startSite(int site) throws IOException {
+    public void startSite(int site) throws IOException, InterruptedException {
         ManagedProcess process = getProcess(site);
         if (process.find().isEmpty()) {
             var jvmOptions = new ArrayList<>(

@@ -1,12 +1,15 @@
 package dev.ordo.cli.cluster;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A JVM that outlives the command that starts it, found again through a pid file.
@@ -16,9 +19,11 @@ import java.util.Optional;
 record ManagedProcess(Path pidFile, Path logFile, List<String> arguments) {
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration KILL_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
     private static final int LOG_TAIL_LINE_COUNT = 15;
 
-    void start(List<String> jvmOptions) throws IOException {
+    void start(List<String> jvmOptions) throws IOException, InterruptedException {
+        waitWhileExiting();
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(jvmOptions);
@@ -62,6 +67,7 @@ record ManagedProcess(Path pidFile, Path logFile, List<String> arguments) {
             process.get().destroyForcibly();
             Polling.waitUntil(KILL_TIMEOUT, () -> !process.get().isAlive());
         }
+        waitWhileExiting();
     }
 
     /** Sends SIGTERM, and wakes a paused process so that it can shut down. */
@@ -77,6 +83,36 @@ record ManagedProcess(Path pidFile, Path logFile, List<String> arguments) {
                 && !Polling.waitUntil(SHUTDOWN_TIMEOUT, () -> !process.get().isAlive())) {
             kill();
         }
+        waitWhileExiting();
+    }
+
+    /**
+     * Waits for a process that {@link #find} no longer returns. Linux drops the command line when the main thread
+     * exits, but the ports and file locks only with the last thread, which can take seconds on a busy core.
+     */
+    private void waitWhileExiting() throws IOException, InterruptedException {
+        if (!Files.exists(pidFile)) {
+            return;
+        }
+        long pid = JsonFiles.read(pidFile, Long.class);
+        if (!Polling.waitUntil(EXIT_TIMEOUT, () -> !isExiting(pid))) {
+            throw new IOException("process %d of %s has not closed its files within %d s"
+                    .formatted(pid, pidFile, EXIT_TIMEOUT.toSeconds()));
+        }
+    }
+
+    private static boolean isExiting(long pid) {
+        return ProcessHandle.of(pid)
+                        .filter(process -> process.info().commandLine().isEmpty())
+                        .isPresent()
+                && listFiles(new File("/proc/" + pid + "/task"))
+                        .anyMatch(thread ->
+                                listFiles(new File(thread, "fd")).findAny().isPresent());
+    }
+
+    /** Returns no files if {@code directory} has disappeared. */
+    private static Stream<File> listFiles(File directory) {
+        return Stream.ofNullable(directory.listFiles()).flatMap(Arrays::stream);
     }
 
     void checkRunning(String name) throws IOException {

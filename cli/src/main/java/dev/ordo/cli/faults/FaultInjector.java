@@ -126,7 +126,7 @@ final class FaultInjector {
         stoppedSites.add(site);
     }
 
-    void start(Set<Integer> sites) throws IOException {
+    void start(Set<Integer> sites) throws IOException, InterruptedException {
         log("start " + sites);
         stoppedSites.removeAll(sites);
         for (int site : sites) {

@@ -1,0 +1,81 @@
+package dev.ordo.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ManagedProcessTest {
+    private static final Path PYTHON = Path.of("/usr/bin/python3");
+
+    /** Like a killed JVM, this process has no command line while its last thread keeps its files open. */
+    private static final String SLOW_EXIT_SCRIPT = """
+            import ctypes, sys, threading, time
+            def finish_exit():
+                while open("/proc/self/stat").read().rsplit(") ", 1)[1][0] != "Z":
+                    time.sleep(0.01)
+                print("exiting", flush=True)
+                time.sleep(1)
+                open(sys.argv[1], "w").close()
+            threading.Thread(target=finish_exit).start()
+            ctypes.CDLL(None).pthread_exit(None)
+            """;
+
+    @TempDir
+    Path directory;
+
+    private ManagedProcess managedProcess;
+    private Path exitMarker;
+
+    @BeforeEach
+    void createManagedProcess() {
+        managedProcess = new ManagedProcess(directory.resolve("pid"), directory.resolve("log"), List.of("-version"));
+        exitMarker = directory.resolve("exited");
+    }
+
+    @Test
+    void startWaitsForExitingPredecessor() throws Exception {
+        startExitingProcess();
+        managedProcess.start(List.of());
+        assertThat(exitMarker).exists();
+    }
+
+    @Test
+    void killWaitsForExitingProcess() throws Exception {
+        startExitingProcess();
+        managedProcess.kill();
+        assertThat(exitMarker).exists();
+    }
+
+    @Test
+    void shutdownWaitsForExitingProcess() throws Exception {
+        startExitingProcess();
+        managedProcess.waitForShutdown();
+        assertThat(exitMarker).exists();
+    }
+
+    @Test
+    void killIgnoresProcessThatReusesPid() throws Exception {
+        Process unrelatedProcess = new ProcessBuilder("cat").start();
+        try {
+            Files.writeString(managedProcess.pidFile(), Long.toString(unrelatedProcess.pid()));
+            managedProcess.kill();
+            assertThat(unrelatedProcess.isAlive()).isTrue();
+        } finally {
+            unrelatedProcess.destroyForcibly();
+        }
+    }
+
+    private void startExitingProcess() throws IOException {
+        assumeTrue(Files.isExecutable(PYTHON) && Files.isDirectory(Path.of("/proc/self")), "needs Linux and " + PYTHON);
+        Process process = new ProcessBuilder(PYTHON.toString(), "-c", SLOW_EXIT_SCRIPT, exitMarker.toString()).start();
+        Files.writeString(managedProcess.pidFile(), Long.toString(process.pid()));
+        assertThat(process.inputReader().readLine()).isEqualTo("exiting");
+    }
+}
