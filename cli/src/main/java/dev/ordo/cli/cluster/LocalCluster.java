@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.sun.management.OperatingSystemMXBean;
 import dev.ordo.bench.Endpoint;
+import dev.ordo.log.StateFile;
 import dev.ordo.recovery.Backup;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.PrivateFiles;
@@ -102,6 +103,8 @@ public final class LocalCluster {
         }
         PrivateFiles.createFile(cluster.getPasswordFile(), password + "\n");
         JsonFiles.write(directory.resolve(LAYOUT_FILE), layout);
+        StateFile.syncPath(directory.resolve(LAYOUT_FILE));
+        StateFile.syncPath(directory);
         return cluster;
     }
 

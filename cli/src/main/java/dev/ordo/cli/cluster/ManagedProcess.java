@@ -39,12 +39,15 @@ record ManagedProcess(Path pidFile, Path logFile, List<String> arguments) {
     }
 
     Optional<ProcessHandle> find() throws IOException {
-        if (!Files.exists(pidFile)) {
-            return Optional.empty();
-        }
         String commandSuffix = String.join(" ", arguments);
-        return ProcessHandle.of(JsonFiles.read(pidFile, Long.class))
+        return findByPid()
                 .filter(process -> process.info().commandLine().orElse("").endsWith(commandSuffix));
+    }
+
+    /** A power loss, which no process survives, can leave the pid file empty or filled with zeros. */
+    private Optional<ProcessHandle> findByPid() throws IOException {
+        String pid = Files.exists(pidFile) ? Files.readString(pidFile).trim() : "";
+        return pid.isEmpty() ? Optional.empty() : ProcessHandle.of(JsonFiles.JSON.readValue(pid, Long.class));
     }
 
     /** Sends the signal with this name, such as STOP, if the process runs. */
@@ -91,21 +94,17 @@ record ManagedProcess(Path pidFile, Path logFile, List<String> arguments) {
      * exits, but the ports and file locks only with the last thread, which can take seconds on a busy core.
      */
     private void waitWhileExiting() throws IOException, InterruptedException {
-        if (!Files.exists(pidFile)) {
-            return;
-        }
-        long pid = JsonFiles.read(pidFile, Long.class);
-        if (!Polling.waitUntil(EXIT_TIMEOUT, () -> !isExiting(pid))) {
-            throw new IOException("process %d of %s has not closed its files within %d s"
-                    .formatted(pid, pidFile, EXIT_TIMEOUT.toSeconds()));
+        if (!Polling.waitUntil(
+                EXIT_TIMEOUT,
+                () -> findByPid().filter(ManagedProcess::isExiting).isEmpty())) {
+            throw new IOException("the process of %s has not closed its files within %d s"
+                    .formatted(pidFile, EXIT_TIMEOUT.toSeconds()));
         }
     }
 
-    private static boolean isExiting(long pid) {
-        return ProcessHandle.of(pid)
-                        .filter(process -> process.info().commandLine().isEmpty())
-                        .isPresent()
-                && listFiles(new File("/proc/" + pid + "/task"))
+    private static boolean isExiting(ProcessHandle process) {
+        return process.info().commandLine().isEmpty()
+                && listFiles(new File("/proc/" + process.pid() + "/task"))
                         .anyMatch(thread ->
                                 listFiles(new File(thread, "fd")).findAny().isPresent());
     }

@@ -10,6 +10,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ManagedProcessTest {
     private static final Path PYTHON = Path.of("/usr/bin/python3");
@@ -70,6 +72,15 @@ class ManagedProcessTest {
         } finally {
             unrelatedProcess.destroyForcibly();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void startReplacesPidFileThatLostItsContent(int zeroByteCount) throws Exception {
+        Files.write(managedProcess.pidFile(), new byte[zeroByteCount]);
+        assertThat(managedProcess.find()).isEmpty();
+        managedProcess.start(List.of());
+        assertThat(managedProcess.pidFile()).content().containsOnlyDigits();
     }
 
     private void startExitingProcess() throws IOException {
