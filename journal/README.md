@@ -245,6 +245,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A migration of 60 tables never committed](bug-migration-of-many-tables-never-commits.md)
 - [A migration that added and filled two columns stopped a subscriber](bug-backfill-migration-stops-subscriber.md)
 - [A migration that dropped or replaced a unique index stopped a subscriber](bug-replaced-index-stops-subscriber.md)
+- [A migration was sent with a mixture of schemas that stopped every subscriber](bug-former-name-mixes-stream-schemas.md)
 - [A migration with a new owner or schema failed internally](bug-migration-with-new-owner-fails.md)
 - [A migration's unreplayable expression conflicts with every writer](bug-migration-check-aborts-beside-writer.md)
 - [A new column captured a BEGIN ATOMIC body's parameter](bug-new-column-captures-body-parameter.md)
@@ -404,6 +405,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [An early abort gave a false 23505](bug-early-abort-false-unique-violation.md)
 - [An early abort showed the values of a transaction that never committed](bug-early-abort-exposes-lost-transaction.md)
 - [An empty "char" stopped a binary subscriber](bug-empty-char-stops-binary-subscriber.md)
+- [An empty pid file made every `ordo cluster` command fail](bug-empty-pid-file-blocks-cluster.md)
 - [An enum parameter stored the wrong label after a lock wait](bug-enum-parameter-after-lock-stores-wrong-label.md)
 - [An enum parameter stored the wrong label](bug-enum-parameter-uses-wrong-labels.md)
 - [An enum parameter was committed under another label](bug-enum-parameter-escapes-certification.md)
@@ -430,6 +432,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [An upgraded site aborted a replay that passed NULL to `set_config`](bug-upgrade-aborts-replay-with-null-set-config.md)
 - [BETWEEN, IN, OFFSET, DISTINCT and MATERIALIZED evaluated other rows](bug-k15-volatile-evaluation-counts.md)
 - [Beside a dropped table, a subscriber filled the wrong column](bug-unrelated-drop-fills-wrong-column.md)
+- [Beside a dropped table, a subscriber stored the wrong enum label](bug-unrelated-drop-stores-wrong-label.md)
 - [COMMIT on an expired snapshot reported an unknown outcome](bug-expired-snapshot-commit-reports-unknown-outcome.md)
 - [COPY of a PostgreSQL dump removes a leading U+FEFF](bug-postgres-dump-loses-leading-bom.md)
 - [CREATE INDEX was not online if Close preceded Sync](bug-close-before-sync-prevents-online-change.md)

@@ -77,6 +77,7 @@ final class RedefinedTables {
             // A subscriber that keeps the previous schema for another table would misapply these changes too.
             if (redefinition.isMisapplied
                     || ((isAnyMisapplied || sendsDroppedTable) && redefinition.netChanges.reusesName)
+                    || (isAnyMisapplied && redefinition.isAnyOldNameReused())
                     || (isAnyMisapplied && redefinition.isSentByRow && redefinition.netChanges.mayChangeOldRow())) {
                 if (HeapLimit.requireNoSlot(transaction)) {
                     return Set.of();
@@ -280,11 +281,25 @@ final class RedefinedTables {
             // The stream stores no old row if the final key identifies it.
             return !excludesPreviousDefinition
                     && !netChanges.reusesName
-                    && !isOldNameReused()
-                    && !isOldColumnNameReused()
+                    && !isAnyOldNameReused()
                     && (!CapturedTables.isReplaced(oldTable, table)
                             || (hasWrites && listClusteredColumnIds(oldTable).equals(listClusteredColumnIds(table))))
                     && (CapturedTables.isIdentityInKey(oldTable) || !CapturedTables.isIdentityInKey(table));
+        }
+
+        /** A subscriber with the final schema would resolve a name of the previous definition to another object. */
+        boolean isAnyOldNameReused() {
+            return isOldNameReused()
+                    || isOldColumnNameReused()
+                    || oldTable.columns().stream().anyMatch(this::isOldLabelReused);
+        }
+
+        private boolean isOldLabelReused(Column column) {
+            Map<Long, String> oldLabels = mapLabels(oldCatalog, column);
+            Set<String> oldNames = Set.copyOf(oldLabels.values());
+            return mapLabels(newCatalog, column).entrySet().stream()
+                    .anyMatch(label -> oldNames.contains(label.getValue())
+                            && !label.getValue().equals(oldLabels.get(label.getKey())));
         }
 
         private boolean isOldNameReused() {
@@ -294,7 +309,6 @@ final class RedefinedTables {
                             .anyMatch(other -> getTableName(newCatalog, other).equals(oldName));
         }
 
-        /** A subscriber with the final schema would store the previous column's values in the other one. */
         private boolean isOldColumnNameReused() {
             return oldTable.columns().stream()
                     .anyMatch(oldColumn -> table.columns().stream()

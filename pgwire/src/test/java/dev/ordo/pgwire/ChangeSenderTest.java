@@ -814,6 +814,33 @@ class ChangeSenderTest extends ServerFixture {
     }
 
     @Test
+    void addedLabelWithAFormerNameGetsNoEarlierValue() throws IOException {
+        createStagingTable();
+        createFare("PRIMARY KEY (id)");
+        readTransaction();
+        runTransactions("""
+                UPDATE fares SET grade = 'high'; DELETE FROM staging; DROP TABLE staging;
+                ALTER TYPE grade RENAME VALUE 'high' TO 'top'; ALTER TYPE grade ADD VALUE 'high'""");
+        assertThat(readTransaction()).contains("U 1 top {top} 5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE seats RENAME sold TO old_sold; ALTER TABLE seats ADD sold int",
+                "ALTER TABLE seats DROP sold; ALTER TABLE seats ADD sold int",
+                "ALTER TABLE seats RENAME TO old_seats; CREATE TABLE seats (id int)",
+                "ALTER TYPE side RENAME VALUE 'left' TO 'port'; ALTER TYPE side ADD VALUE 'left'"
+            })
+    void refusesAFormerNameBesideATableThatNeedsItsPreviousDefinition(String ddl) throws IOException {
+        createFare("CHECK (true)");
+        runTransactions("CREATE TYPE side AS ENUM ('left'); ALTER TABLE seats ADD side side");
+        String changes = "UPDATE seats SET side = 'left'; DELETE FROM fares; ALTER TABLE fares DROP price; ";
+        assertThat(client.query(changes + ddl)).contains("E:0A000");
+        runTransactions(changes, ddl);
+    }
+
+    @Test
     void truncationNamesADroppedReferencingTable() throws IOException {
         createReferencingRow();
         runTransactions("TRUNCATE seats CASCADE; DROP TABLE bookings");
