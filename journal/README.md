@@ -112,6 +112,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A forced recovery beside a live majority splits the cluster](bug-forced-recovery-splits-cluster.md)
 - [A generated key column stops a subscriber](bug-generated-key-stops-subscriber.md)
 - [A login misses a role's latest settings](bug-login-misses-own-role-default.md)
+- [A migration can need an intermediate schema at a subscriber](bug-migration-needs-intermediate-schema.md)
 - [A name in a parameter escapes certification before the first write](bug-name-parameter-escapes-certification.md)
 - [A range reservation in two statements repeats values](bug-two-statement-reservation-repeats-values.md)
 - [A replica stays on a link that is too slow for small rows](bug-replica-stays-at-slow-upstream.md)
@@ -382,6 +383,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A volatile key was evaluated twice](bug-rows-volatile-key-evaluated-twice.md)
 - [A volatile set-returning call ran for rows beyond the limit](bug-set-returning-call-runs-before-limit.md)
 - [A widened generated column gained digits](bug-widened-generated-column-gains-digits.md)
+- [A written new label took a former name, and a subscriber stored the wrong one](bug-new-label-takes-former-name.md)
 - [ADD COLUMN shifted a view's columns](bug-rows-view-columns-shift-after-add-column.md)
 - [ALTER PUBLICATION dropped its transaction's earlier changes](bug-altered-publication-drops-earlier-changes.md)
 - [ALTER TYPE parsed a quoted default as the new type](bug-type-change-parses-default-again.md)
@@ -499,6 +501,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [One site with capped links delays the others](bug-k50-one-capped-site-slows-others.md)
 - [One site's full disk refuses the updates of its replicas](bug-full-upstream-refuses-replica-updates.md)
 - [One stalled upload blocked all large messages](bug-stalled-upload-blocks-large-messages.md)
+- [One transaction sent an enum label under both of its names](bug-label-sent-under-both-names.md)
 - [Open cursors stopped the apply thread for 20 s](bug-open-cursors-stall-apply-thread.md)
 - [Open read-only transactions beside large commits crashed a majority](bug-open-snapshots-crash-majority.md)
 - [PREPARE and Parse checked table privileges](bug-prepare-checks-privileges.md)

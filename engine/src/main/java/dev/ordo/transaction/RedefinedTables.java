@@ -52,7 +52,9 @@ final class RedefinedTables {
         // The changes of a dropped table always have the previous schema.
         boolean sendsDroppedTable = !transaction.droppedTableWrites.isEmpty();
         List<Redefinition> redefinitions = findRedefinitions();
-        if (redefinitions.stream().noneMatch(redefinition -> sendsDroppedTable || redefinition.mayBeMisapplied())) {
+        if (redefinitions.stream()
+                .noneMatch(redefinition ->
+                        sendsDroppedTable || redefinition.mayBeMisapplied() || redefinition.isAnyOldLabelReused())) {
             return Set.of();
         }
         examineWrites(redefinitions);
@@ -79,19 +81,55 @@ final class RedefinedTables {
                     || ((isAnyMisapplied || sendsDroppedTable) && redefinition.netChanges.reusesName)
                     || (isAnyMisapplied && redefinition.isAnyOldNameReused())
                     || (isAnyMisapplied && redefinition.isSentByRow && redefinition.netChanges.mayChangeOldRow())) {
-                if (HeapLimit.requireNoSlot(transaction)) {
-                    return Set.of();
-                }
-                throw SqlException.unsupported("this DDL and a change of published table \"%s\" in the same transaction"
-                                .formatted(redefinition.oldTable.name()))
-                        .withHint(
-                                "A subscriber could skip or misapply the change. Run the DDL in another transaction.");
+                return refuseIfSlotExists(redefinition.oldTable);
             }
+        }
+        Table conflictingTable = isAnyMisapplied ? findLabelConflict(tableOids) : null;
+        if (conflictingTable != null) {
+            return refuseIfSlotExists(conflictingTable);
         }
         // One schema of a subscriber must suit all tables, so the others keep their previous names too.
         boolean prefersPreviousSchema = sendsDroppedTable
                 || redefinitions.stream().anyMatch(redefinition -> redefinition.isMisappliedWithoutKey);
         return isAnyMisapplied || (prefersPreviousSchema && finalRedefinitions.isEmpty()) ? tableOids : Set.of();
+    }
+
+    /** Throws 0A000, or selects no previous definition if no slot exists. */
+    private Set<Integer> refuseIfSlotExists(Table table) {
+        if (HeapLimit.requireNoSlot(transaction)) {
+            return Set.of();
+        }
+        throw SqlException.unsupported("this DDL and a change of published table \"%s\" in the same transaction"
+                        .formatted(table.name()))
+                .withHint("A subscriber could skip or misapply the change. Run the DDL in another transaction.");
+    }
+
+    /** Returns a written table that would send the final labels of an enum whose former ones the tables of previousOids send. */
+    private @Nullable Table findLabelConflict(Set<Integer> previousOids) {
+        Set<Integer> enumOids = previousOids.stream()
+                .flatMap(oid -> oldCatalog.getTable(oid).columns().stream())
+                .filter(column -> !mapLabels(newCatalog, column)
+                        .entrySet()
+                        .containsAll(mapLabels(oldCatalog, column).entrySet()))
+                .map(column -> column.type().scalarType().oid())
+                .collect(Collectors.toSet());
+        Map<Integer, Table> tablesByStorageId = new HashMap<>();
+        for (PublishedTable published : PublishedTable.listAll(newCatalog)) {
+            Table table = published.table();
+            if (!previousOids.contains(table.oid())
+                    && table.columns().stream()
+                            .anyMatch(column ->
+                                    enumOids.contains(column.type().scalarType().oid()))) {
+                tablesByStorageId.put(table.storageId(), table);
+            }
+        }
+        for (Write write : transaction.getWrites(0, transaction.getWriteCount())) {
+            Table table = tablesByStorageId.get(TableWatches.getStorageId(write.key()));
+            if (table != null) {
+                return table;
+            }
+        }
+        return null;
     }
 
     private List<Redefinition> findRedefinitions() {
@@ -289,9 +327,11 @@ final class RedefinedTables {
 
         /** A subscriber with the final schema would resolve a name of the previous definition to another object. */
         boolean isAnyOldNameReused() {
-            return isOldNameReused()
-                    || isOldColumnNameReused()
-                    || oldTable.columns().stream().anyMatch(this::isOldLabelReused);
+            return isOldNameReused() || isOldColumnNameReused() || isAnyOldLabelReused();
+        }
+
+        boolean isAnyOldLabelReused() {
+            return oldTable.columns().stream().anyMatch(this::isOldLabelReused);
         }
 
         private boolean isOldLabelReused(Column column) {
@@ -430,15 +470,19 @@ final class RedefinedTables {
             Set<Long> sortKeys = new HashSet<>();
             mapLabels(newCatalog, column).forEach((sortKey, finalName) -> {
                 String oldName = oldLabels.get(sortKey);
-                if (oldName != null && !finalName.equals(currentLabels.get(sortKey))) {
-                    sortKeys.add(sortKey);
+                if (currentLabels.containsKey(sortKey) && !finalName.equals(currentLabels.get(sortKey))) {
+                    // No old row has a label that the transaction added.
+                    if (oldName != null) {
+                        sortKeys.add(sortKey);
+                    }
                     changes.reusesName |= isNameReused(oldName, currentLabels.get(sortKey), finalName, oldNames);
                 }
             });
             return sortKeys;
         }
 
-        private static <T> boolean isNameReused(T oldName, @Nullable T currentName, T finalName, Set<T> oldNames) {
+        private static <T> boolean isNameReused(
+                @Nullable T oldName, @Nullable T currentName, T finalName, Set<T> oldNames) {
             return !Objects.equals(finalName, currentName)
                     && !finalName.equals(oldName)
                     && oldNames.contains(finalName);

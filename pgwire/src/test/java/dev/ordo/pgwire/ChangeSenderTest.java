@@ -742,6 +742,7 @@ class ChangeSenderTest extends ServerFixture {
             CHECK (true)        | ALTER TABLE fares ADD cents int; UPDATE fares SET cents = price | ALTER TABLE fares DROP price
             PRIMARY KEY (grade) | DELETE FROM fares           | ALTER TYPE grade RENAME VALUE 'low' TO 'basic'; INSERT INTO fares VALUES (2, 'basic')
             PRIMARY KEY (id)    | UPDATE fares SET price = 6  | ALTER TYPE grade RENAME VALUE 'high' TO 'top'; ALTER TYPE grade RENAME VALUE 'low' TO 'high'
+            PRIMARY KEY (id)    | ALTER TYPE grade ADD VALUE 'x'; UPDATE fares SET grade = 'x', price = 6 | ALTER TYPE grade RENAME VALUE 'high' TO 'top'; ALTER TYPE grade RENAME VALUE 'x' TO 'high'
             PRIMARY KEY (id)    | UPDATE fares SET price = 6  | ALTER TABLE fares DROP grade; ALTER TABLE fares RENAME price TO grade
             PRIMARY KEY (id)    | UPDATE fares SET price = 6  | DROP TABLE seats; ALTER TABLE fares RENAME TO seats; DELETE FROM seats
             PRIMARY KEY (grade) | DELETE FROM fares           | ALTER TYPE grade RENAME VALUE 'low' TO 'basic'; ALTER TABLE fares ALTER price TYPE text; ALTER TABLE seats ADD grade grade REFERENCES fares
@@ -838,6 +839,37 @@ class ChangeSenderTest extends ServerFixture {
         String changes = "UPDATE seats SET side = 'left'; DELETE FROM fares; ALTER TABLE fares DROP price; ";
         assertThat(client.query(changes + ddl)).contains("E:0A000");
         runTransactions(changes, ddl);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO holds VALUES (1, 'basic')",
+                "INSERT INTO refunds VALUES ('{basic}')",
+                "ALTER TABLE seats ADD grade grade; UPDATE seats SET grade = 'basic'"
+            })
+    void refusesToSendALabelUnderBothNames(String laterChange) throws IOException {
+        createFare("PRIMARY KEY (grade)");
+        runTransactions("CREATE TABLE holds (id int PRIMARY KEY, grade grade)");
+        String migration = """
+                UPDATE fares SET price = 6; ALTER TYPE grade RENAME VALUE 'low' TO 'basic';
+                CREATE TABLE refunds (grades grade[]);""";
+        assertThat(client.query(migration + laterChange)).contains("E:0A000");
+        runTransactions(migration, laterChange);
+    }
+
+    @Test
+    void migrationSuitsOneSchemaOfASubscriber() throws IOException {
+        createFare("CHECK (true)");
+        runTransactions("""
+                DELETE FROM fares; ALTER TABLE fares DROP price;
+                ALTER TABLE seats ADD zone int; INSERT INTO seats VALUES (2, 0, 3)""");
+        startStream("sales");
+        readTransaction();
+        List<String> messages = readTransaction();
+        ExpectedFailure.assertStillFails(
+                "[\"D 1 low {high} 5\", \"I 2 0 3\"]",
+                () -> assertThat(messages.stream().sorted()).containsExactly("D 1 low {high}", "I 2 0 3"));
     }
 
     @Test
