@@ -10,9 +10,10 @@ Symptom: a site on a saturated core got SIGKILL, and the restart that followed e
 
 Cause: the launcher recognizes its processes by their command line. Linux drops that when the main thread exits, but closes the files with the last thread.
 
-Fix: starting, stopping and killing wait while the process of the pid file has no command line and one of its threads has open files.
+Fix: starting, stopping and killing wait while the process of the pid file has no command line, but a second thread or open files.
 
-Failed attempts: none. `ProcessHandle.isAlive` is no criterion, because it holds for a zombie that nothing reaps.
+Failed attempts: 73c0806e waited only for open files, and `k38_restarted_site_loses_lease` failed once more in its setup. A trace showed that the last thread
+still runs after its descriptors have left `/proc`. `ProcessHandle.isAlive` is no criterion, because it holds for a zombie that nothing reaps.
 
 Cost: these commands can wait up to 60 s for such a process, and then fail.
 

@@ -103,8 +103,14 @@ record ManagedProcess(Path pidFile, Path logFile, List<String> arguments) {
     }
 
     private static boolean isExiting(ProcessHandle process) {
-        return process.info().commandLine().isEmpty()
-                && listFiles(new File("/proc/" + process.pid() + "/task"))
+        if (process.info().commandLine().isPresent()) {
+            return false;
+        }
+        // The last thread lists no descriptors while it closes them. Only the main thread remains in a zombie.
+        List<File> threads =
+                listFiles(new File("/proc/" + process.pid() + "/task")).toList();
+        return threads.size() > 1
+                || threads.stream()
                         .anyMatch(thread ->
                                 listFiles(new File(thread, "fd")).findAny().isPresent());
     }

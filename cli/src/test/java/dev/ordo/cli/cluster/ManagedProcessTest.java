@@ -16,13 +16,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ManagedProcessTest {
     private static final Path PYTHON = Path.of("/usr/bin/python3");
 
-    /** Like a killed JVM, this process has no command line while its last thread keeps its files open. */
+    /** Like a killed JVM, this process has no command line and then no descriptors while its last thread still runs. */
     private static final String SLOW_EXIT_SCRIPT = """
-            import ctypes, sys, threading, time
+            import ctypes, os, sys, threading, time
             def finish_exit():
                 while open("/proc/self/stat").read().rsplit(") ", 1)[1][0] != "Z":
                     time.sleep(0.01)
                 print("exiting", flush=True)
+                time.sleep(0.3)
+                os.closerange(0, 256)
                 time.sleep(1)
                 open(sys.argv[1], "w").close()
             threading.Thread(target=finish_exit).start()
