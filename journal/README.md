@@ -109,6 +109,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A backup after a second forced recovery is not rolled forward from a shared archive](bug-backup-after-second-forced-recovery.md)
 - [A bridge that has just restarted stalls the sites behind it](bug-k37-restarted-bridge.md)
 - [A cut-off site serves unmarked reads during its lease](bug-lease-outlives-partition.md)
+- [A dropped table sends an enum label under its former name](bug-dropped-table-mixes-labels.md)
 - [A forced recovery beside a live majority splits the cluster](bug-forced-recovery-splits-cluster.md)
 - [A generated key column stops a subscriber](bug-generated-key-stops-subscriber.md)
 - [A login misses a role's latest settings](bug-login-misses-own-role-default.md)
@@ -123,6 +124,9 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A rollback without a witness loses a commit](bug-rollback-without-witness-loses-commit.md)
 - [A row that changes in memory is served](bug-memory-error-changes-row.md)
 - [A stalled upload holds the budget for large messages for 20 s](bug-stalled-upload-holds-budget.md)
+- [A subscriber stores a new column's values in the column whose name it takes](bug-new-column-takes-former-name.md)
+- [A subscriber stores a new table's rows in the table whose name it takes](bug-new-table-takes-former-name.md)
+- [A subscriber stores the wrong label in a column that becomes an enum](bug-converted-column-swaps-labels.md)
 - [A swap of unique values reset a subscriber's own columns](bug-swap-resets-subscriber-columns.md)
 - [An index on a function keeps the keys that an earlier release computed wrongly](bug-other-corrections-outdate-function-index.md)
 - [An offline backup is refused just after keep-store](bug-kept-store-refuses-offline-backup.md)
@@ -136,6 +140,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [The first queue after a deep fall of the bandwidth outlasts the deadline](bug-deep-link-cap-outlasts-the-deadline.md)
 - [The routes of a long chain form slowly](bug-long-chain-forms-slowly.md)
 - [The same error at a majority outvotes the correct site](bug-same-error-at-majority-outvotes-correct-site.md)
+- [`ordo cluster restart` fails if the killed site's main thread exits last](bug-restart-races-last-main-thread.md)
 - [date() of a literal with an offset depends on the time zone in a function](bug-date-of-literal-in-function.md)
 
 ### In other software

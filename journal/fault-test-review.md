@@ -40,3 +40,14 @@ with one answer of 3.7 s; commits had stalled for 2.6 s before the first fault. 
 
 `UpstreamLink` drops a payload that has queued for 4 s. Its client gets 40003, or 40001 once a later payload is applied. `ReplicaTable` then ignores any copy, so both
 outcomes are true: `ReplicaGuaranteesTest.commitThatWasReportedAsDroppedHasNoEffectWhenItIsSentAgain`.
+
+## The differences between 13a8d40 and 74c840a6
+
+The independent test of the fixes at 74c840a6 found none of these less strict.
+
+| File | Change |
+| --- | --- |
+| `FaultInjector`, `ConnectivityOracle`, `simulation/pom.xml` | None to the logic |
+| `PartitionScenarioTest` | It keeps 3,000 ms and adds 1,500 ms. The new case of a chain allows 7,000 ms, and is expected to fail at 3,000 ms |
+| `ReconfigurationScenarioTest`, `TimestampOrderTest` | More tests |
+| `SiteProcess` | A `ForkException` still fails a test, unless it forked that disk |

@@ -872,6 +872,24 @@ class ChangeSenderTest extends ServerFixture {
                 () -> assertThat(messages.stream().sorted()).containsExactly("D 1 low {high}", "I 2 0 3"));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CREATE TABLE staging (id int PRIMARY KEY, sold int); INSERT INTO staging VALUES (7, 7) | ALTER TABLE seats RENAME TO old_seats; ALTER TABLE staging RENAME TO seats
+            ALTER TABLE fares ADD cents int; UPDATE fares SET cents = 500 | ALTER TABLE fares DROP price; ALTER TABLE fares RENAME cents TO price
+            ALTER TABLE notes ALTER body TYPE grade USING body::grade | ALTER TYPE grade RENAME VALUE 'high' TO 'x'; ALTER TYPE grade RENAME VALUE 'low' TO 'high'; ALTER TYPE grade RENAME VALUE 'x' TO 'low';
+            INSERT INTO holds VALUES ('high'); DROP TABLE holds | ALTER TYPE grade RENAME VALUE 'high' TO 'top'; INSERT INTO fares VALUES (2, 'top')
+            """)
+    void refusesAnAmbiguousNameOfANewConvertedOrDroppedObject(String change, String ddl) throws IOException {
+        createFare("PRIMARY KEY (id)");
+        runTransactions("""
+                CREATE TABLE holds (grade grade); CREATE TABLE notes (id int PRIMARY KEY, body text);
+                INSERT INTO notes VALUES (1, 'low')""");
+        List<String> errors = client.query(change + "; " + ddl).stream()
+                .filter(message -> message.startsWith("E:"))
+                .toList();
+        ExpectedFailure.assertStillFails("[]", () -> assertThat(errors).contains("E:0A000"));
+    }
+
     @Test
     void truncationNamesADroppedReferencingTable() throws IOException {
         createReferencingRow();

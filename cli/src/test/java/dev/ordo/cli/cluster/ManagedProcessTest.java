@@ -3,6 +3,7 @@ package dev.ordo.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,6 +66,33 @@ class ManagedProcessTest {
     }
 
     @Test
+    void killWaitsForMainThreadThatExitsLast() throws Exception {
+        startExitingProcess("""
+                import ctypes, mmap, os, sys, time
+                def finish_exit(depth):
+                    if depth:  # Moves the C stack away from the page of the command line.
+                        return list(map(finish_exit, [depth - 1]))
+                    address = int(open("/proc/self/stat").read().rsplit(") ", 1)[1].split()[45])
+                    page, libc = ctypes.c_void_p(address - address % mmap.PAGESIZE), ctypes.CDLL(None)
+                    libc.mprotect(page, 1, 0)
+                    os.write(1, b"exiting")
+                    os.closerange(0, 256)
+                    time.sleep(30)
+                    libc.mprotect(page, 1, mmap.PROT_READ | mmap.PROT_WRITE)
+                    open(sys.argv[1], "w").close()
+                finish_exit(200)
+                """);
+        try {
+            managedProcess.kill();
+            ExpectedFailure.assertStillFails(
+                    "to exist", () -> assertThat(exitMarker).exists());
+        } finally {
+            ProcessHandle.of(Long.parseLong(Files.readString(managedProcess.pidFile())))
+                    .ifPresent(ProcessHandle::destroyForcibly);
+        }
+    }
+
+    @Test
     void killIgnoresProcessThatReusesPid() throws Exception {
         Process unrelatedProcess = new ProcessBuilder("cat").start();
         try {
@@ -86,8 +114,12 @@ class ManagedProcessTest {
     }
 
     private void startExitingProcess() throws IOException {
+        startExitingProcess(SLOW_EXIT_SCRIPT);
+    }
+
+    private void startExitingProcess(String script) throws IOException {
         assumeTrue(Files.isExecutable(PYTHON) && Files.isDirectory(Path.of("/proc/self")), "needs Linux and " + PYTHON);
-        Process process = new ProcessBuilder(PYTHON.toString(), "-c", SLOW_EXIT_SCRIPT, exitMarker.toString()).start();
+        Process process = new ProcessBuilder(PYTHON.toString(), "-c", script, exitMarker.toString()).start();
         Files.writeString(managedProcess.pidFile(), Long.toString(process.pid()));
         assertThat(process.inputReader().readLine()).isEqualTo("exiting");
     }

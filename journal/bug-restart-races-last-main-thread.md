@@ -1,0 +1,13 @@
+# `ordo cluster restart` fails if the killed site's main thread exits last
+
+Status: open
+
+Found by the independent test of the fixes at 74c840a6. 13a8d40 has it too.
+
+Symptom: with that thread at nice 19 on a busy core, the new site ends with "Address already in use".
+
+Cause: `ManagedProcess.isExiting` takes a single thread without descriptors for a zombie.
+
+Failed attempts: none; no fix has been tried.
+
+Test: `ManagedProcessTest.killWaitsForMainThreadThatExitsLast` is expected to fail.
