@@ -7,18 +7,12 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.ordo.recovery.Backup;
-import dev.ordo.server.SiteServer;
 import dev.ordo.server.TestSites;
-import dev.ordo.server.config.ClusterInitializer;
-import dev.ordo.server.config.SiteAddress;
-import dev.ordo.server.config.SiteConfiguration;
-import dev.ordo.server.status.SiteState;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
@@ -141,20 +135,9 @@ class PointInTimeRecoveryTest {
 
     private String queryBackup(Backup backup, String sql) throws IOException, SQLException {
         Path clusterDirectory = Files.createTempDirectory(directory, "new");
-        SiteAddress address = new SiteAddress(
-                1, "new", "127.0.0.1", TestSites.findFreePort(), TestSites.findFreePort(), TestSites.findFreePort());
-        SiteConfiguration configuration = ClusterInitializer.initializeCluster(
-                        List.of(new ClusterInitializer.Site(address, clusterDirectory.resolve("site"))),
-                        clusterDirectory.resolve("authority"),
-                        Map.of("memory.budget", "512MB", "cpu.count", "2"),
-                        backup.createFounder(true))
-                .getFirst();
-        try (SiteServer server = SiteServer.start(configuration)) {
-            await().atMost(TestSites.TIMEOUT).until(() -> server.getStatus().state() == SiteState.ACTIVE);
-            try (Connection connection = DriverManager.getConnection(
-                    "jdbc:postgresql://127.0.0.1:%d/ordo".formatted(address.clientPort()),
-                    "ordo",
-                    TestSites.PASSWORD)) {
+        try (TestSites sites = new TestSites(clusterDirectory, 1, Map.of(), backup.createFounder(true))) {
+            sites.startAll();
+            try (Connection connection = sites.connect(1)) {
                 return execute(connection, sql);
             }
         }

@@ -12,8 +12,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,12 +61,6 @@ class StoredFormatTest {
         MoreFiles.deleteRecursively(data.resolve("log"));
         MoreFiles.deleteRecursively(data.resolve("store"));
         Files.delete(data.resolve("vote"));
-        try (ZipInputStream archive = new ZipInputStream(StoredFormatTest.class.getResourceAsStream(archiveName))) {
-            for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
-                Path file = data.resolve(entry.getName());
-                Files.createDirectories(file.getParent());
-                Files.copy(archive, file);
-            }
-        }
+        ZipResources.extractResource(StoredFormatTest.class, archiveName, data);
     }
 }

@@ -38,6 +38,13 @@ public final class TestSites implements AutoCloseable {
 
     /** Creates the files of the sites 1 to {@code siteCount}, and starts none. */
     public TestSites(Path directory, int siteCount, Map<String, String> settings) throws IOException {
+        this(directory, siteCount, settings, null);
+    }
+
+    /** Takes the first state from {@code founder}, unless that is null. */
+    public TestSites(
+            Path directory, int siteCount, Map<String, String> settings, ClusterInitializer.StoreFounder founder)
+            throws IOException {
         this.directory = directory;
         allSettings = new HashMap<>(Map.of(
                 "memory.budget", "512MB", "cpu.count", "2", "log.retention", "8MB", "engine.replay_oracle", "true"));
@@ -46,8 +53,11 @@ public final class TestSites implements AutoCloseable {
         for (int id = 1; id <= siteCount; id++) {
             sites.add(describeSite(id));
         }
+        Path authority = directory.resolve("authority");
         configurations = new ArrayList<>(
-                ClusterInitializer.initializeCluster(sites, directory.resolve("authority"), PASSWORD, allSettings));
+                founder == null
+                        ? ClusterInitializer.initializeCluster(sites, authority, PASSWORD, allSettings)
+                        : ClusterInitializer.initializeCluster(sites, authority, allSettings, founder));
     }
 
     private ClusterInitializer.Site describeSite(int id) {
