@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Iterables;
 import dev.ordo.bench.Parallel;
-import dev.ordo.recovery.VerificationReport;
+import dev.ordo.recovery.verification.VerificationReport;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

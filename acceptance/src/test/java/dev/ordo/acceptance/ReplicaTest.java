@@ -6,8 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import dev.ordo.cli.cluster.LocalCluster;
 import dev.ordo.cli.cluster.Polling;
-import dev.ordo.recovery.OfflineSite;
 import dev.ordo.recovery.PasswordReset;
+import dev.ordo.recovery.startup.OfflineSite;
 import dev.ordo.server.config.SiteConfiguration;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,7 +6,7 @@ import dev.ordo.cli.cluster.ClusterLayout;
 import dev.ordo.cli.cluster.DelayMatrix;
 import dev.ordo.cli.cluster.FreePorts;
 import dev.ordo.cli.cluster.LocalCluster;
-import dev.ordo.recovery.Backup;
+import dev.ordo.recovery.backup.Backup;
 import dev.ordo.server.config.Setting;
 import java.io.IOException;
 import java.io.UncheckedIOException;

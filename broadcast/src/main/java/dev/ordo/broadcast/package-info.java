@@ -1,8 +1,8 @@
 /**
  * Uniform total order broadcast and group membership over opaque payloads, as a state machine without I/O.
  *
- * <p>{@link dev.ordo.broadcast.Broadcast} takes the events. Its effects go to a {@link dev.ordo.broadcast.Network}, a
- * {@link dev.ordo.broadcast.LogStore} and a {@link dev.ordo.broadcast.DeliveryListener}. The protocol is described in
+ * <p>{@link dev.ordo.broadcast.Broadcast} takes the events. Its effects go to a {@link dev.ordo.broadcast.link.Network}, a
+ * {@link dev.ordo.broadcast.log.LogStore} and a {@link dev.ordo.broadcast.log.DeliveryListener}. The protocol is described in
  * docs/broadcast.md, and its invariant in docs/invariant.md.
  */
 @NullMarked

@@ -2,6 +2,16 @@ package dev.ordo.broadcast;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.entry.Payload;
+import dev.ordo.broadcast.entry.Rejoin;
+import dev.ordo.broadcast.message.Message;
+import dev.ordo.broadcast.payload.PayloadFetcher;
+import dev.ordo.broadcast.payload.PayloadPool;
+import dev.ordo.broadcast.site.BroadcastSettings;
+import dev.ordo.broadcast.site.LocalSite;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,6 @@
 package dev.ordo.coordinator;
 
-import dev.ordo.broadcast.BroadcastSettings;
+import dev.ordo.broadcast.site.BroadcastSettings;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -1,7 +1,7 @@
 package dev.ordo.statemachine;
 
 import com.google.common.collect.Sets;
-import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.CatalogStore;

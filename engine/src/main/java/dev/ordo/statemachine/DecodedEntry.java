@@ -1,7 +1,7 @@
 package dev.ordo.statemachine;
 
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.Payload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.ordo.statemachine;
 
 import com.google.common.base.CaseFormat;
 import com.google.common.primitives.Longs;
-import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.ReadMode;

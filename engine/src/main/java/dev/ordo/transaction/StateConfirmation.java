@@ -2,7 +2,7 @@ package dev.ordo.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.DecodedEntry;

@@ -2,10 +2,10 @@ package dev.ordo.statemachine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.Payload;
-import dev.ordo.broadcast.View;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.Payload;
+import dev.ordo.broadcast.entry.View;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.engine.SqlEngine;

@@ -1,9 +1,9 @@
 package dev.ordo.transaction;
 
 import com.google.common.base.Splitter;
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.Payload;
-import dev.ordo.broadcast.Rejoin;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.Payload;
+import dev.ordo.broadcast.entry.Rejoin;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.statemachine.DecodedEntry;

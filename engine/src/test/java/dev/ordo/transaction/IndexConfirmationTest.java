@@ -2,7 +2,7 @@ package dev.ordo.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.Message;
 import java.time.Duration;

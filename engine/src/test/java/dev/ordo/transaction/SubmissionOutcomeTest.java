@@ -3,7 +3,7 @@ package dev.ordo.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.storage.ReadMode;

@@ -3,8 +3,8 @@ package dev.ordo.transaction;
 import static dev.ordo.transaction.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.broadcast.Payload;
-import dev.ordo.broadcast.Rejoin;
+import dev.ordo.broadcast.entry.Payload;
+import dev.ordo.broadcast.entry.Rejoin;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
 import java.time.Duration;

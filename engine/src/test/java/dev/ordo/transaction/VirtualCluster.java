@@ -1,10 +1,10 @@
 package dev.ordo.transaction;
 
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.Payload;
-import dev.ordo.broadcast.Rejoin;
-import dev.ordo.broadcast.View;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.Payload;
+import dev.ordo.broadcast.entry.Rejoin;
+import dev.ordo.broadcast.entry.View;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.statemachine.ClusterRecord;

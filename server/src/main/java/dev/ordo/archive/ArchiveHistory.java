@@ -1,6 +1,6 @@
 package dev.ordo.archive;
 
-import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.entry.Entry;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;

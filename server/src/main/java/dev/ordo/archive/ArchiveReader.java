@@ -1,8 +1,8 @@
 package dev.ordo.archive;
 
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.OrderState;
-import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.entry.Payload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,8 +1,8 @@
 package dev.ordo.archive;
 
 import com.google.common.base.Strings;
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.sql.codec.ByteWriter;
 import java.io.BufferedInputStream;
 import java.io.Closeable;

@@ -1,7 +1,7 @@
 package dev.ordo.archive;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.log.StateFile;
 import dev.ordo.replica.AppliedLog;
 import java.io.BufferedOutputStream;

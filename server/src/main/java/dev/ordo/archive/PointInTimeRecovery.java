@@ -1,7 +1,7 @@
 package dev.ordo.archive;
 
-import dev.ordo.recovery.Backup;
 import dev.ordo.recovery.Recovery;
+import dev.ordo.recovery.backup.Backup;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.ReplicaTable;

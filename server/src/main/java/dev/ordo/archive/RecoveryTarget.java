@@ -1,6 +1,6 @@
 package dev.ordo.archive;
 
-import dev.ordo.recovery.Backup;
+import dev.ordo.recovery.backup.Backup;
 import java.time.Instant;
 
 /** The point in the order at which a recovery stops. */

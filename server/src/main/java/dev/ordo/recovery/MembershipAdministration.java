@@ -1,9 +1,11 @@
 package dev.ordo.recovery;
 
-import dev.ordo.broadcast.BroadcastStatus;
-import dev.ordo.broadcast.BroadcastStatus.Participation;
-import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
-import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.site.BroadcastStatus;
+import dev.ordo.broadcast.site.BroadcastStatus.Participation;
+import dev.ordo.broadcast.site.BroadcastStatus.PeerStatus;
+import dev.ordo.recovery.api.RecoveryHost;
+import dev.ordo.recovery.transfer.RecoveryConsent;
 import dev.ordo.server.config.ConfigurationException;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.sql.error.SqlException;

@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.log.CorruptionException;
 import dev.ordo.log.StateFile;
+import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.server.config.ConfigurationException;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.sql.auth.ScramVerifier;

@@ -2,8 +2,23 @@ package dev.ordo.recovery;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.ordo.broadcast.BroadcastStatus;
-import dev.ordo.broadcast.OrderState;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.site.BroadcastStatus;
+import dev.ordo.recovery.api.RecoveryHost;
+import dev.ordo.recovery.backup.Backup;
+import dev.ordo.recovery.files.Lineage;
+import dev.ordo.recovery.files.SkippedEntries;
+import dev.ordo.recovery.files.StoreDirectories;
+import dev.ordo.recovery.startup.QuarantinedLog;
+import dev.ordo.recovery.transfer.Donor;
+import dev.ordo.recovery.transfer.Joiner;
+import dev.ordo.recovery.transfer.TransferPacer;
+import dev.ordo.recovery.transfer.TransferProgress;
+import dev.ordo.recovery.transfer.TransferSettings;
+import dev.ordo.recovery.verification.Command;
+import dev.ordo.recovery.verification.StoreRepair;
+import dev.ordo.recovery.verification.VerificationReport;
+import dev.ordo.recovery.verification.Verifier;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.sql.SiteObjects;
@@ -40,7 +55,7 @@ public final class Recovery implements AutoCloseable {
 
     private static final ObjectMapper JSON = new ObjectMapper();
     /** How long a command may take through the order, and how long a site may be silent in a verification. */
-    static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
+    public static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -239,7 +254,7 @@ public final class Recovery implements AutoCloseable {
         return Objects.requireNonNull(Engine.readOrderState(reader), "the store has no state");
     }
 
-    static OrderState readStoredOrderState(Path storeDirectory) {
+    public static OrderState readStoredOrderState(Path storeDirectory) {
         return StoreFiles.readStore(storeDirectory, Recovery::readOrderState);
     }
 

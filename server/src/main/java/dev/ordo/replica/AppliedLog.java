@@ -1,6 +1,6 @@
 package dev.ordo.replica;
 
-import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.entry.Entry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;

@@ -1,7 +1,7 @@
 package dev.ordo.replica;
 
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Timeouts;
 import dev.ordo.server.config.SiteAddress;

@@ -1,7 +1,7 @@
 package dev.ordo.replica;
 
 import com.google.common.base.Strings;
-import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.sql.codec.ByteReader;

@@ -1,6 +1,6 @@
 package dev.ordo.replica;
 
-import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.server.config.SiteAddress;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.ordo.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.OrderState;
-import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.statemachine.ReplicaHeader;
 import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.storage.Store;

@@ -1,6 +1,6 @@
 package dev.ordo.replica;
 
-import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;

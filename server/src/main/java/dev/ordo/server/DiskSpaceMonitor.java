@@ -1,6 +1,6 @@
 package dev.ordo.server;
 
-import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.entry.Configuration;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

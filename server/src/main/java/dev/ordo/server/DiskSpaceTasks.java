@@ -1,6 +1,6 @@
 package dev.ordo.server;
 
-import dev.ordo.broadcast.BroadcastStatus;
+import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.StorageException;

@@ -2,9 +2,10 @@ package dev.ordo.server;
 
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
-import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.log.StateFile;
-import dev.ordo.recovery.SkippedEntries;
+import dev.ordo.recovery.evidence.AppliedEntryFile;
+import dev.ordo.recovery.files.SkippedEntries;
 import dev.ordo.replica.AppliedLog;
 import dev.ordo.storage.StorageException;
 import java.io.IOException;

@@ -3,16 +3,16 @@ package dev.ordo.server;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.ordo.broadcast.Broadcast;
-import dev.ordo.broadcast.Channel;
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Network;
-import dev.ordo.broadcast.WireFormatException;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.link.Network;
+import dev.ordo.broadcast.message.Channel;
+import dev.ordo.broadcast.wire.WireFormatException;
 import dev.ordo.coordinator.Timeouts;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.storage.ThreadPriority;
-import dev.ordo.transport.Lane;
+import dev.ordo.transport.ConnectionClass;
 import dev.ordo.transport.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -120,10 +120,10 @@ final class PeerNetwork implements Network, AutoCloseable {
 
     @Override
     public void send(int destinationSiteId, Channel channel, byte[] frame) {
-        Lane lane = switch (channel) {
-            case CONTROL -> Lane.CONTROL;
-            case PAYLOAD -> Lane.PAYLOAD;
-            case CATCH_UP -> Lane.CATCH_UP;
+        ConnectionClass lane = switch (channel) {
+            case CONTROL -> ConnectionClass.CONTROL;
+            case PAYLOAD -> ConnectionClass.PAYLOAD;
+            case CATCH_UP -> ConnectionClass.CATCH_UP;
         };
         transport.send(destinationSiteId, lane, BROADCAST_TOPIC, frame);
     }
@@ -135,7 +135,7 @@ final class PeerNetwork implements Network, AutoCloseable {
 
     /** Sends a small message from any thread. */
     void sendMessage(int peerId, int topic, byte[] message) {
-        protocolThread.post(_ -> transport.send(peerId, Lane.CONTROL, topic, message));
+        protocolThread.post(_ -> transport.send(peerId, ConnectionClass.CONTROL, topic, message));
     }
 
     @Override

@@ -1,7 +1,7 @@
 package dev.ordo.server;
 
 import dev.ordo.broadcast.Broadcast;
-import dev.ordo.broadcast.BroadcastStatus;
+import dev.ordo.broadcast.site.BroadcastStatus;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;

@@ -1,13 +1,13 @@
 package dev.ordo.server;
 
 import dev.ordo.broadcast.Broadcast;
-import dev.ordo.broadcast.BroadcastStatus;
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.OrderState;
-import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.entry.Payload;
+import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.coordinator.Cluster;
-import dev.ordo.recovery.RecoveryHost;
+import dev.ordo.recovery.api.RecoveryHost;
 import dev.ordo.replica.ReportRouter;
 import dev.ordo.server.status.SiteMetrics;
 import dev.ordo.statemachine.ReplicaTable;

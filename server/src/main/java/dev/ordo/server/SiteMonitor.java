@@ -1,12 +1,12 @@
 package dev.ordo.server;
 
 import com.google.common.primitives.Bytes;
-import dev.ordo.broadcast.BroadcastStatus;
-import dev.ordo.broadcast.BroadcastStatus.Participation;
-import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.View;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.View;
+import dev.ordo.broadcast.site.BroadcastStatus;
+import dev.ordo.broadcast.site.BroadcastStatus.Participation;
+import dev.ordo.broadcast.site.BroadcastStatus.PeerStatus;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.ClientOutcomes;

@@ -9,7 +9,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 
 /** Creates a site's threads. Any exception that escapes from one is a failure of the site. */
-final class SiteThreads {
+public final class SiteThreads {
     private final Consumer<Throwable> failureHandler;
 
     SiteThreads(Consumer<Throwable> failureHandler) {
@@ -41,7 +41,7 @@ final class SiteThreads {
         return Executors.newSingleThreadExecutor(createCommitPathFactory(name));
     }
 
-    ExecutorService createThread(String name) {
+    public ExecutorService createThread(String name) {
         return Executors.newSingleThreadExecutor(createFactory(name));
     }
 
@@ -57,7 +57,7 @@ final class SiteThreads {
     }
 
     /** Stops each executor in turn, after its queued tasks. No thread is interrupted, which would close its files. */
-    static void stopExecutors(ExecutorService... executors) {
+    public static void stopExecutors(ExecutorService... executors) {
         for (ExecutorService executor : executors) {
             executor.shutdown();
             Uninterruptibles.awaitTerminationUninterruptibly(executor);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class DatagramRetransmission {
     /** The TCP side of a link. */
     interface Fallback {
-        void sendRetransmissionMessage(int peerId, Lane lane, byte[] message);
+        void sendRetransmissionMessage(int peerId, ConnectionClass lane, byte[] message);
 
         /** Reports that many datagrams from the peer were lost, and that their copies are on their way. */
         void reportCongestion(int peerId);
@@ -70,7 +70,9 @@ final class DatagramRetransmission {
     void announceTail() {
         if (announcedNumber != lastSentNumber) {
             announcedNumber = lastSentNumber;
-            send(Lane.CONTROL, createMessage(TAIL, sendId, Long.BYTES).putLong(lastSentNumber));
+            send(
+                    ConnectionClass.CONTROL,
+                    createMessage(TAIL, sendId, Long.BYTES).putLong(lastSentNumber));
         }
     }
 
@@ -107,7 +109,7 @@ final class DatagramRetransmission {
             return;
         }
         send(
-                Lane.CONTROL,
+                ConnectionClass.CONTROL,
                 createMessage(GAP, receiveId, 2 * Long.BYTES)
                         .putLong(accountedNumber + 1)
                         .putLong(lastNumber));
@@ -131,7 +133,9 @@ final class DatagramRetransmission {
                 number++) {
             byte[] datagram = sentDatagrams[Math.floorMod(number, sentDatagrams.length)];
             if (datagram != null && DatagramCipher.getPacketNumber(datagram) == number) {
-                send(Lane.PAYLOAD, createMessage(COPY, sendId, datagram.length).put(datagram));
+                send(
+                        ConnectionClass.PAYLOAD,
+                        createMessage(COPY, sendId, datagram.length).put(datagram));
             }
         }
     }
@@ -141,7 +145,7 @@ final class DatagramRetransmission {
     }
 
     @SuppressWarnings("ByteBufferBackingArray") // createMessage allocates exactly the message.
-    private void send(Lane lane, ByteBuffer message) {
+    private void send(ConnectionClass lane, ByteBuffer message) {
         fallback.sendRetransmissionMessage(peerId, lane, message.array());
     }
 }

@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
  * version, the source site, the destination site, the channel (16 bits each), and the run id (32 bits). It only
  * routes: the certificates prove who the ends are.
  *
- * @param channel {@link Lane#getChannel}, or {@link #BULK_CHANNEL}
+ * @param channel {@link ConnectionClass#getChannel}, or {@link #BULK_CHANNEL}
  * @param runId drawn at each start of the source, to tell two processes with one site id apart
  */
 record Preamble(int version, int sourceId, int destinationId, int channel, int runId) {
@@ -49,7 +49,7 @@ record Preamble(int version, int sourceId, int destinationId, int channel, int r
             throw new ProtocolException("a connection from site %d to site %d reached site %d: check the addresses"
                     .formatted(sourceId, destinationId, localId));
         }
-        if (channel != BULK_CHANNEL && channel >= Lane.values().length) {
+        if (channel != BULK_CHANNEL && channel >= ConnectionClass.values().length) {
             throw new ProtocolException("site %d opened the unknown channel %d".formatted(sourceId, channel));
         }
     }

@@ -58,7 +58,7 @@ public final class Transport implements BulkTransport, Closeable {
     public static final int MAX_MESSAGE_BYTES = 16 << 20;
     public static final int MAX_SITE_ID = 63;
     private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
-    private static final Lane[] LANES = Lane.values();
+    private static final ConnectionClass[] LANES = ConnectionClass.values();
     private static final Duration REDIAL_DELAY = Duration.ofMillis(100);
     private static final Duration REFUSED_REDIAL_DELAY = Duration.ofSeconds(1);
     private static final Duration LOWER_ID_REDIAL_DELAY = Duration.ofSeconds(3);
@@ -66,7 +66,7 @@ public final class Transport implements BulkTransport, Closeable {
     private static final int MAX_LOGGED_CAUSE_LENGTH = 300;
     private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 512;
 
-    /** Receives messages: those of {@link Lane#CATCH_UP} on a background thread, the others on the protocol's. */
+    /** Receives messages: those of {@link ConnectionClass#CATCH_UP} on a background thread, the others on the protocol's. */
     @FunctionalInterface
     public interface Receiver {
         void receiveMessage(int peerId, int topic, byte[] message);
@@ -92,10 +92,10 @@ public final class Transport implements BulkTransport, Closeable {
     private final Map<Integer, List<InetSocketAddress>> peerAddresses = new ConcurrentHashMap<>();
     private final Set<Integer> dialedPeerIds = new HashSet<>();
     private final Set<Integer> removedPeerIds = ConcurrentHashMap.newKeySet();
-    private final AtomicReferenceArray<@Nullable LaneConnection> connections =
+    private final AtomicReferenceArray<@Nullable PeerConnection> connections =
             new AtomicReferenceArray<>((MAX_SITE_ID + 1) * LANES.length);
     /** The connections with a batch to flush. Protocol thread only. */
-    private final List<LaneConnection> unflushedConnections = new ArrayList<>();
+    private final List<PeerConnection> unflushedConnections = new ArrayList<>();
 
     /** By peer id, the run id of the process that holds the connections. Guarded by its own monitor. */
     private final int[] peerRunIds = new int[MAX_SITE_ID + 1];
@@ -148,7 +148,7 @@ public final class Transport implements BulkTransport, Closeable {
         return datagrams != null;
     }
 
-    /** Runs {@code task} once on each thread of {@link Lane#CATCH_UP}. */
+    /** Runs {@code task} once on each thread of {@link ConnectionClass#CATCH_UP}. */
     public void executeOnCatchUpThreads(Runnable task) {
         catchUpLoops.forEach(loop -> loop.execute(task));
     }
@@ -171,7 +171,7 @@ public final class Transport implements BulkTransport, Closeable {
         peerAddresses.put(peerId, List.copyOf(addresses));
         removedPeerIds.remove(peerId);
         if (dialedPeerIds.add(peerId)) {
-            for (Lane lane : LANES) {
+            for (ConnectionClass lane : LANES) {
                 connectorThreads.execute(() -> maintainConnection(peerId, lane));
             }
         }
@@ -190,15 +190,15 @@ public final class Transport implements BulkTransport, Closeable {
      *
      * @param topic 0 to 253; tells the receiver which component the message is for
      */
-    public void send(int peerId, Lane lane, int topic, byte[] message) {
-        if (datagrams != null && lane != Lane.CATCH_UP && datagrams.offerMessage(peerId, topic, message)) {
+    public void send(int peerId, ConnectionClass lane, int topic, byte[] message) {
+        if (datagrams != null && lane != ConnectionClass.CATCH_UP && datagrams.offerMessage(peerId, topic, message)) {
             return;
         }
         sendOverTcp(peerId, lane, topic, message);
     }
 
-    private void sendOverTcp(int peerId, Lane lane, int topic, byte[] message) {
-        LaneConnection connection = connections.get(getConnectionIndex(peerId, lane));
+    private void sendOverTcp(int peerId, ConnectionClass lane, int topic, byte[] message) {
+        PeerConnection connection = connections.get(getConnectionIndex(peerId, lane));
         if (connection == null || !connection.canSend()) {
             counters.droppedMessageCount.increment();
         } else if (connection.appendMessage(topic, message)) {
@@ -211,7 +211,7 @@ public final class Transport implements BulkTransport, Closeable {
         if (datagrams != null) {
             datagrams.flush();
         }
-        for (LaneConnection connection : unflushedConnections) {
+        for (PeerConnection connection : unflushedConnections) {
             connection.flushBatch();
         }
         unflushedConnections.clear();
@@ -219,7 +219,7 @@ public final class Transport implements BulkTransport, Closeable {
 
     /** Returns whether every lane to the peer is connected. */
     public boolean isConnected(int peerId) {
-        for (Lane lane : LANES) {
+        for (ConnectionClass lane : LANES) {
             if (connections.get(getConnectionIndex(peerId, lane)) == null) {
                 return false;
             }
@@ -268,7 +268,7 @@ public final class Transport implements BulkTransport, Closeable {
         throw failure;
     }
 
-    private void maintainConnection(int peerId, Lane lane) {
+    private void maintainConnection(int peerId, ConnectionClass lane) {
         try {
             while (listener.isOpen()) {
                 if (peerId > localId) {
@@ -359,7 +359,7 @@ public final class Transport implements BulkTransport, Closeable {
         }
     }
 
-    private Channel establishLane(PeerSocket peer, Lane lane, boolean isDialer) throws IOException {
+    private Channel establishLane(PeerSocket peer, ConnectionClass lane, boolean isDialer) throws IOException {
         int peerId = peer.preamble().sourceId();
         if (isHeldByAnotherRun(peer.preamble())) {
             peer.socket().close();
@@ -368,7 +368,7 @@ public final class Transport implements BulkTransport, Closeable {
                                     + " just restarted, stop the copy or the replaced machine")
                             .formatted(peerId));
         }
-        EventLoop eventLoop = lane == Lane.CATCH_UP ? catchUpLoops.next() : protocolLoop;
+        EventLoop eventLoop = lane == ConnectionClass.CATCH_UP ? catchUpLoops.next() : protocolLoop;
         return connector.secureConnection(
                 peer.socket(), peerId, isDialer, eventLoop, Connector.HANDSHAKE_TIMEOUT, pipeline -> {
                     synchronized (peerRunIds) {
@@ -416,7 +416,7 @@ public final class Transport implements BulkTransport, Closeable {
 
     private final class TcpFallback implements DatagramRetransmission.Fallback {
         @Override
-        public void sendRetransmissionMessage(int peerId, Lane lane, byte[] message) {
+        public void sendRetransmissionMessage(int peerId, ConnectionClass lane, byte[] message) {
             sendOverTcp(peerId, lane, RETRANSMISSION_TOPIC, message);
         }
 
@@ -426,24 +426,24 @@ public final class Transport implements BulkTransport, Closeable {
         }
     }
 
-    private void registerConnection(ChannelPipeline pipeline, int peerId, Lane lane, boolean isDialer) {
-        LaneConnection connection = new LaneConnection(
+    private void registerConnection(ChannelPipeline pipeline, int peerId, ConnectionClass lane, boolean isDialer) {
+        PeerConnection connection = new PeerConnection(
                 peerId,
                 lane,
                 pipeline.channel(),
-                lane == Lane.CATCH_UP ? receiver : this::receiveOnProtocolThread,
+                lane == ConnectionClass.CATCH_UP ? receiver : this::receiveOnProtocolThread,
                 counters);
         connection.addHandlers(pipeline, silenceTimeout);
-        if (lane == Lane.CONTROL && datagrams != null) {
+        if (lane == ConnectionClass.CONTROL && datagrams != null) {
             connection.startDatagramLink(datagrams, isDialer);
         }
         int index = getConnectionIndex(peerId, lane);
-        LaneConnection replacedConnection = connections.getAndSet(index, connection);
+        PeerConnection replacedConnection = connections.getAndSet(index, connection);
         if (replacedConnection != null) {
             replacedConnection.close();
         }
         pipeline.channel().closeFuture().addListener(_ -> {
-            if (connections.compareAndSet(index, connection, null) && lane == Lane.CONTROL) {
+            if (connections.compareAndSet(index, connection, null) && lane == ConnectionClass.CONTROL) {
                 disconnectListener.accept(peerId);
             }
         });
@@ -451,7 +451,7 @@ public final class Transport implements BulkTransport, Closeable {
         counters.connectionCount.increment();
     }
 
-    private static int getConnectionIndex(int peerId, Lane lane) {
+    private static int getConnectionIndex(int peerId, ConnectionClass lane) {
         return peerId * LANES.length + lane.getChannel();
     }
 

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Bytes;
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.Payload;
-import dev.ordo.broadcast.Rejoin;
-import dev.ordo.broadcast.View;
-import dev.ordo.recovery.Backup;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.Payload;
+import dev.ordo.broadcast.entry.Rejoin;
+import dev.ordo.broadcast.entry.View;
+import dev.ordo.recovery.backup.Backup;
 import dev.ordo.replica.AppliedLog;
 import dev.ordo.server.TestSites;
 import dev.ordo.sql.ExpectedFailure;

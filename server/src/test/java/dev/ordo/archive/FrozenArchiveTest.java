@@ -3,7 +3,7 @@ package dev.ordo.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.ordo.recovery.Backup;
+import dev.ordo.recovery.backup.Backup;
 import dev.ordo.server.TestSites;
 import dev.ordo.server.ZipResources;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package dev.ordo.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;

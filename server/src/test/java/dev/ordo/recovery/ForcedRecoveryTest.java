@@ -3,11 +3,13 @@ package dev.ordo.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ordo.broadcast.BroadcastStatus;
-import dev.ordo.broadcast.BroadcastStatus.Participation;
-import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.OrderState;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.site.BroadcastStatus;
+import dev.ordo.broadcast.site.BroadcastStatus.Participation;
+import dev.ordo.broadcast.site.BroadcastStatus.PeerStatus;
+import dev.ordo.recovery.api.RecoveryHost;
+import dev.ordo.recovery.transfer.RecoveryConsent;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;

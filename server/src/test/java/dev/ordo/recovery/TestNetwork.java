@@ -13,16 +13,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Bulk channels in memory, with a hook that corrupts, drops or fails messages. */
-final class TestNetwork {
+public final class TestNetwork {
     /** Returns the message to deliver, or null to drop it silently. Throwing breaks the channel. */
-    interface Interceptor {
+    public interface Interceptor {
         byte[] interceptMessage(int sourceSiteId, byte[] message) throws IOException;
     }
 
     private final Map<Integer, BulkTransport.Handler> handlers = new ConcurrentHashMap<>();
-    volatile Interceptor interceptor = (_, message) -> message;
+    public volatile Interceptor interceptor = (_, message) -> message;
 
-    BulkTransport getTransport(int siteId) {
+    public BulkTransport getTransport(int siteId) {
         return new BulkTransport() {
             @Override
             public BulkChannel openChannel(int peerId, Duration timeout) {

@@ -1,6 +1,7 @@
 package dev.ordo.recovery;
 
 import com.google.common.primitives.Longs;
+import dev.ordo.recovery.verification.StateChecksum;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.RocksStore;
@@ -11,18 +12,18 @@ import java.nio.file.Path;
 import java.util.Random;
 
 /** Stores with reproducible content. */
-final class TestStores {
-    static final int ENTRY_COUNT = 2;
-    static final int ENTRY_BYTES = 2_000_000;
+public final class TestStores {
+    public static final int ENTRY_COUNT = 2;
+    public static final int ENTRY_BYTES = 2_000_000;
 
     private TestStores() {}
 
-    static RocksStore openStore(Path directory) {
+    public static RocksStore openStore(Path directory) {
         return RocksStore.open(directory, StoreOptions.createDefault(8 << 20));
     }
 
     /** Creates a store with one table file of incompressible rows for each entry. */
-    static RocksStore createStore(Path directory) {
+    public static RocksStore createStore(Path directory) {
         for (long seqno = 1; seqno <= ENTRY_COUNT; seqno++) {
             try (RocksStore store = openStore(directory)) {
                 writeEntry(store, seqno);
@@ -31,7 +32,7 @@ final class TestStores {
         return openStore(directory);
     }
 
-    static void writeEntry(Store store, long seqno) {
+    public static void writeEntry(Store store, long seqno) {
         Random random = new Random(seqno);
         store.getWriter().beginEntry(seqno);
         for (int row = 0; row < ENTRY_BYTES / 1000; row++) {
@@ -43,7 +44,7 @@ final class TestStores {
         store.advanceDurableLogSeqno(seqno);
     }
 
-    static StateChecksum computeChecksum(Store store) {
+    public static StateChecksum computeChecksum(Store store) {
         try (Snapshot snapshot = store.acquireSnapshot();
                 Cursor cursor = snapshot.scan(new byte[0], null, false, ReadMode.BLOCKING)) {
             return StateChecksum.compute(cursor, _ -> {});

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.statemachine.ReplicaHeader;

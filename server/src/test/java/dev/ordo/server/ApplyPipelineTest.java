@@ -5,11 +5,13 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Longs;
 import com.google.common.reflect.Reflection;
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.Payload;
-import dev.ordo.broadcast.Rejoin;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.Payload;
+import dev.ordo.broadcast.entry.Rejoin;
 import dev.ordo.coordinator.Cluster;
+import dev.ordo.recovery.evidence.AppliedEntryFile;
+import dev.ordo.recovery.evidence.LogWatermark;
 import dev.ordo.replica.AppliedLog;
 import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.DecodedEntry;

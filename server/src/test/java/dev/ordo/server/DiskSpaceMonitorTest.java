@@ -2,7 +2,7 @@ package dev.ordo.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.entry.Configuration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

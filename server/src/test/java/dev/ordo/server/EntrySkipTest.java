@@ -3,8 +3,9 @@ package dev.ordo.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.Rejoin;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.Rejoin;
+import dev.ordo.recovery.evidence.LogWatermark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

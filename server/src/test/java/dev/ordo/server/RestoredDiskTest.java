@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
-import dev.ordo.broadcast.OrderState;
-import dev.ordo.broadcast.Vote;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.log.Vote;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
+import dev.ordo.recovery.startup.LogRecovery;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.storage.StoreFiles;
 import dev.ordo.transaction.Engine;
@@ -20,7 +21,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class RestoredDiskTest {
+public class RestoredDiskTest {
     @TempDir
     Path directory;
 
@@ -96,7 +97,7 @@ class RestoredDiskTest {
         }
     }
 
-    static void copyFiles(Path source, Path target) throws IOException, InterruptedException {
+    public static void copyFiles(Path source, Path target) throws IOException, InterruptedException {
         assertThat(new ProcessBuilder("cp", "-a", source + "/.", target.toString())
                         .start()
                         .waitFor())

@@ -2,7 +2,7 @@ package dev.ordo.server;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.codec.ByteReader;

@@ -11,7 +11,7 @@ import dev.ordo.server.status.SiteState;
 import dev.ordo.server.status.SiteStatus;
 import dev.ordo.server.status.StatusJson;
 import dev.ordo.storage.StorageException;
-import dev.ordo.transport.Lane;
+import dev.ordo.transport.ConnectionClass;
 import dev.ordo.transport.Transport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -186,7 +186,11 @@ class SiteServerTest {
         for (int count = 0; count < 500; count++) {
             byte[] message = new byte[random.nextInt(64)];
             random.nextBytes(message);
-            peer.send(1, List.of(Lane.values()).get(count % Lane.values().length), random.nextInt(4), message);
+            peer.send(
+                    1,
+                    List.of(ConnectionClass.values()).get(count % ConnectionClass.values().length),
+                    random.nextInt(4),
+                    message);
         }
         peer.flush();
     }

@@ -104,7 +104,7 @@ class DatagramLinkTest {
         boolean isCongested;
 
         @Override
-        public void sendRetransmissionMessage(int peerId, Lane lane, byte[] message) {
+        public void sendRetransmissionMessage(int peerId, ConnectionClass lane, byte[] message) {
             messages.add(message);
         }
 

@@ -50,7 +50,7 @@ class TransportTest {
                     InetSocketAddress.createUnresolved("127.0.0.1", port));
         }
 
-        void send(int peerId, Lane lane, int topic, byte[] message) {
+        void send(int peerId, ConnectionClass lane, int topic, byte[] message) {
             eventLoop.execute(() -> {
                 transport.send(peerId, lane, topic, message);
                 transport.flush();
@@ -75,7 +75,7 @@ class TransportTest {
         Node second = startNode(2, cluster.getConfiguration(2));
         connectNodes(first, second);
         Random random = new Random(1);
-        for (Lane lane : Lane.values()) {
+        for (ConnectionClass lane : ConnectionClass.values()) {
             List<byte[]> sent = new ArrayList<>();
             for (int length : new int[] {0, 1, 70_000, 5, 3 << 20, 16_384}) {
                 byte[] message = new byte[length];
@@ -100,7 +100,7 @@ class TransportTest {
         try {
             byte[] message = new byte[1 << 20];
             for (int count = 0; count < 100; count++) {
-                second.send(1, Lane.PAYLOAD, 0, message);
+                second.send(1, ConnectionClass.PAYLOAD, 0, message);
             }
             await().atMost(TIMEOUT).until(() -> !second.transport().isConnected(1));
             assertThat(second.transport().getCounters().getDroppedMessageCount())
@@ -109,7 +109,7 @@ class TransportTest {
             resumption.complete(true);
         }
         await().atMost(TIMEOUT).until(() -> {
-            second.send(1, Lane.CONTROL, 7, new byte[1]);
+            second.send(1, ConnectionClass.CONTROL, 7, new byte[1]);
             return first.messages().stream().anyMatch(message -> message.topic() == 7);
         });
     }
@@ -240,12 +240,12 @@ class TransportTest {
         TransportCounters counters = first.transport().getCounters();
         await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(10)).until(() -> {
             long datagramCount = counters.getSentDatagramCount();
-            second.send(1, Lane.CONTROL, 0, new byte[1]);
-            first.send(2, Lane.PAYLOAD, 0, message);
+            second.send(1, ConnectionClass.CONTROL, 0, new byte[1]);
+            first.send(2, ConnectionClass.PAYLOAD, 0, message);
             first.eventLoop().submit(() -> {}).sync();
             return counters.getSentDatagramCount() - datagramCount >= 4;
         });
-        first.send(2, Lane.PAYLOAD, 9, message);
+        first.send(2, ConnectionClass.PAYLOAD, 9, message);
         await().atMost(TIMEOUT).until(() -> second.messages().stream().anyMatch(received -> received.topic() == 9));
         assertThat(second.messages())
                 .allSatisfy(received -> assertThat(received.bytes()).isEqualTo(message));

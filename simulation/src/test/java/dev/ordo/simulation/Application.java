@@ -1,8 +1,8 @@
 package dev.ordo.simulation;
 
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.OrderState;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.OrderState;
 
 /** What runs on top of the broadcast in a simulation: its replicas, their clients, and the checks on their results. */
 interface Application {

@@ -1,6 +1,6 @@
 package dev.ordo.simulation;
 
-import dev.ordo.broadcast.Channel;
+import dev.ordo.broadcast.message.Channel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -1,6 +1,6 @@
 package dev.ordo.simulation;
 
-import dev.ordo.broadcast.BroadcastSettings;
+import dev.ordo.broadcast.site.BroadcastSettings;
 
 /**
  * What is fixed for one simulated cluster.

@@ -4,12 +4,12 @@ import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.broadcast.BroadcastSettings;
-import dev.ordo.broadcast.BroadcastStatus;
-import dev.ordo.broadcast.BroadcastStatus.Participation;
-import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
-import dev.ordo.broadcast.Ordering;
-import dev.ordo.broadcast.View.Reason;
+import dev.ordo.broadcast.entry.View.Reason;
+import dev.ordo.broadcast.message.Ordering;
+import dev.ordo.broadcast.site.BroadcastSettings;
+import dev.ordo.broadcast.site.BroadcastStatus;
+import dev.ordo.broadcast.site.BroadcastStatus.Participation;
+import dev.ordo.broadcast.site.BroadcastStatus.PeerStatus;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

@@ -2,11 +2,11 @@ package dev.ordo.simulation;
 
 import static dev.ordo.simulation.EventLoop.SECOND;
 
-import dev.ordo.broadcast.BroadcastStatus;
-import dev.ordo.broadcast.Channel;
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.OrderState;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.message.Channel;
+import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.sql.auth.ScramVerifier;

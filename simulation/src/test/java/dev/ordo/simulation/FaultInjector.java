@@ -3,8 +3,8 @@ package dev.ordo.simulation;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 
-import dev.ordo.broadcast.Channel;
-import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.message.Channel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -4,8 +4,8 @@ import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.broadcast.Channel;
-import dev.ordo.broadcast.View.Reason;
+import dev.ordo.broadcast.entry.View.Reason;
+import dev.ordo.broadcast.message.Channel;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -3,7 +3,7 @@ package dev.ordo.simulation;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 
-import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.Types;
 import dev.ordo.storage.ReadMode;

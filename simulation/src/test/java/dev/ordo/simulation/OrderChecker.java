@@ -1,10 +1,10 @@
 package dev.ordo.simulation;
 
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.OrderState;
-import dev.ordo.broadcast.Payload;
-import dev.ordo.broadcast.View;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.entry.Payload;
+import dev.ordo.broadcast.entry.View;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

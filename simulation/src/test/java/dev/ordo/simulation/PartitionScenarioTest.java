@@ -6,9 +6,9 @@ import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
-import dev.ordo.broadcast.BroadcastStatus.Participation;
-import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
-import dev.ordo.broadcast.View.Reason;
+import dev.ordo.broadcast.entry.View.Reason;
+import dev.ordo.broadcast.site.BroadcastStatus.Participation;
+import dev.ordo.broadcast.site.BroadcastStatus.PeerStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

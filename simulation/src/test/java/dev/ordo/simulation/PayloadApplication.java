@@ -1,9 +1,9 @@
 package dev.ordo.simulation;
 
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.OrderState;
-import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.entry.Payload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -3,10 +3,10 @@ package dev.ordo.simulation;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 
-import dev.ordo.broadcast.BroadcastSettings;
-import dev.ordo.broadcast.BroadcastStatus.Participation;
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Ordering;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.message.Ordering;
+import dev.ordo.broadcast.site.BroadcastSettings;
+import dev.ordo.broadcast.site.BroadcastStatus.Participation;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

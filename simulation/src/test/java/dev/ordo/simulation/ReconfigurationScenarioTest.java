@@ -3,9 +3,9 @@ package dev.ordo.simulation;
 import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.broadcast.BroadcastStatus.Participation;
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.View.Reason;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.View.Reason;
+import dev.ordo.broadcast.site.BroadcastStatus.Participation;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;

@@ -4,8 +4,8 @@ import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.broadcast.BroadcastStatus.Participation;
-import dev.ordo.broadcast.Channel;
+import dev.ordo.broadcast.message.Channel;
+import dev.ordo.broadcast.site.BroadcastStatus.Participation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

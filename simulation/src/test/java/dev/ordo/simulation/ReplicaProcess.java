@@ -2,8 +2,8 @@ package dev.ordo.simulation;
 
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 
-import dev.ordo.broadcast.BroadcastSettings;
-import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.entry.Payload;
+import dev.ordo.broadcast.site.BroadcastSettings;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.statemachine.DecodedEntry;

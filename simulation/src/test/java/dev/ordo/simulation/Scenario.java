@@ -4,9 +4,9 @@ import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.broadcast.BroadcastStatus;
-import dev.ordo.broadcast.BroadcastStatus.Participation;
-import dev.ordo.broadcast.View;
+import dev.ordo.broadcast.entry.View;
+import dev.ordo.broadcast.site.BroadcastStatus;
+import dev.ordo.broadcast.site.BroadcastStatus.Participation;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -1,8 +1,8 @@
 package dev.ordo.simulation;
 
-import dev.ordo.broadcast.BroadcastStatus;
-import dev.ordo.broadcast.Channel;
-import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.message.Channel;
+import dev.ordo.broadcast.site.BroadcastStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;

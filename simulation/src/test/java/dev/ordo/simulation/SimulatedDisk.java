@@ -1,10 +1,10 @@
 package dev.ordo.simulation;
 
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.OrderState;
-import dev.ordo.broadcast.RecoveredLog;
-import dev.ordo.broadcast.Vote;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.log.RecoveredLog;
+import dev.ordo.broadcast.log.Vote;
 import java.util.ArrayList;
 import java.util.List;
 

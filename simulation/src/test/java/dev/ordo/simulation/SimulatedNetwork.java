@@ -1,6 +1,6 @@
 package dev.ordo.simulation;
 
-import dev.ordo.broadcast.Channel;
+import dev.ordo.broadcast.message.Channel;
 import java.util.Arrays;
 
 /** Links with a delay each, which can be cut in either direction, and can lose, duplicate, stall or reorder frames. */

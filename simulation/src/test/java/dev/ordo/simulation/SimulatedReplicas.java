@@ -2,7 +2,7 @@ package dev.ordo.simulation;
 
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 
-import dev.ordo.broadcast.Channel;
+import dev.ordo.broadcast.message.Channel;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.error.SqlException;

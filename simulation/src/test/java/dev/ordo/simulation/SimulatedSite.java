@@ -1,6 +1,6 @@
 package dev.ordo.simulation;
 
-import dev.ordo.broadcast.BroadcastSettings;
+import dev.ordo.broadcast.site.BroadcastSettings;
 
 /** A machine: its disk, its faults, and the process that runs on it, if any. */
 final class SimulatedSite {

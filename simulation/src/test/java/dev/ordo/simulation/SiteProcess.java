@@ -3,16 +3,16 @@ package dev.ordo.simulation;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 
 import dev.ordo.broadcast.Broadcast;
-import dev.ordo.broadcast.BroadcastStatus;
-import dev.ordo.broadcast.Channel;
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.DeliveryListener;
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.ForkException;
-import dev.ordo.broadcast.LogStore;
-import dev.ordo.broadcast.Network;
-import dev.ordo.broadcast.OrderState;
-import dev.ordo.broadcast.Vote;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.link.Network;
+import dev.ordo.broadcast.log.DeliveryListener;
+import dev.ordo.broadcast.log.LogStore;
+import dev.ordo.broadcast.log.Vote;
+import dev.ordo.broadcast.message.Channel;
+import dev.ordo.broadcast.rejoin.ForkException;
+import dev.ordo.broadcast.site.BroadcastStatus;
 import java.util.ArrayDeque;
 import java.util.List;
 

@@ -4,7 +4,7 @@ import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.broadcast.Channel;
+import dev.ordo.broadcast.message.Channel;
 import dev.ordo.simulation.SlowLinkScenario.Bottleneck;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,8 +2,8 @@ package dev.ordo.simulation;
 
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.transaction.EngineConfig;
 import java.util.ArrayList;
 import java.util.HashMap;

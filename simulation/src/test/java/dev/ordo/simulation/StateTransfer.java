@@ -2,9 +2,9 @@ package dev.ordo.simulation;
 
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 
-import dev.ordo.broadcast.BroadcastStatus;
-import dev.ordo.broadcast.BroadcastStatus.Participation;
-import dev.ordo.recovery.DonorSelector;
+import dev.ordo.broadcast.site.BroadcastStatus;
+import dev.ordo.broadcast.site.BroadcastStatus.Participation;
+import dev.ordo.recovery.transfer.DonorSelector;
 
 /**
  * A model of the copy of a checkpoint: it takes a while, fails with its donor, and ends in a restart of the site. The

@@ -5,9 +5,9 @@ import static dev.ordo.simulation.EventLoop.SECOND;
 import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.broadcast.BroadcastSettings;
-import dev.ordo.broadcast.Ordering;
-import dev.ordo.broadcast.View.Reason;
+import dev.ordo.broadcast.entry.View.Reason;
+import dev.ordo.broadcast.message.Ordering;
+import dev.ordo.broadcast.site.BroadcastSettings;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;

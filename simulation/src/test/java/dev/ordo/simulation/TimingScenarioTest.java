@@ -4,11 +4,11 @@ import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.broadcast.BroadcastSettings;
-import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.Ordering;
-import dev.ordo.broadcast.Payload;
-import dev.ordo.broadcast.View;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.Payload;
+import dev.ordo.broadcast.entry.View;
+import dev.ordo.broadcast.message.Ordering;
+import dev.ordo.broadcast.site.BroadcastSettings;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.ByteSource;
 import dev.ordo.acceptance.TestCluster;
-import dev.ordo.recovery.Backup;
-import dev.ordo.recovery.BulkImport;
+import dev.ordo.recovery.backup.Backup;
+import dev.ordo.recovery.bulkimport.BulkImport;
 import dev.ordo.sql.PostgresServer;
 import dev.ordo.sql.auth.ScramVerifier;
 import java.nio.file.Path;

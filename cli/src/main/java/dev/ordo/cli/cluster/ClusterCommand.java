@@ -3,7 +3,7 @@ package dev.ordo.cli.cluster;
 import com.google.common.base.Splitter;
 import dev.ordo.bench.EnvironmentPassword;
 import dev.ordo.cli.site.ArchiveOptions;
-import dev.ordo.recovery.Backup;
+import dev.ordo.recovery.backup.Backup;
 import dev.ordo.server.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Path;

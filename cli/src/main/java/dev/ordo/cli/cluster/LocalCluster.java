@@ -5,7 +5,7 @@ import com.google.common.base.Splitter;
 import com.sun.management.OperatingSystemMXBean;
 import dev.ordo.bench.Endpoint;
 import dev.ordo.log.StateFile;
-import dev.ordo.recovery.Backup;
+import dev.ordo.recovery.backup.Backup;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.PrivateFiles;
 import dev.ordo.server.config.Setting;

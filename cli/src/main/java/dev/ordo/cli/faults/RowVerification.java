@@ -2,8 +2,8 @@ package dev.ordo.cli.faults;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.ordo.cli.cluster.LocalCluster;
-import dev.ordo.recovery.VerificationReport;
-import dev.ordo.recovery.VerificationReport.Verdict;
+import dev.ordo.recovery.verification.VerificationReport;
+import dev.ordo.recovery.verification.VerificationReport.Verdict;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;

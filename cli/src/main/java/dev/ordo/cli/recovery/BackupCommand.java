@@ -1,8 +1,8 @@
 package dev.ordo.cli.recovery;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.ordo.recovery.Backup;
-import dev.ordo.recovery.OfflineSite;
+import dev.ordo.recovery.backup.Backup;
+import dev.ordo.recovery.startup.OfflineSite;
 import dev.ordo.server.config.SiteConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package dev.ordo.cli.recovery;
 
 import com.google.common.io.MoreFiles;
 import dev.ordo.bench.EnvironmentPassword;
-import dev.ordo.recovery.Backup;
-import dev.ordo.recovery.BulkImport;
+import dev.ordo.recovery.backup.Backup;
+import dev.ordo.recovery.bulkimport.BulkImport;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.DateOrder;

@@ -2,7 +2,7 @@ package dev.ordo.cli.recovery;
 
 import dev.ordo.cli.site.ArchiveOptions;
 import dev.ordo.cli.site.NewClusterOptions;
-import dev.ordo.recovery.Backup;
+import dev.ordo.recovery.backup.Backup;
 import dev.ordo.server.config.ClusterInitializer;
 import java.io.IOException;
 import java.io.PrintWriter;

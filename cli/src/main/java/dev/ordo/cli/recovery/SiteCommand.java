@@ -1,8 +1,8 @@
 package dev.ordo.cli.recovery;
 
 import dev.ordo.bench.EnvironmentPassword;
-import dev.ordo.recovery.OfflineSite;
 import dev.ordo.recovery.PasswordReset;
+import dev.ordo.recovery.startup.OfflineSite;
 import dev.ordo.server.config.CertificateRotation;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.SiteAddress;

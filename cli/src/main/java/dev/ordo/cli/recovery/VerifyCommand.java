@@ -1,10 +1,10 @@
 package dev.ordo.cli.recovery;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.ordo.recovery.Backup;
-import dev.ordo.recovery.VerificationReport;
-import dev.ordo.recovery.VerificationReport.SiteResult;
-import dev.ordo.recovery.VerificationReport.Verdict;
+import dev.ordo.recovery.backup.Backup;
+import dev.ordo.recovery.verification.VerificationReport;
+import dev.ordo.recovery.verification.VerificationReport.SiteResult;
+import dev.ordo.recovery.verification.VerificationReport.Verdict;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

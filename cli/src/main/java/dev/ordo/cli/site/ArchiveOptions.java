@@ -4,7 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.ordo.archive.PointInTimeRecovery;
 import dev.ordo.archive.RecoveryTarget;
-import dev.ordo.recovery.Backup;
+import dev.ordo.recovery.backup.Backup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

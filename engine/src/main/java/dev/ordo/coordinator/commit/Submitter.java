@@ -1,6 +1,6 @@
 package dev.ordo.coordinator.commit;
 
-import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.Timeouts;

@@ -1,6 +1,6 @@
 package dev.ordo.coordinator.contention;
 
-import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.statemachine.Hashes;
 import dev.ordo.statemachine.TableWatches;

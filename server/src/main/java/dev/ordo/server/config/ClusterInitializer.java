@@ -1,7 +1,7 @@
 package dev.ordo.server.config;
 
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.OrderState;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.StoreOptions;

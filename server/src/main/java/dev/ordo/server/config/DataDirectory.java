@@ -1,7 +1,7 @@
 package dev.ordo.server.config;
 
-import dev.ordo.broadcast.OrderState;
-import dev.ordo.broadcast.Vote;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.log.Vote;
 import dev.ordo.log.CorruptionException;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;

@@ -2,8 +2,8 @@ package dev.ordo.server.config;
 
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Ordering;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.message.Ordering;
 import dev.ordo.statemachine.ReplicaTable;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;

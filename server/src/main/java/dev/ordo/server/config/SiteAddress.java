@@ -2,7 +2,7 @@ package dev.ordo.server.config;
 
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
-import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.statemachine.ReplicaTable;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package dev.ordo.server.status;
 
-import dev.ordo.broadcast.BroadcastStatus;
+import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.pgwire.PgServerStatistics;
 import dev.ordo.storage.StoreStatistics;
 import dev.ordo.transaction.EngineStatistics;

@@ -1,6 +1,6 @@
 package dev.ordo.server.status;
 
-import dev.ordo.broadcast.BroadcastStatus;
+import dev.ordo.broadcast.site.BroadcastStatus;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;

@@ -1,7 +1,7 @@
 package dev.ordo.server.status;
 
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.View;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.View;
 import dev.ordo.server.config.SiteAddress;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -1,4 +1,0 @@
-package dev.ordo.broadcast;
-
-/** The entry that starts a site's incarnation. No payload of an earlier incarnation of the site follows it. */
-public record Rejoin(int siteId, long incarnation) implements Entry.Body {}

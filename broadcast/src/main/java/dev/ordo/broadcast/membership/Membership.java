@@ -1,0 +1,162 @@
+package dev.ordo.broadcast.membership;
+
+import dev.ordo.broadcast.election.Election;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.entry.Rejoin;
+import dev.ordo.broadcast.entry.SiteSet;
+import dev.ordo.broadcast.entry.View;
+import dev.ordo.broadcast.link.Peer;
+import dev.ordo.broadcast.link.Peers;
+import dev.ordo.broadcast.log.ReplicatedLog;
+import dev.ordo.broadcast.message.Message.RejoinRequest;
+import dev.ordo.broadcast.order.Sequencer;
+import dev.ordo.broadcast.site.BroadcastStatus;
+import dev.ordo.broadcast.site.LocalSite;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries that the sequencer creates about sites: views, rejoins and configurations.
+ *
+ * <p>A configuration changes at most one voter, and is appended only when the previous one and an entry of the current
+ * view are stable. Any majority of it then intersects any majority of a configuration that is still in use.
+ */
+public final class Membership {
+    /** How many failure timeouts lie between two views for the payloads of a non-member that keeps sending. */
+    private static final int NON_MEMBER_TIMEOUTS = 12;
+
+    private final LocalSite site;
+    private final Peers peers;
+    private final ReplicatedLog log;
+    private final Election election;
+    private final Sequencer sequencer;
+    private final Placement placement;
+    private long memberSet;
+    private long membersUnchangedNanos;
+    private long viewEntryNanos;
+
+    /** By site id: the counter of its last payload before the latest {@link View} entry. */
+    private final long[] viewEntryCounters = new long[Configuration.MAX_SITE_ID + 1];
+
+    private @Nullable Configuration forcedConfiguration;
+
+    public Membership(
+            LocalSite site,
+            Peers peers,
+            ReplicatedLog log,
+            Election election,
+            Sequencer sequencer,
+            Placement placement) {
+        this.site = site;
+        this.peers = peers;
+        this.log = log;
+        this.election = election;
+        this.sequencer = sequencer;
+        this.placement = placement;
+    }
+
+    public void startView() {
+        recordViewEntry(findMembers());
+        sequencer.startView(SiteSet.toList(memberSet), election.getReason());
+        if (election.getReason() == View.Reason.FORCED && forcedConfiguration != null) {
+            sequencer.order(forcedConfiguration);
+        }
+        forcedConfiguration = null;
+    }
+
+    public void forceConfiguration(Set<Integer> survivorSiteIds) {
+        Configuration configuration = log.getConfiguration();
+        List<Configuration.Site> sites = configuration.sites().stream()
+                .filter(member -> member.id() == site.id || survivorSiteIds.contains(member.id()))
+                .map(member -> new Configuration.Site(member.id(), member.id() == site.id, member.descriptor()))
+                .toList();
+        forcedConfiguration = new Configuration(configuration.version() + 1, sites);
+        election.forceCampaign();
+    }
+
+    public void handleRejoinRequest(int siteId, RejoinRequest request) {
+        if (sequencer.isOrdering()
+                && log.getLastState().getIncarnation(siteId) == request.previousIncarnation()
+                && request.incarnation() != request.previousIncarnation()
+                && log.getConfiguration().findSite(siteId).isPresent()) {
+            sequencer.order(new Rejoin(siteId, request.incarnation()));
+        }
+    }
+
+    /** Orders an operator's change, unless it is outdated or would leave no working majority. */
+    public void handleConfigurationRequest(Configuration configuration) {
+        long voterSet = configuration.getVoterSet();
+        if (!canChangeConfiguration()
+                || configuration.version() != log.getConfiguration().version() + 1
+                || (voterSet & ~log.getVoterSet()) != SiteSet.EMPTY
+                || Long.bitCount(log.getVoterSet() & ~voterSet) > 1
+                || !SiteSet.isMajority(peers.selectWithSelf(Peer::canAck), voterSet)) {
+            return;
+        }
+        if (SiteSet.contains(voterSet, site.id)) {
+            sequencer.order(configuration);
+        } else {
+            placement.handOver(View.Reason.REMOVED); // The proposer repeats its request to the successor.
+        }
+    }
+
+    public void runTimers() {
+        if (!sequencer.isOrdering()) {
+            return;
+        }
+        long currentMemberSet = findMembers();
+        if (currentMemberSet == memberSet && !hasOrderedNonMemberPayload()) {
+            membersUnchangedNanos = site.getNowNanos();
+        } else if (!site.isRecent(membersUnchangedNanos)) {
+            recordViewEntry(currentMemberSet);
+            membersUnchangedNanos = site.getNowNanos();
+            sequencer.order(
+                    new View(election.getView(), site.id, SiteSet.toList(memberSet), View.Reason.MEMBERS_CHANGED));
+        }
+        promoteSite();
+    }
+
+    private void recordViewEntry(long nextMemberSet) {
+        memberSet = nextMemberSet;
+        viewEntryNanos = site.getNowNanos();
+        Arrays.setAll(viewEntryCounters, log.getLastState()::getCounter);
+    }
+
+    /** Only a {@link View} entry releases what a non-member's payload has acquired, such as an advisory lock. */
+    private boolean hasOrderedNonMemberPayload() {
+        boolean isOverdue = site.getNanosSince(viewEntryNanos) >= NON_MEMBER_TIMEOUTS * site.failureTimeoutNanos;
+        return peers.select(peer -> !SiteSet.contains(memberSet, peer.id)
+                        && (isOverdue || !peer.isAlive())
+                        && log.getLastState().getCounter(peer.id) != viewEntryCounters[peer.id])
+                != SiteSet.EMPTY;
+    }
+
+    private void promoteSite() {
+        for (Configuration.Site member : log.getConfiguration().sites()) {
+            if (!member.isVoter() && canChangeConfiguration() && hasCaughtUp(peers.get(member.id()))) {
+                Configuration.Site voter = new Configuration.Site(member.id(), true, member.descriptor());
+                sequencer.order(log.getConfiguration().replaceSite(voter));
+                return;
+            }
+        }
+    }
+
+    private boolean hasCaughtUp(Peer peer) {
+        return placement.isCurrent(peer) && peer.getStanding().participation() == BroadcastStatus.Participation.ACTIVE;
+    }
+
+    private boolean canChangeConfiguration() {
+        OrderState stableState = log.getStableState();
+        return sequencer.isOrdering()
+                && stableState.getView() == election.getView()
+                && stableState.getConfiguration().version()
+                        == log.getConfiguration().version();
+    }
+
+    private long findMembers() {
+        return peers.selectWithSelf(Peer::canAck) & log.getRecipientSet();
+    }
+}

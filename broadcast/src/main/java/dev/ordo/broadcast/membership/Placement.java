@@ -1,0 +1,199 @@
+package dev.ordo.broadcast.membership;
+
+import dev.ordo.broadcast.election.Election;
+import dev.ordo.broadcast.entry.SiteSet;
+import dev.ordo.broadcast.entry.View;
+import dev.ordo.broadcast.link.PathDelays;
+import dev.ordo.broadcast.link.Peer;
+import dev.ordo.broadcast.link.Peers;
+import dev.ordo.broadcast.log.DiskQueue;
+import dev.ordo.broadcast.log.ReplicatedLog;
+import dev.ordo.broadcast.message.Channel;
+import dev.ordo.broadcast.message.Message.Handover;
+import dev.ordo.broadcast.message.Role;
+import dev.ordo.broadcast.order.Sequencer;
+import dev.ordo.broadcast.site.LocalSite;
+import org.jspecify.annotations.Nullable;
+
+/** Moves the sequencer role to the site that minimizes the worst commit latency, and away from a site that must stop. */
+public final class Placement {
+    /** A better site takes over after it has stayed better for this many failure timeouts. */
+    private static final int HYSTERESIS_TIMEOUTS = 25;
+
+    /** The least gain that justifies a handover, as a fraction of the failure timeout: 4 ms by default. */
+    private static final int MIN_GAIN_DIVISOR = 100;
+
+    private static final long NANOS_PER_MILLI = 1_000_000;
+
+    private final LocalSite site;
+    private final Peers peers;
+    private final ReplicatedLog log;
+    private final DiskQueue disk;
+    private final Election election;
+    private final Sequencer sequencer;
+    private long evaluatedNanos;
+    /** The cluster's stable seqno at the last evaluation, and at the one before it. */
+    private long sampledStableSeqno;
+
+    private long earlierStableSeqno;
+    private long advertisedCostMillis;
+    /** When this site was last the best sequencer, or was not the sequencer. */
+    private long wellPlacedNanos;
+
+    /** When no site last had clearly better links than this one, or this one was not the sequencer. */
+    private long wellConnectedNanos;
+
+    private long handoverNanos;
+
+    public Placement(
+            LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, Election election, Sequencer sequencer) {
+        this.site = site;
+        this.peers = peers;
+        this.log = log;
+        this.disk = disk;
+        this.election = election;
+        this.sequencer = sequencer;
+    }
+
+    /** Returns the round trip in a {@link dev.ordo.broadcast.message.SiteReport#roundTripMicros}, or {@code unknownNanos} if it has none. */
+    public static long estimateRoundTripNanos(long[] roundTripMicros, int siteId, long unknownNanos) {
+        return siteId < roundTripMicros.length && roundTripMicros[siteId] != 0
+                ? roundTripMicros[siteId] * 1000
+                : unknownNanos;
+    }
+
+    /** Returns the cost by which candidates are ranked. A site whose disk may be about to stall ranks last. */
+    public long getAdvertisedCostMillis() {
+        boolean isDiskSlow = disk.getOldestWriteAgeNanos() > site.failureTimeoutNanos / 2;
+        return advertisedCostMillis + (isDiskSlow ? 2 * site.failureTimeoutNanos / NANOS_PER_MILLI : 0);
+    }
+
+    /** Returns whether the peer acks the current view, and lags by no more than about a failure timeout. */
+    public boolean isCurrent(Peer peer) {
+        return peer.canAck() && peer.ack.view() == election.getView() && peer.ack.seqno() >= earlierStableSeqno;
+    }
+
+    /**
+     * Returns whether this site is catching up, which takes its CPU, while a current peer could be the sequencer. Sites defer
+     * only to a higher applied seqno, so one always remains eligible.
+     */
+    boolean defersToCurrentPeer(long appliedSeqno) {
+        return appliedSeqno < earlierStableSeqno
+                && election.getRole() == Role.FOLLOWER
+                && election.hasWellConnectedPeer(earlierStableSeqno);
+    }
+
+    /** Returns whether the last evaluation found no clearly better sequencer. */
+    public boolean isWellPlaced() {
+        return wellPlacedNanos >= evaluatedNanos;
+    }
+
+    public void runTimers(boolean isShuttingDown) {
+        if (isShuttingDown) {
+            handOver(View.Reason.SHUTDOWN);
+        } else if (disk.isStalled()) {
+            handOver(View.Reason.DISK_STALLED);
+        }
+        if (election.getRole() != Role.SEQUENCER
+                || election.hasSufficientLinks()
+                || !election.hasWellConnectedPeer()
+                || election.isCongested()) {
+            wellConnectedNanos = site.getNowNanos();
+        } else if (!site.isRecent(wellConnectedNanos)) {
+            handOver(View.Reason.PLACEMENT);
+        }
+        if (election.getRole() != Role.SEQUENCER) {
+            wellPlacedNanos = site.getNowNanos();
+        }
+        if (!site.isRecent(evaluatedNanos)) {
+            evaluatedNanos = site.getNowNanos();
+            earlierStableSeqno = sampledStableSeqno;
+            sampledStableSeqno = Math.max(log.getStableSeqno(), peers.getHighestStableSeqno());
+            evaluate();
+        }
+    }
+
+    /** Asks the best other site to take over. Ordering resumes if it fails to. */
+    void handOver(View.Reason reason) {
+        long retryNanos = (reason == View.Reason.SHUTDOWN ? 1 : 3) * site.failureTimeoutNanos;
+        if (!sequencer.isOrdering() || site.getNanosSince(handoverNanos) < retryNanos) {
+            return;
+        }
+        // Except for a move to a better site, the successor has to do without this site's acks.
+        Peer successor = findSuccessor(reason == View.Reason.PLACEMENT ? 0 : site.id);
+        if (successor != null) {
+            handoverNanos = site.getNowNanos();
+            sequencer.pause(site.failureTimeoutNanos);
+            peers.send(successor, Channel.CONTROL, new Handover(log.getLastPosition(), reason));
+        }
+    }
+
+    private void evaluate() {
+        if (!hearsSequencer()) {
+            return; // All sites must rank the candidates by the same costs, so none changes during an election.
+        }
+        long minGainNanos = site.failureTimeoutNanos / MIN_GAIN_DIVISOR;
+        long failoverCostNanos = computeCostNanos(site.id, election.getSequencerId());
+        if (Math.abs(failoverCostNanos - advertisedCostMillis * NANOS_PER_MILLI) > minGainNanos / 2) {
+            advertisedCostMillis = failoverCostNanos / NANOS_PER_MILLI;
+        }
+        Peer successor = sequencer.isOrdering() ? findSuccessor(0) : null;
+        long costNanos = computeCostNanos(site.id, 0);
+        if (successor == null
+                || site.isCongested()
+                || computeCostNanos(successor.id, 0) > costNanos - Math.max(minGainNanos, costNanos / 32)) {
+            wellPlacedNanos = site.getNowNanos();
+        } else if (site.getNanosSince(wellPlacedNanos) >= HYSTERESIS_TIMEOUTS * site.failureTimeoutNanos) {
+            wellPlacedNanos = site.getNowNanos();
+            handOver(View.Reason.PLACEMENT);
+        }
+    }
+
+    private boolean hearsSequencer() {
+        int sequencerId = election.getSequencerId();
+        return sequencerId == site.id
+                || (sequencerId != 0
+                        && site.getNanosSince(peers.get(sequencerId).heardNanos)
+                                < 2 * site.settings.getHeartbeatIntervalNanos());
+    }
+
+    private @Nullable Peer findSuccessor(int absentSiteId) {
+        Peer successor = null;
+        long bestCostNanos = Long.MAX_VALUE;
+        for (Peer peer : peers.getAll()) {
+            if (SiteSet.contains(log.getVoterSet(), peer.id)
+                    && peer.getStanding().isEligible()
+                    && isCurrent(peer)) {
+                long costNanos = computeCostNanos(peer.id, absentSiteId);
+                if (costNanos < bestCostNanos) {
+                    bestCostNanos = costNanos;
+                    successor = peer;
+                }
+            }
+        }
+        return successor;
+    }
+
+    /**
+     * Returns the worst origin's commit latency under this sequencer: the delay to the sequencer, and from there through
+     * a majority back to the origin. A tenth of the mean is added to break ties.
+     *
+     * @param absentSiteId a site to leave out, or 0
+     */
+    private long computeCostNanos(int sequencerId, int absentSiteId) {
+        long memberSet = peers.selectWithSelf(Peer::canAck) & log.getRecipientSet() & ~SiteSet.of(absentSiteId);
+        PathDelays delays = new PathDelays(site, peers, memberSet, log.getVoterSet());
+        if (!delays.hasQuorum()) {
+            return site.failureTimeoutNanos;
+        }
+        long worstNanos = 0;
+        long totalNanos = 0;
+        for (int originId : SiteSet.toList(memberSet)) {
+            long latencyNanos = delays.estimateDelayNanos(originId, sequencerId)
+                    + delays.estimateStabilityNanos(sequencerId, originId);
+            worstNanos = Math.max(worstNanos, latencyNanos);
+            totalNanos += latencyNanos;
+        }
+        return worstNanos + totalNanos / Long.bitCount(memberSet) / 10;
+    }
+}

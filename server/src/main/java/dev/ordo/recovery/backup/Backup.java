@@ -1,0 +1,208 @@
+package dev.ordo.recovery.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.coordinator.admission.CpuPacer;
+import dev.ordo.log.StateFile;
+import dev.ordo.recovery.Recovery;
+import dev.ordo.recovery.files.CheckpointFile;
+import dev.ordo.recovery.files.Lineage;
+import dev.ordo.recovery.files.StoreDirectories;
+import dev.ordo.server.config.ClusterInitializer;
+import dev.ordo.server.config.PrivateFiles;
+import dev.ordo.statemachine.StateMachine;
+import dev.ordo.storage.RocksStore;
+import dev.ordo.storage.StorageException;
+import dev.ordo.storage.StoreFiles;
+import dev.ordo.storage.ThreadPriority;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
+
+/**
+ * A directory with the whole state at one seqno: a checkpoint in {@code store}, and {@code backup.json}, which lists its
+ * files. The manifest is written last, so a directory without one is not a backup.
+ */
+public final class Backup {
+    private static final int FORMAT_VERSION = 1;
+    private static final String MANIFEST_FILE = "backup.json";
+    private static final String STORE_DIRECTORY = "store";
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** Writes a store into a directory that does not exist yet. */
+    public interface StoreCreator {
+        void createStore(Path storeDirectory) throws IOException;
+    }
+
+    /** What a user is told about a backup. */
+    public record Summary(String directory, long seqno, String createdAt, long sizeBytes) {
+        public String format() {
+            return "the backup %s: seqno %d, taken at %s, %d bytes".formatted(directory, seqno, createdAt, sizeBytes);
+        }
+    }
+
+    record Manifest(int formatVersion, long seqno, String createdAt, List<CheckpointFile> files) {}
+
+    private final Path directory;
+    private final Manifest manifest;
+
+    private Backup(Path directory, Manifest manifest) {
+        this.directory = directory;
+        this.manifest = manifest;
+    }
+
+    /** Creates a backup in the new {@code directory}, and verifies it on {@code threadCount} threads. Leaves nothing behind if that fails. */
+    public static Backup create(Path directory, int threadCount, StoreCreator creator) throws IOException {
+        PrivateFiles.createDirectories(directory.toAbsolutePath().resolveSibling("."));
+        try {
+            Files.createDirectory(directory);
+        } catch (FileAlreadyExistsException e) {
+            throw new IOException("directory=%s already exists; choose another name".formatted(directory), e);
+        }
+        try {
+            Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+            Path store = directory.resolve(STORE_DIRECTORY);
+            creator.createStore(store);
+            Backup backup = new Backup(directory, describeStore(store));
+            if (backup.manifest.seqno() == 0) {
+                throw new IOException("the site has no rows yet; back up another site");
+            }
+            backup.verifyFiles(threadCount);
+            backup.writeManifest();
+            return backup;
+        } catch (IOException | RuntimeException e) {
+            StoreDirectories.deleteRecursively(directory);
+            throw e;
+        }
+    }
+
+    /** Makes the closed store a backup in the new {@code directory}, unverified. One that does not open gets no manifest. */
+    public static void moveStoreInto(Path directory, Path store) throws IOException {
+        PrivateFiles.createDirectories(directory);
+        Lineage.clearOrigin(store);
+        try {
+            new Backup(directory, describeStore(store)).writeManifest();
+        } catch (StorageException _) {
+            StateFile.syncPath(directory.resolveSibling("."));
+        }
+        StoreDirectories.moveDurably(store, directory.resolve(STORE_DIRECTORY));
+    }
+
+    private static Manifest describeStore(Path store) throws IOException {
+        return new Manifest(
+                FORMAT_VERSION,
+                StoreFiles.readSeqno(store),
+                Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(),
+                CheckpointFile.describeDirectory(store));
+    }
+
+    private void writeManifest() throws IOException {
+        Path manifestFile = directory.resolve(MANIFEST_FILE);
+        Files.write(manifestFile, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(manifest));
+        StateFile.syncPath(manifestFile);
+        StateFile.syncPath(directory);
+        StateFile.syncPath(directory.toAbsolutePath().resolveSibling("."));
+    }
+
+    /** Reads the manifest in {@code directory}, and checks every byte of the backup against its checksums. */
+    public static Backup openVerified(Path directory) throws IOException {
+        Path manifestFile = directory.resolve(MANIFEST_FILE);
+        if (!Files.isRegularFile(manifestFile)) {
+            throw new IOException(
+                    "directory=%s is not a complete backup: it has no %s".formatted(directory, MANIFEST_FILE));
+        }
+        JsonNode content = JSON.readTree(manifestFile.toFile());
+        if (content.path("formatVersion").asInt() != FORMAT_VERSION) {
+            throw new IOException("%s has formatVersion=%s, but this release reads formatVersion=%d"
+                    .formatted(manifestFile, content.path("formatVersion"), FORMAT_VERSION));
+        }
+        Backup backup = new Backup(directory, JSON.treeToValue(content, Manifest.class));
+        backup.verifyFiles(Runtime.getRuntime().availableProcessors());
+        return backup;
+    }
+
+    public OrderState readOrderState() {
+        return Recovery.readStoredOrderState(directory.resolve(STORE_DIRECTORY));
+    }
+
+    public Summary getSummary() {
+        return new Summary(
+                directory.toAbsolutePath().normalize().toString(),
+                manifest.seqno(),
+                manifest.createdAt(),
+                CheckpointFile.sumSizes(manifest.files()));
+    }
+
+    /** Returns what gives each site of a new cluster this backup's rows, users and passwords. */
+    public ClusterInitializer.StoreFounder createFounder(boolean useHardLinks) {
+        Instant restoreTime = Instant.now();
+        return (storeDirectory, membership) -> {
+            copyStore(storeDirectory, useHardLinks);
+            try (RocksStore store = RocksStore.openOffline(storeDirectory, StoreFiles.OFFLINE_OPTIONS)) {
+                StateMachine.refoundState(store, membership, restoreTime);
+                store.advanceDurableLogSeqno(store.getPublishedSeqno());
+            }
+            return Recovery.readStoredOrderState(storeDirectory);
+        };
+    }
+
+    /**
+     * Makes the new {@code storeDirectory} a store with this backup's state.
+     *
+     * @param useHardLinks whether to share the immutable table files instead of copying them, which requires one file
+     *     system
+     */
+    public void copyStore(Path storeDirectory, boolean useHardLinks) throws IOException {
+        Files.createDirectory(storeDirectory);
+        for (CheckpointFile file : manifest.files()) {
+            Path target = storeDirectory.resolve(file.name());
+            if (useHardLinks && StoreFiles.isTableFile(file.name())) {
+                Files.createLink(target, getPath(file));
+            } else {
+                StateFile.syncPath(Files.copy(getPath(file), target));
+            }
+        }
+        StateFile.syncPath(storeDirectory);
+    }
+
+    private void verifyFiles(int threadCount) throws IOException {
+        ThreadFactory factory = ThreadPriority.createBackgroundFactory("ordo-backup");
+        try (ExecutorService executor =
+                Executors.newFixedThreadPool(threadCount, task -> factory.newThread(() -> CpuPacer.runPaced(task)))) {
+            List<Future<CheckpointFile>> checks = manifest.files().stream()
+                    .map(file -> executor.submit(() -> {
+                        file.verifyCopy(getPath(file));
+                        CpuPacer.paceCurrentTask();
+                        return file;
+                    }))
+                    .toList();
+            for (Future<CheckpointFile> check : checks) {
+                Uninterruptibles.getUninterruptibly(check);
+            }
+            long seqno = StoreFiles.readSeqno(directory.resolve(STORE_DIRECTORY));
+            if (seqno != manifest.seqno()) {
+                throw new IOException("the backup in directory=%s has seqno=%d, but its manifest has seqno=%d"
+                        .formatted(directory, seqno, manifest.seqno()));
+            }
+        } catch (ExecutionException e) {
+            throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
+        }
+    }
+
+    private Path getPath(CheckpointFile file) {
+        return directory.resolve(STORE_DIRECTORY).resolve(file.name());
+    }
+}

@@ -1,0 +1,68 @@
+package dev.ordo.recovery.bulkimport;
+
+import com.google.common.collect.Iterables;
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.NameRewriter;
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.SequenceStore;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An imported column whose default is a sequence. A schema has no sequence positions, so the values determine it. */
+final class SerialColumn {
+    private final int valueIndex;
+    private final Sequence sequence;
+    private @Nullable Long lastValue;
+
+    private SerialColumn(int valueIndex, Sequence sequence) {
+        this.valueIndex = valueIndex;
+        this.sequence = sequence;
+    }
+
+    /** Returns those of the importedColumns of table whose default is a plain call of nextval. */
+    static List<SerialColumn> listColumns(Catalog catalog, Table table, List<ResultColumn> importedColumns) {
+        List<SerialColumn> columns = new ArrayList<>();
+        for (int index = 0; index < importedColumns.size(); index++) {
+            SourceExpression source =
+                    table.getColumn(importedColumns.get(index).columnId()).defaultValue();
+            if (source != null
+                    && source.expression() instanceof Expression.FunctionCall call
+                    && call.name().name().equals("nextval")) {
+                for (Sequence sequence :
+                        Iterables.filter(NameRewriter.findReferences(catalog, source), Sequence.class)) {
+                    columns.add(new SerialColumn(index, sequence));
+                }
+            }
+        }
+        return columns;
+    }
+
+    void observeRow(@Nullable Object[] values) {
+        if (values[valueIndex] instanceof Long value
+                && value >= sequence.minValue()
+                && value <= sequence.maxValue()
+                && (lastValue == null || isAtOrAfter(value, lastValue))) {
+            lastValue = value;
+        }
+    }
+
+    /** Makes the sequence continue after the observed values, unless it is past them. */
+    void advanceSequence(KeyValueTransaction transaction) {
+        if (lastValue != null
+                && isAtOrAfter(
+                        lastValue,
+                        SequenceStore.readCounter(transaction, sequence).lastValue())) {
+            SequenceStore.writeCounter(transaction, sequence, new SequenceStore.Counter(lastValue, true));
+        }
+    }
+
+    private boolean isAtOrAfter(long value, long other) {
+        return sequence.increment() > 0 ? value >= other : value <= other;
+    }
+}

@@ -1,0 +1,84 @@
+package dev.ordo.recovery.startup;
+
+import dev.ordo.log.StateFile;
+import dev.ordo.recovery.backup.Backup;
+import dev.ordo.recovery.files.CheckpointFile;
+import dev.ordo.recovery.files.Lineage;
+import dev.ordo.recovery.files.LogReplay;
+import dev.ordo.recovery.files.StoreDirectories;
+import dev.ordo.server.config.DataDirectory;
+import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.storage.RocksStore;
+import dev.ordo.storage.StoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Operations on the store of a stopped site. Each holds the data directory's lock. */
+public final class OfflineSite {
+    private OfflineSite() {}
+
+    /** Ends the store's quarantine, so that the site starts on its own rows. */
+    public static void keepStore(SiteConfiguration configuration) throws IOException {
+        StoreDirectories directories = findStore(configuration);
+        try (DataDirectory directory = DataDirectory.open(configuration)) {
+            directories.finishPendingQuarantine();
+            RocksStore.acceptForeignWrites(directories.getStore());
+            directories.discardLogOfLaterCheckpoint(directory.getLogDirectory());
+            new QuarantinedLog(directories).restoreEntries();
+            if (Files.exists(directories.getReceived())) {
+                StoreDirectories.moveDurably(directories.getReceived(), directories.getIncoming());
+            }
+            directories.releaseQuarantine();
+        }
+    }
+
+    /** Writes a backup of all commits that the site holds to the new {@code outputDirectory}. */
+    public static Backup createBackup(SiteConfiguration configuration, Path outputDirectory) throws IOException {
+        return createBackup(configuration, outputDirectory, false);
+    }
+
+    /** With isStale, it takes the stored rows without the log. It writes nothing to the store's disk. */
+    public static Backup createBackup(SiteConfiguration configuration, Path outputDirectory, boolean isStale)
+            throws IOException {
+        Path store = findStore(configuration).getStore();
+        try (DataDirectory directory = DataDirectory.open(configuration)) {
+            if (!isStale && Files.exists(directory.getUnflushedMarker())) {
+                throw new IOException(
+                        "the replica has crashed or could not flush its rows, and has no log of its last commits. Back up a site, or use --stale for the stored rows alone");
+            }
+            return Backup.create(outputDirectory, Runtime.getRuntime().availableProcessors(), copy -> {
+                Files.createDirectory(copy);
+                for (Path file : CheckpointFile.listDirectory(store)) {
+                    StateFile.syncPath(Files.copy(file, copy.resolve(file.getFileName())));
+                }
+                Lineage.clearOrigin(copy);
+                // Opening the copy deletes the table files that a crash has left unfinished.
+                if (isStale || configuration.getLocalSite().isReplica()) {
+                    RocksStore.open(copy, StoreFiles.OFFLINE_OPTIONS).close();
+                } else {
+                    applyLog(directory, copy);
+                }
+                StateFile.syncPath(copy);
+            });
+        }
+    }
+
+    private static void applyLog(DataDirectory directory, Path storeDirectory) throws IOException {
+        try {
+            Path logDirectory = new QuarantinedLog(new StoreDirectories(directory.getPath())).selectLogDirectory();
+            LogReplay.applyLog(directory.getPath(), logDirectory, storeDirectory);
+        } catch (IOException e) {
+            throw new IOException(
+                    e.getMessage() + ". Back up another site, or use --stale for the stored rows alone", e);
+        }
+    }
+
+    private static StoreDirectories findStore(SiteConfiguration configuration) throws IOException {
+        StoreDirectories directories = new StoreDirectories(configuration.getDataDirectory());
+        if (!Files.exists(directories.getStore())) {
+            throw new IOException("the site has no store in directory=" + directories.getStore());
+        }
+        return directories;
+    }
+}

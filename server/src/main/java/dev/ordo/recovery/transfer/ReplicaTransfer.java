@@ -1,0 +1,127 @@
+package dev.ordo.recovery.transfer;
+
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.recovery.files.StoreDirectories;
+import dev.ordo.server.config.Setting;
+import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.transport.BulkTransport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a site's checkpoint to a replica, and then restarts the replica, which installs it. */
+public final class ReplicaTransfer implements AutoCloseable {
+    private final StoreDirectories directories;
+    private final Consumer<String> restartRequester;
+    private final Supplier<@Nullable OrderState> appliedState;
+    private final Joiner joiner;
+
+    /** Each round of attempts tries the sites of donorIds in order. */
+    public ReplicaTransfer(
+            SiteConfiguration configuration,
+            BulkTransport transport,
+            Supplier<List<Integer>> donorIds,
+            Supplier<@Nullable OrderState> appliedState,
+            Consumer<String> restartRequester) {
+        this.appliedState = appliedState;
+        this.directories = new StoreDirectories(configuration.getDataDirectory());
+        this.restartRequester = restartRequester;
+        TransferSettings settings = TransferSettings.createDefault(configuration.get(Setting.TRANSFER_RATE));
+        this.joiner = new Joiner(
+                new Host(donorIds, settings.retryDelay()),
+                transport,
+                directories,
+                settings,
+                directory -> Files.getFileStore(directory).getUsableSpace());
+    }
+
+    /** Returns at once. */
+    public void start(String reason) {
+        joiner.requireTransfer(reason);
+    }
+
+    public boolean isRunning() {
+        return joiner.getProgress() != null;
+    }
+
+    /** Restarts the replica without its rows, which are wrong. The sites hold everything that they held. */
+    public void discardStore(String reason) {
+        try {
+            directories.markStoreForDeletion();
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot mark the store as wrong", exception);
+        }
+        restartRequester.accept("the replica discards its rows: " + reason);
+    }
+
+    /** Restarts the replica without its rows, and keeps them: they may hold commits that the sites have lost. */
+    public void quarantineStore(String reason) {
+        try {
+            directories.quarantineStore(reason);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot put the store in quarantine", exception);
+        }
+        restartRequester.accept(reason);
+    }
+
+    @Override
+    public void close() {
+        joiner.close();
+    }
+
+    private final class Host implements JoinerHost {
+        private final Supplier<List<Integer>> donorIds;
+        private final Duration retryDelay;
+        private final Queue<Integer> untriedIds = new ArrayDeque<>();
+        private long nextRoundNanos = System.nanoTime();
+
+        Host(Supplier<List<Integer>> donorIds, Duration retryDelay) {
+            this.donorIds = donorIds;
+            this.retryDelay = retryDelay;
+        }
+
+        @Override
+        public Optional<Integer> selectDonor() {
+            if (untriedIds.isEmpty() && System.nanoTime() - nextRoundNanos >= 0) {
+                untriedIds.addAll(donorIds.get());
+            }
+            return Optional.ofNullable(untriedIds.poll());
+        }
+
+        /** Without the forced view's entry, nothing shows where the two histories part. */
+        @Override
+        public void protectLostCommits(OrderState checkpoint) throws IOException {
+            OrderState applied = appliedState.get();
+            if (applied != null
+                    && Entry.getGeneration(applied.getView()) != Entry.getGeneration(checkpoint.getView())) {
+                directories.quarantineStore(
+                        "a forced recovery may have lost commits that this replica has applied, up to seqno="
+                                + applied.getSeqno());
+            }
+        }
+
+        @Override
+        public boolean isStoreDispensable() {
+            return true;
+        }
+
+        @Override
+        public void recordFailure(int donorId) {
+            nextRoundNanos = System.nanoTime() + retryDelay.toNanos();
+        }
+
+        @Override
+        public void requestRestart(String reason) {
+            restartRequester.accept(reason);
+        }
+    }
+}
