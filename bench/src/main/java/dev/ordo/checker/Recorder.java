@@ -81,6 +81,7 @@ public final class Recorder implements AutoCloseable {
         for (int index = 0; index < settings.roamingClientCount(); index++) {
             workers.add(new RoamingWorker(recording, settings.endpoints(), settings.siteIds()));
         }
+        workers.add(new ResolvingWorker(recording, settings.endpoints(), settings.siteIds()));
         try {
             Parallel.callAll(settings.endpoints().size(), connectTasks);
         } catch (SQLException exception) {

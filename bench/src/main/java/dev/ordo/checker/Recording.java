@@ -6,6 +6,8 @@ import dev.ordo.checker.Step.Kind;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -15,6 +17,9 @@ final class Recording implements Closeable {
     private static final long KEY_PERIOD_MICROS = 3_000_000;
 
     private static final int KEYS_PER_PERIOD = 1_000_000;
+
+    /** The ids that errors with an unknown outcome have reported, and that are not resolved yet. */
+    final Queue<String> generatedRequestIds = new ConcurrentLinkedQueue<>();
 
     private final AtomicLong lastId;
     private final AttemptWriter writer;

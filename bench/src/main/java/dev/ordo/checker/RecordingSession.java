@@ -13,12 +13,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A client's connection to one site, which runs attempts and records them. It reconnects when it needs to. */
 final class RecordingSession implements AutoCloseable {
     private static final String TIMEOUT_PARAMETERS = "connectTimeout=10&socketTimeout=10";
+    private static final Pattern REPORTED_REQUEST_ID = Pattern.compile("request_id=(\\S+)");
 
     private interface Call {
         void run() throws SQLException;
@@ -56,6 +59,9 @@ final class RecordingSession implements AutoCloseable {
             } else {
                 isCommitSent = true;
                 String sql = steps.stream().map(step -> step.kind().sql).collect(Collectors.joining("; "));
+                if (attempt.requestId != null) {
+                    sql = formatRequestIdSetting(attempt.requestId) + "; " + sql;
+                }
                 executeSteps(attempt, attempt.style == Style.PIPELINED ? "BEGIN; " + sql + "; COMMIT" : sql, steps);
             }
         });
@@ -159,6 +165,11 @@ final class RecordingSession implements AutoCloseable {
                 .lines()
                 .findFirst()
                 .orElse("");
+        Matcher reportedId = REPORTED_REQUEST_ID.matcher(String.valueOf(exception.getMessage()));
+        if (attempt.requestId == null && reportedId.find()) {
+            attempt.requestId = reportedId.group(1);
+            recording.generatedRequestIds.add(attempt.requestId);
+        }
         boolean isDefinite = SqlStates.isDefiniteAbort(sqlState);
         attempt.outcome = attempt.isUpdate && isCommitSent && !isDefinite ? Outcome.UNKNOWN : Outcome.ABORTED;
         if (!isDefinite || connection == null) {
@@ -172,10 +183,7 @@ final class RecordingSession implements AutoCloseable {
             } else if (attempt.style == Style.PIPELINED) {
                 executeSql("ROLLBACK");
             }
-            if (attempt.requestId != null) {
-                // A refusal may come before the transaction has consumed the id.
-                executeSql("RESET ordo.request_id");
-            }
+
         } catch (SQLException _) {
             close();
         }
@@ -202,13 +210,18 @@ final class RecordingSession implements AutoCloseable {
             executeSql("SET ordo.min_seqno = " + requiredSeqno);
             minSeqno = requiredSeqno;
         }
-        if (attempt.requestId != null) {
-            executeSql("SET ordo.request_id = '%s'".formatted(attempt.requestId));
-        }
+    }
+
+    private static String formatRequestIdSetting(String requestId) {
+        return "SET LOCAL ordo.request_id = '%s'".formatted(requestId);
     }
 
     private void executeInteractively(Attempt attempt, List<Step> steps, Call beforeCommit) throws SQLException {
         open().setAutoCommit(false);
+        String requestId = attempt.requestId;
+        if (requestId != null) {
+            measureWait(attempt, () -> executeSql(formatRequestIdSetting(requestId)));
+        }
         for (Step step : steps) {
             executeSteps(attempt, step.kind().sql, List.of(step));
         }
