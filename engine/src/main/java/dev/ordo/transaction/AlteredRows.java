@@ -3,7 +3,7 @@ package dev.ordo.transaction;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.VersionedValue;

@@ -9,7 +9,7 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.CapturedRewrites.Marker;
 import dev.ordo.statemachine.TableWatches;

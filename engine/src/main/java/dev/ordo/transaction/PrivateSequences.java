@@ -12,7 +12,7 @@ import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.ForwardingTransaction;
+import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.CapturedValues;

@@ -9,7 +9,7 @@ import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.catalog.RewriteMarker;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.type.EnumLabel;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.CapturedTables;

@@ -6,7 +6,7 @@ import com.google.common.primitives.Bytes;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;

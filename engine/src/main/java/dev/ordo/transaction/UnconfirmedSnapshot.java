@@ -3,7 +3,7 @@ package dev.ordo.transaction;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;

@@ -11,7 +11,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
 import java.util.ArrayDeque;

@@ -3,7 +3,7 @@ package dev.ordo.transaction;
 import dev.ordo.sql.PlannedExecution;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
-import dev.ordo.sql.executor.ForwardingTransaction;
+import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

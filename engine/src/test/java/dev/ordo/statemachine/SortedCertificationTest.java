@@ -3,7 +3,7 @@ package dev.ordo.statemachine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.storage.StoreWriter;
 import java.util.ArrayList;
 import java.util.List;

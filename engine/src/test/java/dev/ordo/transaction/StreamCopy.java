@@ -7,7 +7,7 @@ import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.KeyCodec;
-import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.StreamLog;
 import dev.ordo.statemachine.StreamRecord;

@@ -1,6 +1,6 @@
 package dev.ordo.sql;
 
-import dev.ordo.sql.executor.ForwardingTransaction;
+import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.nio.ByteBuffer;

@@ -13,7 +13,7 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.BufferedTransaction;

@@ -31,9 +31,9 @@ public interface Cursor extends AutoCloseable {
 
     /** A cursor that transforms the rows of another one, and closes it. */
     abstract class Forwarding implements Cursor {
-        final Cursor source;
+        public final Cursor source;
 
-        Forwarding(Cursor source) {
+        public Forwarding(Cursor source) {
             this.source = source;
         }
 
@@ -47,7 +47,7 @@ public interface Cursor extends AutoCloseable {
     abstract class Buffering extends Forwarding {
         private final MemoryAccount bufferMemory;
 
-        Buffering(Cursor source, MemoryAccount bufferMemory) {
+        public Buffering(Cursor source, MemoryAccount bufferMemory) {
             super(source);
             this.bufferMemory = bufferMemory;
         }
@@ -67,7 +67,7 @@ public interface Cursor extends AutoCloseable {
         private final @Nullable MemoryAccount memory;
 
         /** @param memory released on close */
-        Saved(Frame frame, int[] slots, Iterable<@Nullable Object[]> rows, @Nullable MemoryAccount memory) {
+        public Saved(Frame frame, int[] slots, Iterable<@Nullable Object[]> rows, @Nullable MemoryAccount memory) {
             this.frame = frame;
             this.slots = slots;
             this.rows = rows.iterator();

@@ -16,6 +16,8 @@ import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.operator.TableScan;
+import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.sql.replay.ValueCosts;
@@ -79,27 +81,24 @@ public final class Execution implements CatalogContext, ExecutionContext {
     private @Nullable AccessControl accessControl;
 
     /** The innermost adaptive operator or trial that is running. */
-    @Nullable
-    RowMonitor rowMonitor;
+    public @Nullable RowMonitor rowMonitor;
 
     /** The work that the innermost running statement does when it ends. */
-    @Nullable
-    StatementEvents events;
+    public @Nullable StatementEvents events;
 
     /** The number of trigger functions that are running. */
-    int triggerDepth;
+    public int triggerDepth;
 
     /** The root of the top-level plan, once it has started. */
-    @Nullable
-    Operator rootOperator;
+    public @Nullable Operator rootOperator;
 
-    boolean isOutermostScanTaken;
+    public boolean isOutermostScanTaken;
 
     /** Whether an index's own expressions are being evaluated, and not the body of a routine that they call. */
-    boolean isMaintainingIndex;
+    public boolean isMaintainingIndex;
 
-    /** Set by {@link #reportZoneHistoryRead}, for {@link OutdatedEntries}. */
-    boolean hasReadZoneHistory;
+    /** Set by {@link #reportZoneHistoryRead}, for {@link dev.ordo.sql.executor.table.OutdatedEntries}. */
+    public boolean hasReadZoneHistory;
 
     private @Nullable Set<Integer> repairedIndexOids;
 
@@ -129,7 +128,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
         return transaction;
     }
 
-    void setTransaction(KeyValueTransaction newTransaction) {
+    public void setTransaction(KeyValueTransaction newTransaction) {
         transaction = newTransaction;
     }
 
@@ -139,7 +138,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     /** Takes over the catalog and the settings as later statements of the transaction have left them. */
-    void reloadSession() {
+    public void reloadSession() {
         repairedIndexOids = null;
         catalog = catalogStore.load(ForwardingTransaction.withUnrecordedReads(transaction));
         accessControl = null;
@@ -191,7 +190,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     /** Returns whether a routine has replaced the session's role or search path. */
-    boolean hasOverriddenSession() {
+    public boolean hasOverriddenSession() {
         return roleOverride != null || searchPathOverride != null;
     }
 
@@ -247,7 +246,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     /** Runs action, which cannot write, on reader: the state in which the calling statement began. */
     @SuppressWarnings("ReferenceEquality")
-    <T extends @Nullable Object> T runOnSnapshot(KeyValueTransaction reader, Supplier<T> action) {
+    public <T extends @Nullable Object> T runOnSnapshot(KeyValueTransaction reader, Supplier<T> action) {
         KeyValueTransaction outerTransaction = transaction;
         Catalog outerCatalog = catalog;
         transaction = reader;
@@ -284,7 +283,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
         }
     }
 
-    void chargeDepth(int levelCount) {
+    public void chargeDepth(int levelCount) {
         if (depth + levelCount > MAX_DEPTH) {
             throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
                     .withDetail("Nested calls and their plans exceed maxDepth=" + MAX_DEPTH + " levels.");
@@ -296,7 +295,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     /** Charges for the large stack frames of a modification, at depths that no replay reaches. */
-    void chargeModificationDepth() {
+    public void chargeModificationDepth() {
         if (depth > MAX_REPLAY_DEPTH) {
             chargeDepth(MODIFICATION_DEPTH);
         }
@@ -307,7 +306,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
         return depth;
     }
 
-    void releaseDepth(int levelCount) {
+    public void releaseDepth(int levelCount) {
         depth -= levelCount;
     }
 
@@ -320,7 +319,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
         }
     }
 
-    void chargeTransientValue(Object value) {
+    public void chargeTransientValue(Object value) {
         transientBytes += Values.estimateSize(value);
         Values.checkMemory(transientBytes);
         reserveValue(0);
@@ -336,7 +335,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     /** Returns whether a structure of byteCount should move to a temporary file. That is never so in replay. */
-    boolean shouldSpill(long byteCount) {
+    public boolean shouldSpill(long byteCount) {
         long thresholdBytes = context.getSpillThresholdBytes();
         // A statement with several large structures spills each sooner.
         return byteCount > (memoryBytes / 2 > thresholdBytes ? thresholdBytes / 8 : thresholdBytes);
@@ -352,7 +351,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
         return context.createSpillFile();
     }
 
-    long getReservedBytes() {
+    public long getReservedBytes() {
         return reservedBytes;
     }
 
@@ -417,7 +416,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     /** Charges the work of processing value once to the budget, if there is one. */
-    void chargeValue(@Nullable Object value) {
+    public void chargeValue(@Nullable Object value) {
         if (isReplay) {
             context.chargeBudget(WorkBudget.estimateWork(value));
             context.chargeCost(ValueCosts.estimateCost(value));
@@ -603,7 +602,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     /** Returns true, once, if scan is the first leaf of the top-level plan, so that no other row is in its scope. */
     @SuppressWarnings("ReferenceEquality")
-    boolean takeOutermostScan(TableScan scan) {
+    public boolean takeOutermostScan(TableScan scan) {
         if (isOutermostScanTaken || rootOperator == null) {
             return false;
         }
@@ -680,7 +679,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     /** Returns false if the statement has already repaired the index with indexOid. */
-    boolean markIndexRepaired(int indexOid) {
+    public boolean markIndexRepaired(int indexOid) {
         if (repairedIndexOids == null) {
             repairedIndexOids = new HashSet<>();
         }

@@ -1,5 +1,8 @@
 package dev.ordo.sql.executor;
 
+import dev.ordo.sql.executor.operator.CostProbe;
+import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
+import dev.ordo.sql.executor.sort.SortedRuns;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -12,21 +15,21 @@ import org.jspecify.annotations.Nullable;
 public final class Frame {
     private static final @Nullable Object[] EMPTY = {};
 
-    final Execution execution;
+    public final Execution execution;
     final @Nullable Object[] parameters;
-    final @Nullable Object[] slots;
+    public final @Nullable Object[] slots;
 
     /** The view that the plan's table scans read. */
-    final KeyValueTransaction reader;
+    public final KeyValueTransaction reader;
 
     /** The trial that runs in this frame, if any. */
-    @Nullable
-    Trial trial;
+    public @Nullable CostProbe trial;
 
     private @Nullable Object[] states = EMPTY;
     private @Nullable Set<SortedRuns> openRuns;
 
-    Frame(Execution execution, KeyValueTransaction reader, @Nullable Object[] parameters, @Nullable Object[] slots) {
+    public Frame(
+            Execution execution, KeyValueTransaction reader, @Nullable Object[] parameters, @Nullable Object[] slots) {
         this.execution = execution;
         this.reader = reader;
         this.parameters = parameters;
@@ -39,13 +42,13 @@ public final class Frame {
     }
 
     /** Creates a copy whose reads stay out of the read set, and whose temporary files this frame closes. */
-    Frame createTrialFrame() {
+    public Frame createTrialFrame() {
         Frame copy = new Frame(execution, ForwardingTransaction.withUnrecordedReads(reader), parameters, slots.clone());
         copy.openRuns = getOpenRuns();
         return copy;
     }
 
-    Set<SortedRuns> getOpenRuns() {
+    public Set<SortedRuns> getOpenRuns() {
         if (openRuns == null) {
             openRuns = new HashSet<>();
         }
@@ -53,40 +56,37 @@ public final class Frame {
     }
 
     /** Deletes the temporary files that are still open, as they are after an error. */
-    void closeSpillFiles() {
+    public void closeSpillFiles() {
         if (openRuns != null) {
             List.copyOf(openRuns).forEach(SortedRuns::close);
         }
     }
 
     /** Returns what a plan node stored under stateIndex, or null. */
-    @Nullable
-    Object getState(int stateIndex) {
+    public @Nullable Object getState(int stateIndex) {
         return stateIndex < states.length ? states[stateIndex] : null;
     }
 
-    void setState(int stateIndex, @Nullable Object state) {
+    public void setState(int stateIndex, @Nullable Object state) {
         if (stateIndex >= states.length) {
             states = Arrays.copyOf(states, stateIndex * 2 + 4);
         }
         states[stateIndex] = state;
     }
 
-    @Nullable
-    Object[] saveSlots(int[] indexes) {
+    public @Nullable Object[] saveSlots(int[] indexes) {
         return selectValues(slots, indexes);
     }
 
     /** Returns the slots at indexes, followed by trailing. */
-    @Nullable
-    Object[] saveSlots(int[] indexes, @Nullable Object[] trailing) {
+    public @Nullable Object[] saveSlots(int[] indexes, @Nullable Object[] trailing) {
         @Nullable Object[] row = Arrays.copyOf(saveSlots(indexes), indexes.length + trailing.length);
         System.arraycopy(trailing, 0, row, indexes.length, trailing.length);
         return row;
     }
 
     /** Returns the elements of row at indexes. */
-    static @Nullable Object[] selectValues(@Nullable Object[] row, int[] indexes) {
+    public static @Nullable Object[] selectValues(@Nullable Object[] row, int[] indexes) {
         @Nullable Object[] values = new Object[indexes.length];
         for (int i = 0; i < indexes.length; i++) {
             values[i] = row[indexes[i]];
@@ -95,20 +95,20 @@ public final class Frame {
     }
 
     /** Sets the slots at indexes to the leading values. */
-    void restoreSlots(int[] indexes, @Nullable Object[] values) {
+    public void restoreSlots(int[] indexes, @Nullable Object[] values) {
         for (int i = 0; i < indexes.length; i++) {
             slots[indexes[i]] = values[i];
         }
     }
 
-    void clearSlots(int[] indexes) {
+    public void clearSlots(int[] indexes) {
         for (int index : indexes) {
             slots[index] = null;
         }
     }
 
     /** Returns whether the slots at indexes still hold values, so that a result computed from them is valid. */
-    boolean hasSlotValues(int[] indexes, @Nullable Object[] values) {
+    public boolean hasSlotValues(int[] indexes, @Nullable Object[] values) {
         for (int i = 0; i < indexes.length; i++) {
             if (!Objects.equals(slots[indexes[i]], values[i])) {
                 return false;
@@ -117,8 +117,7 @@ public final class Frame {
         return true;
     }
 
-    @Nullable
-    Object[] evaluateAll(Scalar[] expressions) {
+    public @Nullable Object[] evaluateAll(Scalar[] expressions) {
         @Nullable Object[] values = new Object[expressions.length];
         for (int i = 0; i < expressions.length; i++) {
             values[i] = expressions[i].evaluate(this);
@@ -126,7 +125,7 @@ public final class Frame {
         return values;
     }
 
-    boolean areAllTrue(Scalar[] conditions) {
+    public boolean areAllTrue(Scalar[] conditions) {
         for (Scalar condition : conditions) {
             if (!condition.isTrue(this)) {
                 return false;

@@ -10,7 +10,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Several values as one key of a hash table, with SQL equality, except that null equals null. */
-final class HashKey implements Comparable<HashKey> {
+public final class HashKey implements Comparable<HashKey> {
     private final @Nullable Object[] values;
     private final int hash;
 
@@ -24,7 +24,7 @@ final class HashKey implements Comparable<HashKey> {
     }
 
     /** Returns the key of the leading values, which have types. A single value is its own key. */
-    static Object create(SqlType[] types, @Nullable Object[] values) {
+    public static Object create(SqlType[] types, @Nullable Object[] values) {
         if (types.length == 1 && values[0] != null) {
             return requireNonNull(Values.toHashKey(types[0], values[0]));
         }
@@ -35,7 +35,7 @@ final class HashKey implements Comparable<HashKey> {
         return new HashKey(keys);
     }
 
-    static SqlType[] getTypes(Scalar[] expressions) {
+    public static SqlType[] getTypes(Scalar[] expressions) {
         return Arrays.stream(expressions).map(Scalar::getType).toArray(SqlType[]::new);
     }
 

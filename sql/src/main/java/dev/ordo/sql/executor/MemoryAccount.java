@@ -25,15 +25,15 @@ public final class MemoryAccount {
     }
 
     /** Returns whether the structure should move to a temporary file. */
-    boolean shouldSpill() {
+    public boolean shouldSpill() {
         return execution.shouldSpill(byteCount);
     }
 
-    long getByteCount() {
+    public long getByteCount() {
         return byteCount;
     }
 
-    void addBytes(long bytes) {
+    public void addBytes(long bytes) {
         byteCount += bytes;
         execution.chargeMemory(bytes);
     }
@@ -44,7 +44,7 @@ public final class MemoryAccount {
     }
 
     /** Raises 54000 if an array or row of values could not be held, however often it shares its members. */
-    static void checkValueSize(@Nullable Object[] values) {
+    public static void checkValueSize(@Nullable Object[] values) {
         Values.checkMemory(Values.estimateSizes(values));
     }
 }

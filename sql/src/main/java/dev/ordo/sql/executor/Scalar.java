@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A typed, immutable expression. Two expressions are equal if they have the same structure. */
 public abstract class Scalar {
-    final Scalar[] operands;
+    public final Scalar[] operands;
     private final SqlType type;
     private final Object identity;
     private final boolean isVolatile;
@@ -24,7 +24,7 @@ public abstract class Scalar {
     private final int hash;
 
     /** @param identity what distinguishes this node from others of its class that have the same operands */
-    Scalar(SqlType type, Object identity, boolean isVolatile, List<Scalar> operands) {
+    public Scalar(SqlType type, Object identity, boolean isVolatile, List<Scalar> operands) {
         this.type = type;
         this.identity = identity;
         this.operands = operands.toArray(new Scalar[0]);
@@ -50,7 +50,7 @@ public abstract class Scalar {
     }
 
     /** As {@link #evaluate}, without the charge for this node. For a consumer that takes constant time. */
-    abstract @Nullable Object compute(Frame frame);
+    public abstract @Nullable Object compute(Frame frame);
 
     public final boolean isTrue(Frame frame) {
         return evaluate(frame) instanceof Boolean result && result;
@@ -116,8 +116,7 @@ public abstract class Scalar {
     }
 
     /** Returns a copy of this node with newOperands, or null if it reads slots other than through operands. */
-    @Nullable
-    Scalar withOperands(List<Scalar> newOperands) {
+    public @Nullable Scalar withOperands(List<Scalar> newOperands) {
         return null;
     }
 
@@ -145,7 +144,7 @@ public abstract class Scalar {
     }
 
     /** Formats a node for EXPLAIN, in infix or in function notation. */
-    final String formatNode(String name, boolean isInfix) {
+    public final String formatNode(String name, boolean isInfix) {
         Stream<String> texts = Arrays.stream(operands).map(Scalar::toString);
         return isInfix
                 ? texts.collect(Collectors.joining(" " + name + " ", "(", ")"))
@@ -166,8 +165,7 @@ public abstract class Scalar {
         }
 
         @Override
-        @Nullable
-        Object compute(Frame frame) {
+        public @Nullable Object compute(Frame frame) {
             return value;
         }
 
@@ -195,8 +193,7 @@ public abstract class Scalar {
         }
 
         @Override
-        @Nullable
-        Object compute(Frame frame) {
+        public @Nullable Object compute(Frame frame) {
             return frame.parameters[index];
         }
 
@@ -222,8 +219,7 @@ public abstract class Scalar {
         }
 
         @Override
-        @Nullable
-        Object compute(Frame frame) {
+        public @Nullable Object compute(Frame frame) {
             return frame.slots[index];
         }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class StatementEvents {
     /** One check, referential action or call of a trigger. */
     @FunctionalInterface
-    interface Event {
+    public interface Event {
         void process(Execution execution);
 
         /** Returns the name of the trigger that does this in PostgreSQL, up to any number in it. */
@@ -50,7 +50,7 @@ public final class StatementEvents {
     private StatementEvents() {}
 
     /** Returns the events of the innermost running statement. */
-    static StatementEvents of(Execution execution) {
+    public static StatementEvents of(Execution execution) {
         if (execution.events == null) {
             execution.events = new StatementEvents();
         }
@@ -73,23 +73,23 @@ public final class StatementEvents {
         }
     }
 
-    void addEvent(Event event) {
+    public void addEvent(Event event) {
         events.addLast(event);
     }
 
     /** Adds event, and charges byteCount to the statement until it is processed. */
-    void addEvent(String triggerName, long byteCount, Execution execution, Event event) {
+    public void addEvent(String triggerName, long byteCount, Execution execution, Event event) {
         execution.chargeMemory(byteCount);
         addedByteCount += byteCount;
         events.addLast(new ChargedEvent(triggerName, byteCount, event));
     }
 
-    static int countPending(Execution execution) {
+    public static int countPending(Execution execution) {
         return execution.events == null ? 0 : execution.events.events.size();
     }
 
     /** Sorts the events of one row, which start at firstIndex, by their trigger names if the last one is out of order. */
-    void orderRowEvents(int firstIndex, Execution execution) {
+    public void orderRowEvents(int firstIndex, Execution execution) {
         String lastName = events.getLast().getTriggerName();
         int eventCount = events.size() - firstIndex;
         if (Iterators.any(
@@ -106,7 +106,7 @@ public final class StatementEvents {
         }
     }
 
-    Multiset<Object> getBoundaryCounts() {
+    public Multiset<Object> getBoundaryCounts() {
         if (boundaryCounts == null) {
             boundaryCounts = HashMultiset.create();
         }

@@ -2,6 +2,7 @@ package dev.ordo.sql.executor;
 
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.executor.plan.IncrementalQuery;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.keyspace.RowFilter;
 import java.util.List;

@@ -1,6 +1,7 @@
 package dev.ordo.sql.executor;
 
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.executor.table.IndexVerifier;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,11 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.executor.Call;
-import dev.ordo.sql.executor.Construct;
-import dev.ordo.sql.executor.Quantified;
-import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.Quantified;
+import dev.ordo.sql.executor.expression.RoutineBody;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.planner.optimizer.Implications;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import java.util.List;
@@ -52,11 +53,11 @@ record ArbiterPredicates(Binder binder) {
     }
 
     private Formula createFormula(Scalar condition, boolean isNegated) {
-        if (Construct.hasKind(condition, Construct.Kind.NOT)) {
+        if (SpecialFormExpression.hasKind(condition, SpecialFormExpression.Kind.NOT)) {
             return createFormula(condition.getOperand(0), !isNegated);
         }
-        boolean isAnd = Construct.hasKind(condition, Construct.Kind.AND);
-        if (isAnd || Construct.hasKind(condition, Construct.Kind.OR)) {
+        boolean isAnd = SpecialFormExpression.hasKind(condition, SpecialFormExpression.Kind.AND);
+        if (isAnd || SpecialFormExpression.hasKind(condition, SpecialFormExpression.Kind.OR)) {
             return createConnective(isAnd, condition.getOperands(), isNegated);
         }
         if (condition instanceof Quantified test
@@ -85,11 +86,11 @@ record ArbiterPredicates(Binder binder) {
             return binder.coercions.createOperator(
                     call.getName().equals("=") ? "<>" : "=", call.getOperand(0), call.getOperand(1));
         }
-        boolean isNullTest = Construct.hasKind(condition, Construct.Kind.IS_NULL);
+        boolean isNullTest = SpecialFormExpression.hasKind(condition, SpecialFormExpression.Kind.IS_NULL);
         // A record can fail both tests.
-        return (isNullTest || Construct.hasKind(condition, Construct.Kind.IS_NOT_NULL))
+        return (isNullTest || SpecialFormExpression.hasKind(condition, SpecialFormExpression.Kind.IS_NOT_NULL))
                         && condition.getOperand(0).getType().kind() != TypeKind.RECORD
-                ? Construct.createNullTest(condition.getOperand(0), isNullTest)
-                : Construct.createNot(condition);
+                ? SpecialFormExpression.createNullTest(condition.getOperand(0), isNullTest)
+                : SpecialFormExpression.createNot(condition);
     }
 }

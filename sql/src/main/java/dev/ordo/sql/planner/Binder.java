@@ -22,9 +22,15 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Operator;
-import dev.ordo.sql.executor.ReplayProfile;
 import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.executor.Subquery;
+import dev.ordo.sql.executor.expression.Subquery;
+import dev.ordo.sql.executor.plan.ReplayProfile;
+import dev.ordo.sql.planner.optimizer.JoinPlanner;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
+import dev.ordo.sql.planner.optimizer.SemiJoin;
+import dev.ordo.sql.planner.optimizer.VolatileSources;
 import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
@@ -46,7 +52,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the binders of one statement share. */
-final class Binder {
+public final class Binder {
     private static final int MAX_DEPTH = 400;
     private static final int ADAPTIVE_PLANS_VERSION = 3;
     private static final int MAX_SLOTS = 100_000;
@@ -55,25 +61,25 @@ final class Binder {
     private static final int PLAN_BYTES_PER_STEP = 128;
     private static final int RESERVATION_STEP_BYTES = 128 << 10;
 
-    final Environment environment;
-    final Catalog catalog;
-    final Coercions coercions = new Coercions(this);
-    final SourcePlanner planner = new SourcePlanner(this);
+    public final Environment environment;
+    public final Catalog catalog;
+    public final Coercions coercions = new Coercions(this);
+    public final PhysicalPlanner planner = new PhysicalPlanner(this);
     final QueryBinder queries = new QueryBinder(this);
     final SubqueryIdentities subqueryIdentities = new SubqueryIdentities(this);
-    final VolatileSources volatileSources = new VolatileSources(this);
+    public final VolatileSources volatileSources = new VolatileSources(this);
 
     /** The type of each parameter, unknown until a use determines it. */
     final List<SqlType> parameterTypes;
 
     /** The slots that some expression reads. Scans decode no other columns. */
-    final BitSet referencedSlots = new BitSet();
+    public final BitSet referencedSlots = new BitSet();
 
     /** The slots that hold common tables, which do not vary between the rows of their query. */
-    final BitSet commonTableSlots = new BitSet();
+    public final BitSet commonTableSlots = new BitSet();
 
     /** The slots of the common tables whose rows come from INSERT, UPDATE or DELETE. */
-    final BitSet modifyingTableSlots = new BitSet();
+    public final BitSet modifyingTableSlots = new BitSet();
 
     /** The columns that each column of a USING join takes its value from. */
     final IdentityHashMap<NamedValue, List<NamedValue>> mergedColumnSources = new IdentityHashMap<>();
@@ -82,25 +88,25 @@ final class Binder {
     final BitSet workingTableSlots = new BitSet();
 
     /** Those of {@link #workingTableSlots} whose recursive term is being bound or planned. */
-    final BitSet activeWorkingTableSlots = new BitSet();
+    public final BitSet activeWorkingTableSlots = new BitSet();
 
     /** The name in the first call of each routine, by oid. */
     final Map<Integer, String> routineSpellings = new HashMap<>();
 
     final List<Subquery> subqueries = new ArrayList<>();
-    final Map<Scalar, SemiJoin> semiJoins = new HashMap<>();
+    public final Map<Scalar, SemiJoin> semiJoins = new HashMap<>();
     final Set<View.Dependency> dependencies = new LinkedHashSet<>();
     final Map<Integer, Integer> relationOids = new TreeMap<>();
     final Map<Integer, String> starExpansions = new TreeMap<>();
 
     AccessControl access;
-    List<String> searchPath;
+    public List<String> searchPath;
 
     @Nullable
     Variables variables;
 
     /** Grows with each construct whose evaluation must not be repeated or omitted. */
-    int volatileCount;
+    public int volatileCount;
 
     /** The query whose result gets the versions of its locked rows as a last column. */
     @Nullable
@@ -111,8 +117,7 @@ final class Binder {
     LockableRows lockableRows;
 
     /** Null in replay, and after planning. */
-    @Nullable
-    VerifiedIndexes verifiedIndexes;
+    public @Nullable VerifiedIndexes verifiedIndexes;
 
     @Nullable
     DmlStatement outermostStatement;
@@ -128,7 +133,7 @@ final class Binder {
     /** Whether the statement's text must have the types that it has when it is stored in a view or table. */
     boolean usesDefinitionTypes;
 
-    final NullIfBinder nullIfs = new NullIfBinder(this);
+    public final NullIfBinder nullIfs = new NullIfBinder(this);
 
     /** Whether DDL has just received the statement, which it binds for a description and has not stored yet. */
     boolean isNewDefinition;
@@ -140,7 +145,7 @@ final class Binder {
 
     boolean isWriting;
     /** Whether an index definition that was considered has a literal, which only a literal can match. */
-    boolean dependsOnLiterals;
+    public boolean dependsOnLiterals;
 
     boolean callsRoutine;
     int stableCallCount;
@@ -209,21 +214,21 @@ final class Binder {
     }
 
     /** Allocates count consecutive slots that are not yet referenced, and returns the first. */
-    int allocateSlots(int count) {
+    public int allocateSlots(int count) {
         slotCount += count;
         checkLimit(slotCount, MAX_SLOTS, "maxColumnCount");
         return slotCount - count;
     }
 
     /** Allocates a slot for a computed value. */
-    Scalar.Slot createSlot(SqlType type, String name) {
+    public Scalar.Slot createSlot(SqlType type, String name) {
         int index = allocateSlots(1);
         referencedSlots.set(index);
         return new Scalar.Slot(type, index, name);
     }
 
     /** Keeps the statement, which uses construct, from being replayed. Its first execution is not affected. */
-    void denyReplay(String construct) {
+    public void denyReplay(String construct) {
         if (environment.isReplay()) {
             throw ReplayDeniedException.forConstruct(construct);
         }
@@ -238,7 +243,7 @@ final class Binder {
     }
 
     /** As {@link ValueContext#usesOldBehavior}, for a construct that is corrected in planning. */
-    boolean usesOldBehavior(String construct) {
+    public boolean usesOldBehavior(String construct) {
         if (environment.isReplay()) {
             return environment.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION;
         }
@@ -261,24 +266,24 @@ final class Binder {
     }
 
     /** Returns whether the plans of cluster version 3, which adapt to the rows, are in use. All sites must plan alike, since a plan determines the order of rows. */
-    boolean hasAdaptivePlans() {
+    public boolean hasAdaptivePlans() {
         return environment.getClusterVersion() >= ADAPTIVE_PLANS_VERSION;
     }
 
     /** Returns whether a plan of source with filters may be run as a trial, abandoned and run again. */
-    boolean isRestartable(Source source, List<Scalar> filters) {
+    public boolean isRestartable(LogicalPlan source, List<Scalar> filters) {
         return hasAdaptivePlans()
-                && !Source.unite(source.dependencies, Source.collectSlots(filters))
+                && !LogicalPlan.unite(source.dependencies, LogicalPlan.collectSlots(filters))
                         .intersects(commonTableSlots)
                 && isRepeatable(filters)
                 && switch (source) {
-                    case Source.TableRows _ -> true;
-                    case Source.InnerJoin join ->
+                    case LogicalPlan.TableRows _ -> true;
+                    case LogicalPlan.InnerJoin join ->
                         isRepeatable(join.conditions)
                                 && join.inputs.stream().allMatch(input -> isRestartable(input, List.of()));
-                    case Source.OuterJoin join ->
+                    case LogicalPlan.OuterJoin join ->
                         isRestartable(join.left, join.conditions) && isRestartable(join.right, List.of());
-                    case Source.Projection projection -> isRestartable(projection.input, projection.expressions);
+                    case LogicalPlan.Projection projection -> isRestartable(projection.input, projection.expressions);
                     default -> false;
                 };
     }
@@ -290,7 +295,7 @@ final class Binder {
                         expression.isVolatile() || (volatileCount > 0 && JoinPlanner.hasSubquery(expression)));
     }
 
-    int allocateState() {
+    public int allocateState() {
         return stateCount++;
     }
 
@@ -304,7 +309,7 @@ final class Binder {
     }
 
     /** Runs action levelCount levels deeper. */
-    <T> T descend(int levelCount, Supplier<T> action) {
+    public <T> T descend(int levelCount, Supplier<T> action) {
         depth += levelCount;
         peakDepth = Math.max(peakDepth, depth);
         checkLimit(depth, MAX_DEPTH, "maxDepth");
@@ -320,7 +325,7 @@ final class Binder {
         checkLimit(peakDepth, Execution.MAX_DEPTH, "maxDepth");
     }
 
-    void chargeSteps(int count) {
+    public void chargeSteps(int count) {
         stepCount += count;
         if (stepCount + slotCount / SLOTS_PER_STEP > PlanningLedger.MAX_STEP_COUNT) {
             denyReplay("a plan that exceeds maxPlanningSteps=" + PlanningLedger.MAX_STEP_COUNT);
@@ -467,8 +472,8 @@ final class Binder {
     }
 
     /** Returns the slots of source that an operator which holds its rows has to save. */
-    int[] getReferencedOutputs(Source source) {
-        return Source.intersect(source.outputs, referencedSlots).stream().toArray();
+    public int[] getReferencedOutputs(LogicalPlan source) {
+        return LogicalPlan.intersect(source.outputs, referencedSlots).stream().toArray();
     }
 
     @FormatMethod

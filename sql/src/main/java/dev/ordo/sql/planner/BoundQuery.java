@@ -1,6 +1,9 @@
 package dev.ordo.sql.planner;
 
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.planner.optimizer.EvaluationOrder;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
 import dev.ordo.sql.type.CastContext;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -8,7 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** A source and the expressions on its rows that form the result. A literal among them may still have no type. */
-record BoundQuery(Source source, List<NamedValue> columns) {
+record BoundQuery(LogicalPlan source, List<NamedValue> columns) {
     List<Scalar> getValues() {
         return NamedValue.getValues(columns);
     }
@@ -49,7 +52,7 @@ record BoundQuery(Source source, List<NamedValue> columns) {
             }
         }
         return new BoundQuery(
-                slots.isEmpty() ? source : new Source.Projection(source, slots, expressions),
+                slots.isEmpty() ? source : new LogicalPlan.Projection(source, slots, expressions),
                 withValues(values).columns);
     }
 
@@ -69,11 +72,11 @@ record BoundQuery(Source source, List<NamedValue> columns) {
     }
 
     /** Returns a source that computes the columns into slots, cast to their types. */
-    Source projectInto(List<Scalar.Slot> slots, Binder binder) {
+    LogicalPlan projectInto(List<Scalar.Slot> slots, Binder binder) {
         List<Scalar> values = IntStream.range(0, slots.size())
                 .mapToObj(i -> binder.coercions.coerce(
                         columns.get(i).value(), slots.get(i).getType(), CastContext.IMPLICIT))
                 .toList();
-        return new Source.Projection(source, slots, values);
+        return new LogicalPlan.Projection(source, slots, values);
     }
 }

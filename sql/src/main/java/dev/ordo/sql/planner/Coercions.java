@@ -9,11 +9,11 @@ import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.Call;
 import dev.ordo.sql.executor.ConstantContext;
-import dev.ordo.sql.executor.Construct;
-import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.RoutineBody;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.function.Volatility;
 import dev.ordo.sql.replay.PlanningLedger;
@@ -44,7 +44,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Inserts casts, gives literals and parameters their types, and folds constants. */
-final class Coercions {
+public final class Coercions {
     /** Larger results of constant expressions are computed at run time, which keeps cached plans small. */
     private static final int MAX_FOLDED_BYTES = 4096;
 
@@ -141,7 +141,7 @@ final class Coercions {
         binder.isImmutable &= Casts.isImmutable(source, target);
         parsesInterval |=
                 source.scalarType().category() == 'S' && target.scalarType().kind() == TypeKind.INTERVAL;
-        return evaluateOnce(Construct.createCast(value, target, cast));
+        return evaluateOnce(SpecialFormExpression.createCast(value, target, cast));
     }
 
     /** Returns whether the value of the literal text can depend on DateStyle or IntervalStyle. */
@@ -179,13 +179,15 @@ final class Coercions {
     private Scalar coerceFields(Scalar record, SqlType target, CastContext context) {
         List<Scalar> fields = new ArrayList<>();
         for (int i = 0; i < target.fields().size(); i++) {
-            Scalar field = Construct.hasKind(record, Construct.Kind.ROW)
+            Scalar field = SpecialFormExpression.hasKind(record, SpecialFormExpression.Kind.ROW)
                     ? record.getOperand(i)
-                    : Construct.createFieldSelection(record, i);
+                    : SpecialFormExpression.createFieldSelection(record, i);
             fields.add(coerce(field, target.fields().get(i).type(), context));
         }
-        Scalar row = Construct.createList(target, fields);
-        return Construct.hasKind(record, Construct.Kind.ROW) ? row : Construct.createNullGuard(record, row);
+        Scalar row = SpecialFormExpression.createList(target, fields);
+        return SpecialFormExpression.hasKind(record, SpecialFormExpression.Kind.ROW)
+                ? row
+                : SpecialFormExpression.createNullGuard(record, row);
     }
 
     private Scalar coerceParameter(Scalar.Parameter parameter, SqlType target, CastContext context) {
@@ -342,14 +344,14 @@ final class Coercions {
     Scalar createArray(SqlType arrayType, List<Scalar> elements) {
         return elements.stream().allMatch(Scalar.Constant.class::isInstance)
                 ? new Scalar.Constant(arrayType, Arrays.asList(getConstants(elements)))
-                : evaluateOnce(Construct.createList(arrayType, elements));
+                : evaluateOnce(SpecialFormExpression.createList(arrayType, elements));
     }
 
     /** Caches the value of expression within an execution if it is the same for all rows and worth caching. */
     private Scalar evaluateOnce(Scalar expression) {
         boolean isWorthCaching = expression.getType().isArray() || expression.getOperand(0) instanceof Scalar.Constant;
         return isWorthCaching && isFixed(expression)
-                ? Construct.createOnce(expression, binder.allocateState())
+                ? SpecialFormExpression.createOnce(expression, binder.allocateState())
                 : expression;
     }
 
@@ -454,7 +456,7 @@ final class Coercions {
     }
 
     /** Resolves a binary operator, without folding it. */
-    Call createOperator(String symbol, Scalar left, Scalar right) {
+    public Call createOperator(String symbol, Scalar left, Scalar right) {
         ResolvedFunction function =
                 binder.environment.getFunctions().resolveOperator(symbol, left.getType(), right.getType());
         binder.findNameRecorder().ifPresent(recorder -> recorder.recordOperator(symbol, function));
@@ -464,8 +466,8 @@ final class Coercions {
     /** Lets bodyBuilder use value several times, and still evaluates it once where that matters. */
     Scalar share(Scalar value, UnaryOperator<Scalar> bodyBuilder) {
         boolean isCheap = !value.isVolatile() && value.getSize() <= 12;
-        return isCheap || Construct.hasKind(value, Construct.Kind.ROW)
+        return isCheap || SpecialFormExpression.hasKind(value, SpecialFormExpression.Kind.ROW)
                 ? bodyBuilder.apply(value)
-                : Construct.createLet(value, binder.allocateState(), bodyBuilder);
+                : SpecialFormExpression.createLet(value, binder.allocateState(), bodyBuilder);
     }
 }

@@ -7,9 +7,14 @@ import dev.ordo.sql.ast.WithClause;
 import dev.ordo.sql.ast.WithClause.CommonTableExpression;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.CommonTables;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.operator.CommonTables;
+import dev.ordo.sql.planner.optimizer.FilterPushdown;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
+import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -106,7 +111,8 @@ final class CommonTableBinder {
                 Map<Integer, Integer> scanIds = new HashMap<>();
                 List<NamedValue> columns = new ArrayList<>();
                 for (NamedValue column : query.withValues(reference.getValues()).columns()) {
-                    int slotIndex = Source.collectSlots(List.of(column.value())).nextSetBit(0);
+                    int slotIndex =
+                            LogicalPlan.collectSlots(List.of(column.value())).nextSetBit(0);
                     columns.add(column.withScanId(scanIds.computeIfAbsent(column.scanId(), _ -> slotIndex)));
                 }
                 return new BoundQuery(reference.source(), columns);
@@ -143,9 +149,9 @@ final class CommonTableBinder {
 
     private CommonTable share(String name, BoundQuery query, boolean isModifying) {
         BoundQuery projected = query.project(binder);
-        Plan plan = binder.planner.plan(projected.source());
+        PhysicalPlan plan = binder.planner.plan(projected.source());
         int tableSlot = binder.allocateSlots(1);
-        int[] columnSlots = Source.getIndexes(
+        int[] columnSlots = LogicalPlan.getIndexes(
                 projected.getValues().stream().map(Scalar.Slot.class::cast).toList());
         definitions.add(new CommonTables.Definition(name, plan.operator(), columnSlots, tableSlot, isModifying));
         binder.commonTableSlots.set(tableSlot);
@@ -163,14 +169,15 @@ final class CommonTableBinder {
                 .toList();
         BitSet scanDependencies = new BitSet();
         scanDependencies.set(tableSlot);
-        Plan plan = new Plan(
-                new CommonTables.Scan(name, tableSlot, Source.getIndexes(slots)),
+        PhysicalPlan plan = new PhysicalPlan(
+                new CommonTables.Scan(name, tableSlot, LogicalPlan.getIndexes(slots)),
                 rowCount,
                 rowCount,
                 false,
                 isSingleRow);
         return new BoundQuery(
-                new Source.Planned(plan, Source.collectSlots(slots), scanDependencies), QueryBinder.nameSlots(slots));
+                new LogicalPlan.Planned(plan, LogicalPlan.collectSlots(slots), scanDependencies),
+                QueryBinder.nameSlots(slots));
     }
 
     private BoundQuery bindRecursive(CommonTableExpression expression, Scope definitionScope) {
@@ -223,7 +230,7 @@ final class CommonTableBinder {
                     "recursive reference to query \"%s\" must not appear more than once",
                     name);
         }
-        if (SourcePlanner.isAggregateOf(step.source(), workingTableSlot)) {
+        if (PhysicalPlanner.isAggregateOf(step.source(), workingTableSlot)) {
             throw new SqlException(
                     SqlState.INVALID_RECURSION,
                     "aggregate functions are not allowed in a recursive query's recursive term");
@@ -248,22 +255,22 @@ final class CommonTableBinder {
             }
             slots.add(binder.createSlot(type, column.name()));
         }
-        Source initialSource = initial.projectInto(slots, binder);
-        Source stepSource = step.projectInto(slots, binder);
+        LogicalPlan initialSource = initial.projectInto(slots, binder);
+        LogicalPlan stepSource = step.projectInto(slots, binder);
         Operator recursion = new CommonTables.Recursion(
                 binder.planner.plan(initialSource).operator(),
                 binder.planner.plan(stepSource).operator(),
-                Source.getIndexes(slots),
+                LogicalPlan.getIndexes(slots),
                 types.toArray(new SqlType[0]),
                 workingTableSlot,
                 union.isAll());
         binder.activeWorkingTableSlots.clear(workingTableSlot);
-        BitSet recursionDependencies = Source.unite(initialSource.dependencies, stepSource.dependencies);
+        BitSet recursionDependencies = LogicalPlan.unite(initialSource.dependencies, stepSource.dependencies);
         recursionDependencies.clear(workingTableSlot);
         return new BoundQuery(
-                new Source.Planned(
-                        Plan.create(recursion, WORKING_TABLE_ROW_COUNT * 10),
-                        Source.collectSlots(slots),
+                new LogicalPlan.Planned(
+                        PhysicalPlan.create(recursion, WORKING_TABLE_ROW_COUNT * 10),
+                        LogicalPlan.collectSlots(slots),
                         recursionDependencies),
                 QueryBinder.nameSlots(slots));
     }
@@ -274,22 +281,23 @@ final class CommonTableBinder {
             return body;
         }
         // A subquery in a result column may read a common table, which exists only while the operator is open.
-        BoundQuery query = Source.collectSlots(body.getValues()).intersects(tableSlots) ? body.project(binder) : body;
-        Plan plan = binder.planner.plan(query.source());
-        Source.Planned source = new Source.Planned(
+        BoundQuery query =
+                LogicalPlan.collectSlots(body.getValues()).intersects(tableSlots) ? body.project(binder) : body;
+        PhysicalPlan plan = binder.planner.plan(query.source());
+        LogicalPlan.Planned source = new LogicalPlan.Planned(
                 plan.withOperator(new CommonTables.With(definitions, plan.operator())),
                 query.source().outputs,
-                Source.subtract(Source.unite(query.source().dependencies, dependencies), tableSlots));
+                LogicalPlan.subtract(LogicalPlan.unite(query.source().dependencies, dependencies), tableSlots));
         if (hasMaterializedQuery || binder.volatileSources.hasSideEffects(query.source())) {
             source.pushdown =
                     new FilterPushdown(query.source(), rows -> new CommonTables.With(definitions, rows), false);
         }
         if (hasMaterializedQuery
                 && !query.source().equals(body.source())
-                && query.source() instanceof Source.Projection projection
+                && query.source() instanceof LogicalPlan.Projection projection
                 && projection.expressions.stream().noneMatch(Scalar::isVolatile)
                 && !binder.usesOldBehavior("MATERIALIZED")) {
-            source.resultSlots.or(Source.collectSlots(projection.slots));
+            source.resultSlots.or(LogicalPlan.collectSlots(projection.slots));
         }
         return new BoundQuery(source, query.columns());
     }

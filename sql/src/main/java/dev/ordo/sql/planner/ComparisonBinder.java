@@ -3,10 +3,12 @@ package dev.ordo.sql.planner;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.Call;
-import dev.ordo.sql.executor.Construct;
-import dev.ordo.sql.executor.Quantified;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.Quantified;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.SqlType;
@@ -56,16 +58,16 @@ final class ComparisonBinder {
         }
         List<Call> comparisons = compareFields(operator, left.getOperands(), right.getOperands());
         return switch (operator) {
-            case "=" -> Construct.createAnd(List.copyOf(comparisons));
-            case "<>" -> Construct.createOr(List.copyOf(comparisons));
+            case "=" -> SpecialFormExpression.createAnd(List.copyOf(comparisons));
+            case "<>" -> SpecialFormExpression.createOr(List.copyOf(comparisons));
             default ->
-                Construct.createRowComparison(
+                SpecialFormExpression.createRowComparison(
                         operator, comparisons, compareFields("=", left.getOperands(), right.getOperands()));
         };
     }
 
     private static boolean isRow(Scalar value) {
-        return Construct.hasKind(value, Construct.Kind.ROW);
+        return SpecialFormExpression.hasKind(value, SpecialFormExpression.Kind.ROW);
     }
 
     private List<Call> compareFields(String operator, List<Scalar> left, List<Scalar> right) {
@@ -83,14 +85,15 @@ final class ComparisonBinder {
         if (test.left() instanceof Expression.NullLiteral || test.right() instanceof Expression.NullLiteral) {
             Scalar operand = test.left() instanceof Expression.NullLiteral ? right : left;
             return operand.getType().kind() == TypeKind.RECORD
-                    ? Construct.createPresenceTest(operand)
-                    : Construct.createNot(Construct.createNullTest(operand, false));
+                    ? SpecialFormExpression.createPresenceTest(operand)
+                    : SpecialFormExpression.createNot(SpecialFormExpression.createNullTest(operand, false));
         }
         List<Call> equalities = isRow(left) && isRow(right)
                 ? compareFields("=", left.getOperands(), right.getOperands())
                 : List.of(coercions.createOperator("=", left, right));
-        return Construct.createOr(
-                equalities.stream().map(Construct::createDistinctTest).toList());
+        return SpecialFormExpression.createOr(equalities.stream()
+                .map(SpecialFormExpression::createDistinctTest)
+                .toList());
     }
 
     Scalar bindBetween(Expression.Between between) {
@@ -101,7 +104,8 @@ final class ComparisonBinder {
         return coercions.allowParameterCasts(() -> repeatOperand(
                 operand,
                 value -> between.symmetric()
-                        ? Construct.createOr(List.of(createRange(value, low, high), createRange(value, high, low)))
+                        ? SpecialFormExpression.createOr(
+                                List.of(createRange(value, low, high), createRange(value, high, low)))
                         : createRange(value, low, high)));
     }
 
@@ -134,7 +138,8 @@ final class ComparisonBinder {
     }
 
     private Scalar createRange(Scalar value, Scalar low, Scalar high) {
-        return Construct.createAnd(List.of(createBinary(">=", value, low), createBinary("<=", value, high)));
+        return SpecialFormExpression.createAnd(
+                List.of(createBinary(">=", value, low), createBinary("<=", value, high)));
     }
 
     Scalar bindInList(Expression.InList list) {
@@ -159,7 +164,7 @@ final class ComparisonBinder {
     private Scalar compareWithEach(Scalar operand, List<Scalar> values) {
         List<Scalar> otherValues = new ArrayList<>(values);
         List<Scalar> arrayValues =
-                SourcePlanner.extract(otherValues, value -> value.getSlots().isEmpty());
+                PhysicalPlanner.extract(otherValues, value -> value.getSlots().isEmpty());
         SqlType type = arrayValues.size() > 1
                         && (operand.isVolatile() || values.stream().anyMatch(Scalar::isVolatile))
                 ? findListType(operand, arrayValues)
@@ -170,7 +175,7 @@ final class ComparisonBinder {
         }
         (comparisons.isEmpty() ? values : otherValues)
                 .forEach(value -> comparisons.add(createBinary("=", operand, value)));
-        return Construct.createOr(comparisons);
+        return SpecialFormExpression.createOr(comparisons);
     }
 
     private Scalar compareWithArray(Scalar operand, List<Scalar> values, SqlType type) {
@@ -186,7 +191,7 @@ final class ComparisonBinder {
             return null;
         }
         try {
-            SqlType type = Coercions.findCommonType(Source.concatenate(List.of(operand), values), "IN")
+            SqlType type = Coercions.findCommonType(LogicalPlan.concatenate(List.of(operand), values), "IN")
                     .withoutModifier();
             boolean isCoercible =
                     values.stream().allMatch(value -> Casts.find(value.getType(), type, CastContext.IMPLICIT) != null);
@@ -248,6 +253,6 @@ final class ComparisonBinder {
         List<Call> comparisons = compareFields(isRow ? "=" : test.operator(), fields, columns);
         requireBoolean(comparisons.getFirst());
         Scalar quantified = subquery.createQuantified(comparisons, test.isAll() != isNegated);
-        return isNegated ? Construct.createNot(quantified) : quantified;
+        return isNegated ? SpecialFormExpression.createNot(quantified) : quantified;
     }
 }

@@ -8,13 +8,16 @@ import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.Call;
-import dev.ordo.sql.executor.Construct;
-import dev.ordo.sql.executor.Ordering;
-import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.RoutineBody;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.executor.sort.Ordering;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.function.SubscriptAssignments;
+import dev.ordo.sql.planner.optimizer.EvaluationOrder;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Numerics;
 import dev.ordo.sql.type.SqlType;
@@ -79,7 +82,7 @@ final class ExpressionBinder {
                         binder);
             case Expression.QuantifiedSubquery test ->
                 List.of(new ComparisonBinder(this).bindQuantifiedSubquery(test, true));
-            default -> Source.splitConjuncts(bindCondition(condition, clauseName));
+            default -> LogicalPlan.splitConjuncts(bindCondition(condition, clauseName));
         };
     }
 
@@ -119,13 +122,14 @@ final class ExpressionBinder {
             case Expression.Star star -> bindStarValue(star);
             case Expression.Unary unary -> bindUnary(unary);
             case Expression.Binary binary -> new ComparisonBinder(this).bindBinary(binary);
-            case Expression.And and -> Construct.createAnd(bindConditions(and.operands(), "AND"));
-            case Expression.Or or -> Construct.createOr(bindConditions(or.operands(), "OR"));
-            case Expression.Not not -> Construct.createNot(bindCondition(not.operand(), "NOT"));
-            case Expression.IsNull test -> Construct.createNullTest(bind(test.operand()), test.negated());
+            case Expression.And and -> SpecialFormExpression.createAnd(bindConditions(and.operands(), "AND"));
+            case Expression.Or or -> SpecialFormExpression.createOr(bindConditions(or.operands(), "OR"));
+            case Expression.Not not -> SpecialFormExpression.createNot(bindCondition(not.operand(), "NOT"));
+            case Expression.IsNull test -> SpecialFormExpression.createNullTest(bind(test.operand()), test.negated());
             case Expression.IsBoolean test ->
                 negateIf(
-                        test.negated(), Construct.createBooleanTest(bindCondition(test.operand(), "IS"), test.value()));
+                        test.negated(),
+                        SpecialFormExpression.createBooleanTest(bindCondition(test.operand(), "IS"), test.value()));
             case Expression.IsDistinct test ->
                 negateIf(test.negated(), new ComparisonBinder(this).bindDistinctTest(test));
             case Expression.Between between ->
@@ -170,7 +174,7 @@ final class ExpressionBinder {
     }
 
     private static Scalar negateIf(boolean isNegated, Scalar condition) {
-        return isNegated ? Construct.createNot(condition) : condition;
+        return isNegated ? SpecialFormExpression.createNot(condition) : condition;
     }
 
     private Scalar bindParameter(int number) {
@@ -261,7 +265,9 @@ final class ExpressionBinder {
 
     /** Keeps value, if it is a row, from being compared field by field as a row constructor is. */
     private Scalar toRecordValue(Scalar value) {
-        return Construct.hasKind(value, Construct.Kind.ROW) ? Construct.createOpaque(value) : value;
+        return SpecialFormExpression.hasKind(value, SpecialFormExpression.Kind.ROW)
+                ? SpecialFormExpression.createOpaque(value)
+                : value;
     }
 
     private Scalar bindWholeRow(Scope.RangeVariable relation) {
@@ -279,11 +285,14 @@ final class ExpressionBinder {
         // The row is null where an outer join has extended it. The marker tells that apart from a row of nulls.
         Scalar marker = relation.presenceMarker();
         if (marker != null) {
-            return Construct.createNullGuard(binder.readColumn(new NamedValue("", marker)), row);
+            return SpecialFormExpression.createNullGuard(binder.readColumn(new NamedValue("", marker)), row);
         }
-        return Construct.createCase(
+        return SpecialFormExpression.createCase(
                 row.getType(),
-                List.of(Construct.createNullTest(row, false), new Scalar.Constant(row.getType(), null), row));
+                List.of(
+                        SpecialFormExpression.createNullTest(row, false),
+                        new Scalar.Constant(row.getType(), null),
+                        row));
     }
 
     /** Returns whether {@code (relation).name} means {@code relation.name}. Stored definitions use the real names of a table's fields. */
@@ -304,7 +313,7 @@ final class ExpressionBinder {
     }
 
     static Scalar createRow(List<NamedValue> fields) {
-        return Construct.createList(
+        return SpecialFormExpression.createList(
                 SqlType.createRecord(fields.stream()
                         .map(field ->
                                 new SqlType.Field(field.name(), field.value().getType()))
@@ -382,7 +391,8 @@ final class ExpressionBinder {
                     record.getType().displayName());
         }
         return IntStream.range(0, fields.size())
-                .mapToObj(i -> new NamedValue(fields.get(i).name(), Construct.createFieldSelection(record, i)))
+                .mapToObj(i ->
+                        new NamedValue(fields.get(i).name(), SpecialFormExpression.createFieldSelection(record, i)))
                 .toList();
     }
 
@@ -472,7 +482,8 @@ final class ExpressionBinder {
                 && !operand.getType().isArray()) {
             throw SqlException.unsupported("a multidimensional array");
         }
-        return Construct.createSubscript(requireArray(operand), bindElementIndex(operand, subscript.index(), 0));
+        return SpecialFormExpression.createSubscript(
+                requireArray(operand), bindElementIndex(operand, subscript.index(), 0));
     }
 
     private void checkSingleDimension(boolean followsSlice) {
@@ -485,7 +496,7 @@ final class ExpressionBinder {
     private Scalar bindSlice(Expression.Slice slice) {
         checkSingleDimension(slice.followsSlice());
         Scalar array = requireArray(bind(slice.operand()));
-        return Construct.createSlice(
+        return SpecialFormExpression.createSlice(
                 array,
                 bindElementIndex(array, slice.lower(), Integer.MIN_VALUE),
                 bindElementIndex(array, slice.upper(), Integer.MAX_VALUE));
@@ -582,6 +593,6 @@ final class ExpressionBinder {
         }
         branches.add(coerced.getFirst());
         checkNoSetCalls(branches, "CASE");
-        return Construct.createCase(type, branches);
+        return SpecialFormExpression.createCase(type, branches);
     }
 }

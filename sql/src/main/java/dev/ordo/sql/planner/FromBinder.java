@@ -19,16 +19,20 @@ import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.Call;
-import dev.ordo.sql.executor.Construct;
 import dev.ordo.sql.executor.Execution;
-import dev.ordo.sql.executor.Operators;
-import dev.ordo.sql.executor.ProjectSet;
-import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.RoutineBody;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.executor.operator.Operators;
+import dev.ordo.sql.executor.operator.ProjectSet;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.planner.Scope.RangeVariable;
+import dev.ordo.sql.planner.optimizer.FilterPushdown;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -46,10 +50,10 @@ final class FromBinder {
     private static final double VIRTUAL_ROW_COUNT = 1000;
 
     /** Some items of FROM: their rows and the names that they make visible. */
-    record BoundFrom(Source source, List<RangeVariable> variables, List<NamedValue> columns) {
-        static final BoundFrom EMPTY = new BoundFrom(Source.Planned.SINGLE_ROW, List.of(), List.of());
+    record BoundFrom(LogicalPlan source, List<RangeVariable> variables, List<NamedValue> columns) {
+        static final BoundFrom EMPTY = new BoundFrom(LogicalPlan.Planned.SINGLE_ROW, List.of(), List.of());
 
-        BoundFrom(Source source, RangeVariable variable) {
+        BoundFrom(LogicalPlan source, RangeVariable variable) {
             this(source, List.of(variable), variable.columns());
         }
 
@@ -74,9 +78,9 @@ final class FromBinder {
             result = result.variables.isEmpty()
                     ? next
                     : new BoundFrom(
-                            Source.InnerJoin.create(List.of(result.source, next.source), List.of()),
+                            LogicalPlan.InnerJoin.create(List.of(result.source, next.source), List.of()),
                             combineVariables(result, next),
-                            Source.concatenate(result.columns, next.columns));
+                            LogicalPlan.concatenate(result.columns, next.columns));
         }
         return result;
     }
@@ -164,7 +168,8 @@ final class FromBinder {
     }
 
     BoundFrom bindTable(Table table, FromItem.@Nullable Alias alias) {
-        Source.TableRows rows = new Source.TableRows(table, alias == null ? table.name() : alias.name(), binder);
+        LogicalPlan.TableRows rows =
+                new LogicalPlan.TableRows(table, alias == null ? table.name() : alias.name(), binder);
         binder.tableScanCount++;
         binder.addRowType(table.oid()); // The result depends on its columns even if no key of it is read.
         if (binder.lockableRows != null) {
@@ -204,10 +209,10 @@ final class FromBinder {
         List<Scalar.Slot> slots = columns.stream()
                 .map(column -> binder.createSlot(column.type(), name + "." + column.name()))
                 .toList();
-        Plan plan =
-                Plan.create(new Operators.VirtualScan(name, Source.getIndexes(slots), rowSource), VIRTUAL_ROW_COUNT);
+        PhysicalPlan plan = PhysicalPlan.create(
+                new Operators.VirtualScan(name, LogicalPlan.getIndexes(slots), rowSource), VIRTUAL_ROW_COUNT);
         return new BoundQuery(
-                new Source.Planned(plan, Source.collectSlots(slots), new BitSet()),
+                new LogicalPlan.Planned(plan, LogicalPlan.collectSlots(slots), new BitSet()),
                 IntStream.range(0, slots.size())
                         .mapToObj(i -> new NamedValue(
                                 columns.get(i).name(),
@@ -278,7 +283,8 @@ final class FromBinder {
             values.add(bindFunctionValue(expressions, each, alias, setCalls));
         }
         Scalar.Slot ordinality = binder.createSlot(Types.INT8, "ordinality");
-        Source source = SelectBlock.expandSets(binder, Source.Planned.SINGLE_ROW, setCalls, ordinality.getIndex());
+        LogicalPlan source =
+                SelectBlock.expandSets(binder, LogicalPlan.Planned.SINGLE_ROW, setCalls, ordinality.getIndex());
         Routine routine = findRoutine(values.getFirst(), setCalls);
         String outputName = routine != null && routine.getOutputParameters().size() == 1
                 ? routine.getOutputParameters().getFirst().name()
@@ -337,7 +343,7 @@ final class FromBinder {
                         ? routine.returnRelationOid() != 0
                         : functionName.equals("unnest") || functionName.contains("_populate_record"));
         boolean runsOnce = binder.volatileCount != volatileCount
-                && Source.subtract(query.source().dependencies, binder.commonTableSlots)
+                && LogicalPlan.subtract(query.source().dependencies, binder.commonTableSlots)
                         .isEmpty()
                 && mayRunRepeatedly()
                 && !binder.usesOldBehavior("a volatile function in FROM of a subquery");
@@ -431,7 +437,7 @@ final class FromBinder {
         return new BoundFrom(
                 marker == null
                         ? side.source
-                        : new Source.Projection(
+                        : new LogicalPlan.Projection(
                                 side.source, List.of(marker), List.of(new Scalar.Constant(Types.BOOL, true))),
                 side.variables.stream()
                         .map(variable -> variable.makeNullable(marker))
@@ -442,7 +448,7 @@ final class FromBinder {
     private BoundFrom joinSides(FromItem.Join join, BoundFrom left, BoundFrom right) {
         JoinType type = join.type();
         List<RangeVariable> variables = combineVariables(left, right);
-        List<NamedValue> columns = Source.concatenate(left.columns, right.columns);
+        List<NamedValue> columns = LogicalPlan.concatenate(left.columns, right.columns);
         List<Scalar> conditions = new ArrayList<>(
                 new ExpressionBinder(binder, new Scope(outerScope, variables, columns), "JOIN conditions")
                         .bindConjuncts(join.condition()));
@@ -473,7 +479,7 @@ final class FromBinder {
                             && !binder.usesOldBehavior("USING on columns of different types"));
             mergedColumns.add(
                     type == JoinType.FULL
-                            ? new NamedValue(name, Construct.createCoalesce(commonType, coerced))
+                            ? new NamedValue(name, SpecialFormExpression.createCoalesce(commonType, coerced))
                             : usesRight ? rightColumn.withValue(coerced.get(1)) : leftColumn.withValue(coerced.get(0)));
             binder.mergedColumnSources.put(
                     mergedColumns.getLast(),
@@ -482,10 +488,10 @@ final class FromBinder {
                             : List.of(usesRight ? rightColumn : leftColumn));
         }
         columns.removeIf(column -> usingNames.contains(column.name()));
-        Source source = switch (type) {
-            case INNER -> Source.InnerJoin.create(List.of(left.source, right.source), conditions);
-            case LEFT, FULL -> new Source.OuterJoin(left.source, right.source, conditions, type == JoinType.FULL);
-            case RIGHT -> new Source.OuterJoin(right.source, left.source, conditions, false);
+        LogicalPlan source = switch (type) {
+            case INNER -> LogicalPlan.InnerJoin.create(List.of(left.source, right.source), conditions);
+            case LEFT, FULL -> new LogicalPlan.OuterJoin(left.source, right.source, conditions, type == JoinType.FULL);
+            case RIGHT -> new LogicalPlan.OuterJoin(right.source, left.source, conditions, false);
         };
         if (join.usingAlias() != null) {
             binder.denyReplayBefore(3, "an alias of USING");
@@ -493,7 +499,7 @@ final class FromBinder {
                     new BoundFrom(source, variables, columns),
                     new BoundFrom(source, new RangeVariable(join.usingAlias(), mergedColumns)));
         }
-        return new BoundFrom(source, variables, Source.concatenate(mergedColumns, columns));
+        return new BoundFrom(source, variables, LogicalPlan.concatenate(mergedColumns, columns));
     }
 
     private static NamedValue getUsingColumn(BoundFrom side, String name, String sideName) {
@@ -520,6 +526,6 @@ final class FromBinder {
                 }
             }
         }
-        return Source.concatenate(left.variables, right.variables);
+        return LogicalPlan.concatenate(left.variables, right.variables);
     }
 }

@@ -9,18 +9,21 @@ import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.error.PostgresNames;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.AggregateCall;
-import dev.ordo.sql.executor.Call;
-import dev.ordo.sql.executor.Construct;
-import dev.ordo.sql.executor.Ordering;
-import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.executor.StatefulFunctions;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.RoutineBody;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.executor.expression.StatefulFunctions;
+import dev.ordo.sql.executor.operator.AggregateCall;
+import dev.ordo.sql.executor.sort.Ordering;
 import dev.ordo.sql.function.FunctionBody;
 import dev.ordo.sql.function.FunctionDefinition;
 import dev.ordo.sql.function.JsonRecords;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.function.Volatility;
+import dev.ordo.sql.planner.optimizer.EvaluationOrder;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
@@ -136,8 +139,9 @@ final class FunctionBinder {
             }
             SqlType type = Coercions.findCommonType(values, name.toUpperCase(Locale.ROOT));
             return name.equals("coalesce")
-                    ? Construct.createCoalesce(type, coercions.coerceAll(values, type))
-                    : Construct.createExtremum(type, coercions.coerceAll(values, type), name.equals("greatest"));
+                    ? SpecialFormExpression.createCoalesce(type, coercions.coerceAll(values, type))
+                    : SpecialFormExpression.createExtremum(
+                            type, coercions.coerceAll(values, type), name.equals("greatest"));
         }
         if (argumentCount == 2 && name.equals("nullif")) {
             List<Scalar> values = expressions.bindAll(call.arguments());
@@ -179,7 +183,7 @@ final class FunctionBinder {
             return coercions.coerce(argument, castType, CastContext.EXPLICIT);
         }
         binder.denyReplayBefore(3, "a call that selects the field " + name);
-        return Construct.createFieldSelection(argument, fieldIndex);
+        return SpecialFormExpression.createFieldSelection(argument, fieldIndex);
     }
 
     private Scalar bindAggregate() {
@@ -188,13 +192,13 @@ final class FunctionBinder {
                 ? createAggregateCall()
                 : ownBlock.bindAt(SelectBlock.Position.AGGREGATE_ARGUMENT, this::createAggregateCall);
         // An aggregate belongs to the innermost query whose columns it reads.
-        BitSet slots = Source.collectSlots(aggregate.getExpressions());
+        BitSet slots = LogicalPlan.collectSlots(aggregate.getExpressions());
         for (Scope scope = expressions.scope; scope != null; scope = scope.parent) {
             if (scope.block != null && scope.block.aggregates.stream().anyMatch(other -> slots.get(other.slot()))) {
                 binder.denyReplay("a nested aggregate");
                 throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
             }
-            if (Source.collectSlots(NamedValue.getValues(scope.columns)).intersects(slots)) {
+            if (LogicalPlan.collectSlots(NamedValue.getValues(scope.columns)).intersects(slots)) {
                 if (scope.block != null && scope.block.position.allowsAggregates()) {
                     return scope.block.addAggregate(aggregate);
                 }

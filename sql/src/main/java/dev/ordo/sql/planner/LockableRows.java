@@ -2,14 +2,17 @@ package dev.ordo.sql.planner;
 
 import dev.ordo.sql.ast.LockingSources;
 import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 
 /** The tables whose rows a locking clause reaches through views and subqueries. It does not reach those of WITH queries. */
 final class LockableRows {
-    private final IdentityHashMap<Source, List<Source.TableRows>> tablesByQuery = new IdentityHashMap<>();
-    private final IdentityHashMap<List<NamedValue>, List<Source.TableRows>> tablesByColumns = new IdentityHashMap<>();
+    private final IdentityHashMap<LogicalPlan, List<LogicalPlan.TableRows>> tablesByQuery = new IdentityHashMap<>();
+    private final IdentityHashMap<List<NamedValue>, List<LogicalPlan.TableRows>> tablesByColumns =
+            new IdentityHashMap<>();
 
     /** The key slots of all tables, which sorts must keep. */
     final BitSet keySlots = new BitSet();
@@ -24,7 +27,7 @@ final class LockableRows {
      * Notes that result has the rows of variables, as far as it keeps their keys. A row that query has checked for a join is not checked
      * again for each of its partners.
      */
-    void addQuery(Query query, Source result, List<Scope.RangeVariable> variables) {
+    void addQuery(Query query, LogicalPlan result, List<Scope.RangeVariable> variables) {
         tablesByQuery.put(
                 result,
                 variables.stream()
@@ -35,11 +38,11 @@ final class LockableRows {
                         .toList());
     }
 
-    void addDerivedVariable(Scope.RangeVariable variable, Source query) {
+    void addDerivedVariable(Scope.RangeVariable variable, LogicalPlan query) {
         tablesByColumns.put(variable.columns(), tablesByQuery.getOrDefault(query, List.of()));
     }
 
-    List<Source.TableRows> listTables(Scope.RangeVariable variable) {
+    List<LogicalPlan.TableRows> listTables(Scope.RangeVariable variable) {
         if (variable.isNullable()) {
             return List.of();
         }

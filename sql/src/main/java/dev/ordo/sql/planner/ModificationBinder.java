@@ -18,15 +18,21 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.Construct;
-import dev.ordo.sql.executor.IndexLayout;
-import dev.ordo.sql.executor.Modifications;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.executor.Sort;
-import dev.ordo.sql.executor.TableScan;
-import dev.ordo.sql.executor.TableTriggers;
-import dev.ordo.sql.executor.TableWriter;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.executor.operator.Modifications;
+import dev.ordo.sql.executor.operator.Sort;
+import dev.ordo.sql.executor.operator.TableScan;
+import dev.ordo.sql.executor.table.IndexLayout;
+import dev.ordo.sql.executor.table.TableTriggers;
+import dev.ordo.sql.executor.table.TableWriter;
+import dev.ordo.sql.planner.optimizer.EvaluationOrder;
+import dev.ordo.sql.planner.optimizer.Implications;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
+import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,7 +55,7 @@ final class ModificationBinder {
     private final Scope outerScope;
     private final Table table;
     private final FromBinder.BoundFrom targetFrom;
-    private final Source.TableRows rows;
+    private final LogicalPlan.TableRows rows;
     private final Modifications.Target target;
 
     /** Those of the statement, and then those of ON CONFLICT DO UPDATE. */
@@ -63,7 +69,7 @@ final class ModificationBinder {
         this.table = RestoredColumns.omitExpressions(binder, definition, statement);
         this.targetFrom = new FromBinder(binder, outerScope)
                 .bindTable(definition, alias == null ? null : new FromItem.Alias(alias, List.of(), List.of()));
-        this.rows = (Source.TableRows) targetFrom.source();
+        this.rows = (LogicalPlan.TableRows) targetFrom.source();
         this.target = new Modifications.Target(
                 table.equals(definition)
                         ? binder.environment.getWriter(table)
@@ -117,7 +123,7 @@ final class ModificationBinder {
         List<Column> columns = insert.columns().isEmpty() ? table.columns() : getTargetColumns(insert.columns());
         int tableScanCount = binder.tableScanCount;
         BoundQuery input = insert.source() == null
-                ? new BoundQuery(Source.Planned.SINGLE_ROW, List.of())
+                ? new BoundQuery(LogicalPlan.Planned.SINGLE_ROW, List.of())
                 : bindInsertSource(insert, insert.source(), columns);
         if (insert.columns().isEmpty() && !input.columns().isEmpty()) {
             List<Column> filledColumns = columns.subList(0, input.columns().size());
@@ -145,13 +151,13 @@ final class ModificationBinder {
         List<NamedValue> systemColumns = List.of(new NamedValue("xmax", xmax));
         List<NamedValue> returning = bindReturning(
                 insert.returning(), targetFrom.createScope(new Scope(outerScope, List.of(), systemColumns)));
-        Plan plan = binder.planner.plan(prepared.source());
+        PhysicalPlan plan = binder.planner.plan(prepared.source());
         return createResult(
                 plan,
                 new Modifications.Insert(
                         plan.operator(),
                         target,
-                        SourcePlanner.toArray(prepared.getValues()),
+                        PhysicalPlanner.toArray(prepared.getValues()),
                         onConflict,
                         xmax.getIndex(),
                         triggers),
@@ -231,7 +237,7 @@ final class ModificationBinder {
                 List<List<Scalar>> expandedRows = values.rows().stream()
                         .map(row -> assignValues(
                                         insert,
-                                        new BoundQuery(Source.Planned.SINGLE_ROW, expressions.bindExpanded(row)),
+                                        new BoundQuery(LogicalPlan.Planned.SINGLE_ROW, expressions.bindExpanded(row)),
                                         columns)
                                 .getValues())
                         .toList();
@@ -254,7 +260,7 @@ final class ModificationBinder {
             return boundRows.size() > 1
                     ? binder.queries.scanValues(boundRows)
                     : new BoundQuery(
-                            Source.Planned.SINGLE_ROW,
+                            LogicalPlan.Planned.SINGLE_ROW,
                             boundRows.getFirst().stream()
                                     .map(value -> new NamedValue("value", value))
                                     .toList());
@@ -331,8 +337,8 @@ final class ModificationBinder {
         List<NamedValue> excluded = NamedValue.createColumns(table, "excluded", firstExcludedSlot);
         Scope scope = new Scope(
                 outerScope,
-                Source.concatenate(targetFrom.variables(), List.of(new Scope.RangeVariable("excluded", excluded))),
-                Source.concatenate(rows.columns, excluded));
+                LogicalPlan.concatenate(targetFrom.variables(), List.of(new Scope.RangeVariable("excluded", excluded))),
+                LogicalPlan.concatenate(rows.columns, excluded));
         Map<Integer, Scalar> assignments = bindAssignments(clause.assignments(), scope);
         Scalar condition = clause.where() == null
                 ? null
@@ -368,7 +374,7 @@ final class ModificationBinder {
             return uniqueIndexes;
         }
         // The target is bound on its own slots, since naming a column here does not read it.
-        Source.TableRows targetRows = new Source.TableRows(table, rows.alias, binder);
+        LogicalPlan.TableRows targetRows = new LogicalPlan.TableRows(table, rows.alias, binder);
         Variables variables = binder.variables;
         binder.variables = null;
         boolean usedDefinitionTypes = binder.usesDefinitionTypes;
@@ -392,13 +398,14 @@ final class ModificationBinder {
         return arbiters;
     }
 
-    private boolean isArbiter(Index index, Source.TableRows targetRows, Set<Scalar> keys, List<Scalar> known) {
+    private boolean isArbiter(Index index, LogicalPlan.TableRows targetRows, Set<Scalar> keys, List<Scalar> known) {
         return index.isReadable()
                 && keys.equals(index.keys().stream()
                         .map(key -> TableCompiler.bindKey(binder, targetRows, key))
                         .collect(Collectors.toSet()))
                 && (index.predicate() == null
-                        || Source.splitConjuncts(TableCompiler.bindCondition(binder, targetRows, index.predicate()))
+                        || LogicalPlan.splitConjuncts(
+                                        TableCompiler.bindCondition(binder, targetRows, index.predicate()))
                                 .stream()
                                 .allMatch(required -> isImplied(known, required)));
     }
@@ -418,7 +425,7 @@ final class ModificationBinder {
     BoundQuery bindUpdate(DmlStatement.Update update) {
         binder.access.checkPrivilege(table, Privilege.UPDATE);
         FromBinder.BoundFrom from = joinTarget(update.from());
-        Source source = from.source()
+        LogicalPlan source = from.source()
                 .filter(new ExpressionBinder(binder, from.createScope(outerScope), "WHERE")
                         .bindConjuncts(update.where()));
         Map<Integer, Scalar> assignments = bindAssignments(update.assignments(), from.createScope(outerScope));
@@ -426,7 +433,7 @@ final class ModificationBinder {
         List<NamedValue> returning = bindReturning(update.returning(), from.createScope(outerScope));
         requireRowByRowEvaluation(assignments.values(), source, update.returning());
         BoundQuery prepared = prepareInput(source, List.copyOf(assignments.values()), readWholeRow(), true);
-        Plan plan = binder.planner.plan(prepared.source());
+        PhysicalPlan plan = binder.planner.plan(prepared.source());
         return createResult(
                 plan,
                 new Modifications.Update(
@@ -449,7 +456,7 @@ final class ModificationBinder {
             boolean keepsExpression = table.columns().get(columnIndex).escrow() != null
                     && !prepared.equals(expression)
                     && TableScan.countLocalFilters(List.of(expression)) == 1
-                    && Source.unite(rows.outputs, Source.collectSlots(List.of(expression)))
+                    && LogicalPlan.unite(rows.outputs, LogicalPlan.collectSlots(List.of(expression)))
                             .equals(rows.outputs)
                     && !binder.usesOldBehavior("an update of an escrow column in several rows");
             values.add(keepsExpression ? expression : prepared);
@@ -461,12 +468,12 @@ final class ModificationBinder {
         binder.access.checkPrivilege(table, Privilege.DELETE);
         TableTriggers.Selection triggers = selectTriggers(TriggerEvent.DELETE, Set.of());
         FromBinder.BoundFrom from = joinTarget(delete.using());
-        Source source = from.source()
+        LogicalPlan source = from.source()
                 .filter(new ExpressionBinder(binder, from.createScope(outerScope), "WHERE")
                         .bindConjuncts(delete.where()));
         List<NamedValue> returning = bindReturning(delete.returning(), from.createScope(outerScope));
         BoundQuery prepared = prepareInput(source, List.of(), readWholeRow(), true);
-        Plan plan = binder.planner.plan(prepared.source());
+        PhysicalPlan plan = binder.planner.plan(prepared.source());
         return createResult(plan, new Modifications.Delete(plan.operator(), target, triggers), prepared, returning);
     }
 
@@ -474,7 +481,7 @@ final class ModificationBinder {
         // A join can produce a row of the target several times.
         binder.needsSnapshot |= !items.isEmpty();
         FromBinder.BoundFrom from = new FromBinder(binder, outerScope).bindItems(targetFrom, items);
-        if (from.source() instanceof Source.InnerJoin join
+        if (from.source() instanceof LogicalPlan.InnerJoin join
                 && join.inputs.stream().anyMatch(input -> input.dependencies.intersects(rows.outputs))) {
             binder.denyReplay("a lateral reference to the target table");
             throw Binder.createError(
@@ -550,10 +557,10 @@ final class ModificationBinder {
         int firstIndex = columnIndexes.indexOf(Collections.min(columnIndexes));
         int stateIndex = binder.allocateState();
         List<NamedValue> sharedFields =
-                new ArrayList<>(ExpressionBinder.expandRecord(Construct.createLoad(row, stateIndex)));
+                new ArrayList<>(ExpressionBinder.expandRecord(SpecialFormExpression.createLoad(row, stateIndex)));
         sharedFields.set(
                 firstIndex,
-                ExpressionBinder.expandRecord(Construct.createStore(row, stateIndex))
+                ExpressionBinder.expandRecord(SpecialFormExpression.createStore(row, stateIndex))
                         .get(firstIndex));
         return sharedFields;
     }
@@ -566,7 +573,7 @@ final class ModificationBinder {
             Map<Integer, Scalar> assignments, List<Scalar> values, TableTriggers.@Nullable Selection triggers) {
         return new Modifications.Assignments(
                 assignments.keySet().stream().mapToInt(Integer::intValue).toArray(),
-                SourcePlanner.toArray(values),
+                PhysicalPlanner.toArray(values),
                 target.writer().findKeptColumns(assignments.keySet()),
                 triggers);
     }
@@ -586,7 +593,7 @@ final class ModificationBinder {
      * Returns source and values such that they do not see the statement's writes: unless there is a snapshot or only one
      * row, all rows are computed before the first is written.
      */
-    private BoundQuery prepareInput(Source source, List<Scalar> values, BitSet keptSlots, boolean mayReadTarget) {
+    private BoundQuery prepareInput(LogicalPlan source, List<Scalar> values, BitSet keptSlots, boolean mayReadTarget) {
         BoundQuery input = new BoundQuery(
                 source,
                 values.stream().map(value -> new NamedValue("value", value)).toList());
@@ -597,25 +604,26 @@ final class ModificationBinder {
             return input;
         }
         BoundQuery projected = input.project(binder);
-        Plan plan = binder.planner.plan(projected.source());
-        int[] slots = Source.unite(keptSlots, Source.collectSlots(projected.getValues())).stream()
+        PhysicalPlan plan = binder.planner.plan(projected.source());
+        int[] slots = LogicalPlan.unite(keptSlots, LogicalPlan.collectSlots(projected.getValues())).stream()
                 .toArray();
         Operator buffer = new Sort(plan.operator(), List.of(), slots, Sort.UNBOUNDED, Sort.UNBOUNDED, 0);
         return new BoundQuery(
-                new Source.Planned(plan.withOperator(buffer), projected.source(), List.of(), new BitSet()),
+                new LogicalPlan.Planned(plan.withOperator(buffer), projected.source(), List.of(), new BitSet()),
                 projected.columns());
     }
 
     /** Keeps {@link #prepareInput} from computing all rows first if laterClauses could observe that. */
-    private void requireRowByRowEvaluation(Collection<Scalar> values, Source source, Object laterClauses) {
+    private void requireRowByRowEvaluation(Collection<Scalar> values, LogicalPlan source, Object laterClauses) {
         binder.needsSnapshot |= (values.stream().anyMatch(EvaluationOrder::hasSideEffects)
                         || binder.volatileSources.hasSideEffects(source))
                 && EvaluationOrder.mayDependOnOrder(laterClauses, binder)
-                && !source.equals(Source.Planned.SINGLE_ROW)
+                && !source.equals(LogicalPlan.Planned.SINGLE_ROW)
                 && !binder.usesOldBehavior("side effects that RETURNING or ON CONFLICT can observe");
     }
 
-    private BoundQuery createResult(Plan input, Operator operator, BoundQuery prepared, List<NamedValue> returning) {
+    private BoundQuery createResult(
+            PhysicalPlan input, Operator operator, BoundQuery prepared, List<NamedValue> returning) {
         BitSet outputs = (BitSet) rows.outputs.clone();
         if (operator instanceof Modifications.Insert insert) {
             outputs.set(insert.xmaxSlot());
@@ -625,7 +633,7 @@ final class ModificationBinder {
             root = new Modifications.StatementTriggers(root, triggers);
         }
         return new BoundQuery(
-                new Source.Planned(input.withOperator(root), prepared.source(), prepared.getValues(), outputs),
+                new LogicalPlan.Planned(input.withOperator(root), prepared.source(), prepared.getValues(), outputs),
                 returning);
     }
 }

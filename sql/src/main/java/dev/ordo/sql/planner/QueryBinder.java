@@ -6,11 +6,15 @@ import dev.ordo.sql.ast.SortKey;
 import dev.ordo.sql.ast.WithClause;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.Distinct;
 import dev.ordo.sql.executor.Operator;
-import dev.ordo.sql.executor.Operators;
-import dev.ordo.sql.executor.Ordering;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.operator.Distinct;
+import dev.ordo.sql.executor.operator.Operators;
+import dev.ordo.sql.executor.sort.Ordering;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
+import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
@@ -115,10 +119,11 @@ final class QueryBinder {
         BitSet dependencies = new BitSet();
         rows.forEach(row -> row.forEach(value -> value.collectSlots(dependencies)));
         Operator scan = new Operators.ValuesScan(
-                Source.getIndexes(slots),
-                rows.stream().map(SourcePlanner::toArray).toArray(Scalar[][]::new));
-        Plan plan = new Plan(scan, rows.size(), rows.size(), false, rows.size() == 1);
-        return new BoundQuery(new Source.Planned(plan, Source.collectSlots(slots), dependencies), nameSlots(slots));
+                LogicalPlan.getIndexes(slots),
+                rows.stream().map(PhysicalPlanner::toArray).toArray(Scalar[][]::new));
+        PhysicalPlan plan = new PhysicalPlan(scan, rows.size(), rows.size(), false, rows.size() == 1);
+        return new BoundQuery(
+                new LogicalPlan.Planned(plan, LogicalPlan.collectSlots(slots), dependencies), nameSlots(slots));
     }
 
     static List<NamedValue> nameSlots(List<Scalar.Slot> slots) {
@@ -133,35 +138,35 @@ final class QueryBinder {
         List<Scalar.Slot> slots = new ArrayList<>();
         List<SqlType> types = findResultTypes(operation, left, right);
         left.columns().forEach(column -> slots.add(binder.createSlot(types.get(slots.size()), column.name())));
-        Source leftSource = left.projectInto(slots, binder);
-        Source rightSource = right.projectInto(slots, binder);
+        LogicalPlan leftSource = left.projectInto(slots, binder);
+        LogicalPlan rightSource = right.projectInto(slots, binder);
         if (operation.operator() == Query.SetOperator.UNION) {
             return new BoundQuery(
-                    new Source.Union(leftSource, rightSource, slots, operation.isAll()), nameSlots(slots));
+                    new LogicalPlan.Union(leftSource, rightSource, slots, operation.isAll()), nameSlots(slots));
         }
-        Plan leftPlan = binder.planner.plan(leftSource);
-        Plan rightPlan = binder.planner.plan(rightSource);
-        Scalar[] columns = SourcePlanner.toArray(slots);
+        PhysicalPlan leftPlan = binder.planner.plan(leftSource);
+        PhysicalPlan rightPlan = binder.planner.plan(rightSource);
+        Scalar[] columns = PhysicalPlanner.toArray(slots);
         Operator operator = new Operators.SetFilter(
                 leftPlan.operator(),
                 rightPlan.operator(),
                 columns,
                 operation.operator() == Query.SetOperator.INTERSECT,
                 operation.isAll());
-        Plan plan = new Plan(
+        PhysicalPlan plan = new PhysicalPlan(
                 binder.planner.completeModifications(
-                        operation.isAll() ? operator : new Distinct(operator, columns, Source.getIndexes(slots)),
+                        operation.isAll() ? operator : new Distinct(operator, columns, LogicalPlan.getIndexes(slots)),
                         leftSource,
-                        Source.getIndexes(slots)),
+                        LogicalPlan.getIndexes(slots)),
                 leftPlan.rowCount() + rightPlan.rowCount(),
                 leftPlan.cost() + rightPlan.cost(),
                 false,
                 false);
         return new BoundQuery(
-                new Source.Planned(
+                new LogicalPlan.Planned(
                         plan,
-                        Source.collectSlots(slots),
-                        Source.unite(leftSource.dependencies, rightSource.dependencies)),
+                        LogicalPlan.collectSlots(slots),
+                        LogicalPlan.unite(leftSource.dependencies, rightSource.dependencies)),
                 nameSlots(slots));
     }
 

@@ -3,14 +3,22 @@ package dev.ordo.sql.planner;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.ClaimRows;
-import dev.ordo.sql.executor.Distinct;
 import dev.ordo.sql.executor.Operator;
-import dev.ordo.sql.executor.Operators;
-import dev.ordo.sql.executor.Ordering;
-import dev.ordo.sql.executor.ProjectSet;
 import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.executor.Sort;
+import dev.ordo.sql.executor.operator.ClaimRows;
+import dev.ordo.sql.executor.operator.Distinct;
+import dev.ordo.sql.executor.operator.Operators;
+import dev.ordo.sql.executor.operator.ProjectSet;
+import dev.ordo.sql.executor.operator.Sort;
+import dev.ordo.sql.executor.sort.Ordering;
+import dev.ordo.sql.planner.optimizer.EvaluationOrder;
+import dev.ordo.sql.planner.optimizer.FilterPushdown;
+import dev.ordo.sql.planner.optimizer.IndexPath;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
+import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
+import dev.ordo.sql.planner.optimizer.RequiredProperties;
 import dev.ordo.sql.type.Types;
 import java.util.BitSet;
 import java.util.List;
@@ -45,7 +53,7 @@ final class ResultClauses {
             return Sort.UNBOUNDED;
         }
         Scalar value = new ExpressionBinder(binder, scope, clauseName).bind(count);
-        if (SourcePlanner.reads(value, Source.collectSlots(NamedValue.getValues(scope.columns)))) {
+        if (PhysicalPlanner.reads(value, LogicalPlan.collectSlots(NamedValue.getValues(scope.columns)))) {
             throw Binder.createError(
                     SqlState.INVALID_COLUMN_REFERENCE, "argument of %s must not contain variables", clauseName);
         }
@@ -95,7 +103,7 @@ final class ResultClauses {
             List<Scalar> distinctKeys,
             BitSet claimedKeySlots,
             List<ProjectSet.SetCall> lateSetCalls) {
-        Source source = input.source();
+        LogicalPlan source = input.source();
         // Duplicates are removed last where the order selects among them, or where an index lets the query stop early.
         boolean isDistinctLast = !distinctKeys.isEmpty()
                 && !order.isEmpty()
@@ -103,15 +111,16 @@ final class ResultClauses {
                                 && !select.distinctOn().isEmpty())
                         || (query.limit() != null
                                 && binder.planner
-                                        .plan(source, new Request(List.of(), order, true, 1))
+                                        .plan(source, new RequiredProperties(List.of(), order, true, 1))
                                         .isOrdered()));
         if (!distinctKeys.isEmpty() && !isDistinctLast) {
             source = removeDuplicates(binder, source, distinctKeys);
         }
         if (!order.isEmpty()) {
-            BitSet keptSlots = Source.unite(
-                    Source.collectSlots(Source.concatenate(input.getValues(), distinctKeys)), claimedKeySlots);
-            lateSetCalls.forEach(call -> keptSlots.or(Source.collectSlots(call.arguments())));
+            BitSet keptSlots = LogicalPlan.unite(
+                    LogicalPlan.collectSlots(LogicalPlan.concatenate(input.getValues(), distinctKeys)),
+                    claimedKeySlots);
+            lateSetCalls.forEach(call -> keptSlots.or(LogicalPlan.collectSlots(call.arguments())));
             if (binder.lockableRows != null) {
                 keptSlots.or(binder.lockableRows.keySlots);
             }
@@ -121,7 +130,7 @@ final class ResultClauses {
                     && fetchCondition == null
                     && !limit.isVolatile()
                     && !offset.isVolatile();
-            source = new Source.Sorted(
+            source = new LogicalPlan.Sorted(
                     source,
                     order,
                     keptSlots,
@@ -141,22 +150,22 @@ final class ResultClauses {
             BoundQuery projected = new BoundQuery(source, columns).projectSideEffects(binder);
             source = projected.source();
             columns = projected.columns();
-            Plan plan = binder.planner.plan(source);
+            PhysicalPlan plan = binder.planner.plan(source);
             List<Scalar> conditions = List.of(fetchCondition);
             UnaryOperator<Operator> filterFactory = rows -> Operators.Filter.create(rows, conditions);
-            Source.Planned checked = new Source.Planned(
+            LogicalPlan.Planned checked = new LogicalPlan.Planned(
                     plan.withOperator(filterFactory.apply(plan.operator())), source, conditions, new BitSet());
             checked.pushdown = new FilterPushdown(source, filterFactory, false);
             source = checked;
         }
         if (!claimedKeySlots.isEmpty()) {
-            Plan plan = binder.planner.plan(source);
+            PhysicalPlan plan = binder.planner.plan(source);
             Operator claim = new ClaimRows(
                     plan.operator(),
                     claimedKeySlots.stream().toArray(),
                     binder.getReferencedOutputs(source),
                     binder.getReferencedOutputs(input.source()));
-            source = new Source.Planned(plan.withOperator(claim), source, List.of(), new BitSet());
+            source = new LogicalPlan.Planned(plan.withOperator(claim), source, List.of(), new BitSet());
         }
         BoundQuery result = new BoundQuery(source, columns);
         if (query.offset() != null
@@ -166,21 +175,21 @@ final class ResultClauses {
             source = result.source();
         }
         if (query.limit() != null || query.offset() != null) {
-            Plan plan = binder.planner.plan(source);
+            PhysicalPlan plan = binder.planner.plan(source);
             boolean isSingleRow = plan.isSingleRow() || limit.equals(new Scalar.Constant(Types.INT8, 1L));
             double rowCount = query.limit() == null ? plan.rowCount() : Math.min(plan.rowCount(), IndexPath.LIST_SIZE);
-            Plan limited = new Plan(
+            PhysicalPlan limited = new PhysicalPlan(
                     new Operators.Limit(plan.operator(), limit, offset), rowCount, plan.cost(), false, isSingleRow);
-            source = new Source.Planned(limited, source, List.of(limit, offset), new BitSet());
+            source = new LogicalPlan.Planned(limited, source, List.of(limit, offset), new BitSet());
         }
         return new BoundQuery(source, result.columns());
     }
 
-    static Source removeDuplicates(Binder binder, Source source, List<Scalar> keys) {
-        Plan plan = binder.planner.plan(source);
+    static LogicalPlan removeDuplicates(Binder binder, LogicalPlan source, List<Scalar> keys) {
+        PhysicalPlan plan = binder.planner.plan(source);
         int[] slots = source.outputs.stream().toArray();
-        Operator distinct = new Distinct(plan.operator(), SourcePlanner.toArray(keys), slots);
-        return new Source.Planned(
+        Operator distinct = new Distinct(plan.operator(), PhysicalPlanner.toArray(keys), slots);
+        return new LogicalPlan.Planned(
                 plan.withOperator(binder.planner.completeModifications(distinct, source, slots)),
                 source,
                 keys,

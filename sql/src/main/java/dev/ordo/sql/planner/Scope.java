@@ -4,6 +4,8 @@ import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
 import dev.ordo.sql.type.Types;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +29,7 @@ final class Scope {
             String name,
             @Nullable String schemaName,
             List<NamedValue> columns,
-            Source.@Nullable TableRows table,
+            LogicalPlan.@Nullable TableRows table,
             boolean isNullable,
             @Nullable Scalar presenceMarker,
             boolean isScalar,
@@ -40,7 +42,7 @@ final class Scope {
                 String name,
                 @Nullable String schemaName,
                 List<NamedValue> columns,
-                Source.@Nullable TableRows table,
+                LogicalPlan.@Nullable TableRows table,
                 boolean isScalar) {
             this(name, schemaName, columns, table, false, null, isScalar, table != null ? table.columns : columns);
         }

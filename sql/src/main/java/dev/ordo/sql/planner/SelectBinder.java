@@ -8,11 +8,15 @@ import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.Ordering;
-import dev.ordo.sql.executor.ProjectSet;
-import dev.ordo.sql.executor.RowVersions;
-import dev.ordo.sql.executor.RowsUnchanged;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.expression.RowVersions;
+import dev.ordo.sql.executor.expression.RowsUnchanged;
+import dev.ordo.sql.executor.operator.ProjectSet;
+import dev.ordo.sql.executor.sort.Ordering;
+import dev.ordo.sql.planner.optimizer.EvaluationOrder;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -41,7 +45,7 @@ final class SelectBinder {
 
     private final BitSet groupedSetSlots = new BitSet();
     private int columnCount;
-    private Source source;
+    private LogicalPlan source;
 
     SelectBinder(Binder binder, Query query, Query.Select select, Scope outerScope) {
         this.binder = binder;
@@ -100,7 +104,7 @@ final class SelectBinder {
         source = block.windows.computeWindows(source);
         block.windows.getVolatileKeySlots().forEach(this::replaceInTargets);
         boolean mayExpandSetsLast = !sortTargets.isEmpty()
-                && !block.readsSetCall(Source.concatenate(sortTargets, distinctTargets).stream()
+                && !block.readsSetCall(LogicalPlan.concatenate(sortTargets, distinctTargets).stream()
                         .map(index -> targets.get(index).value())
                         .toList());
         boolean expandsSetsLast = mayExpandSetsLast
@@ -114,7 +118,7 @@ final class SelectBinder {
         if (!block.setCalls.isEmpty() && !expandsSetsLast) {
             source = SelectBlock.expandSets(binder, source, block.setCalls, binder.allocateSlots(1));
         }
-        Source.concatenate(sortTargets, distinctTargets).forEach(this::prepareKey);
+        LogicalPlan.concatenate(sortTargets, distinctTargets).forEach(this::prepareKey);
         List<Ordering> order = new ArrayList<>();
         for (SortKey key : query.orderBy()) {
             order.add(ExpressionBinder.createOrdering(
@@ -143,7 +147,7 @@ final class SelectBinder {
         List<Scalar> keys = new ArrayList<>();
         for (Scope.RangeVariable variable : from.variables()) {
             if (lockableRows.sources.skipsChangedRows(query, variable.name())) {
-                for (Source.TableRows rows : lockableRows.listTables(variable)) {
+                for (LogicalPlan.TableRows rows : lockableRows.listTables(variable)) {
                     keys.add(binder.readColumn(
                             new NamedValue("key", new Scalar.Slot(Types.BYTEA, rows.getKeySlot(), rows.alias))));
                 }
@@ -168,7 +172,7 @@ final class SelectBinder {
         return condition == null
                 ? List.of()
                 : EvaluationOrder.orderConjuncts(
-                        Source.splitConjuncts(createBinder("HAVING").bindCondition(condition, "HAVING")), binder);
+                        LogicalPlan.splitConjuncts(createBinder("HAVING").bindCondition(condition, "HAVING")), binder);
     }
 
     private int findOrAddTarget(Expression expression, String clauseName) {
@@ -208,7 +212,7 @@ final class SelectBinder {
 
     /** Returns key, or its slot if it is volatile and occurs in having or in a target other than that at targetIndex. */
     private Scalar shareGroupKey(Scalar key, int targetIndex, List<Scalar> having) {
-        List<Scalar> consumers = Source.concatenate(NamedValue.getValues(targets), having);
+        List<Scalar> consumers = LogicalPlan.concatenate(NamedValue.getValues(targets), having);
         if (targetIndex >= 0) {
             consumers.remove(targetIndex);
         }
@@ -224,7 +228,7 @@ final class SelectBinder {
             return key;
         }
         Scalar.Slot slot = binder.createSlot(key.getType(), "key");
-        source = new Source.Projection(source, List.of(slot), List.of(key));
+        source = new LogicalPlan.Projection(source, List.of(slot), List.of(key));
         // A result column that is a key of its own has its own value.
         List<NamedValue> oldTargets = List.copyOf(targets);
         List<Integer> otherKeyIndexes = listGroupKeys().stream()
@@ -305,7 +309,7 @@ final class SelectBinder {
     }
 
     private void lockRelation(Scope.RangeVariable variable, boolean isSkipLocked, BitSet keySlots) {
-        Source.TableRows rows = variable.table();
+        LogicalPlan.TableRows rows = variable.table();
         if (rows == null) {
             return;
         }
@@ -336,13 +340,13 @@ final class SelectBinder {
                     binder.allocateSlots(1));
             block.setCalls.removeIf(call -> groupedSetSlots.get(call.slot()));
         }
-        List<Scalar> consumers = Source.concatenate(NamedValue.getValues(targets), having);
+        List<Scalar> consumers = LogicalPlan.concatenate(NamedValue.getValues(targets), having);
         consumers.addAll(block.windows.getInputExpressions());
         block.setCalls.forEach(call -> consumers.addAll(call.arguments()));
-        BitSet ungroupedSlots = findUngroupedSlots(keys, Source.collectSlots(consumers));
+        BitSet ungroupedSlots = findUngroupedSlots(keys, LogicalPlan.collectSlots(consumers));
         consumers.forEach(consumer -> checkGrouped(consumer, keys, ungroupedSlots));
-        BitSet groupSlots = Source.intersect(Source.collectSlots(consumers), source.outputs);
-        source = new Source.Grouping(source, keys, groupSlots, block.aggregates).filter(having);
+        BitSet groupSlots = LogicalPlan.intersect(LogicalPlan.collectSlots(consumers), source.outputs);
+        source = new LogicalPlan.Grouping(source, keys, groupSlots, block.aggregates).filter(having);
     }
 
     /** Returns the index of the result column that a key of GROUP BY names, or -1. */
@@ -395,19 +399,19 @@ final class SelectBinder {
                     throw SqlException.unsupported("a volatile expression of a set-returning function in GROUP BY");
                 }
                 groupedSetSlots.set(call.slot());
-                slots.or(Source.collectSlots(call.arguments()));
+                slots.or(LogicalPlan.collectSlots(call.arguments()));
             }
         }
     }
 
     /** Returns the input slots that may vary within a group. A table's primary key determines its other columns. */
     private BitSet findUngroupedSlots(List<Scalar> keys, BitSet consumedSlots) {
-        BitSet slots = Source.subtract(
+        BitSet slots = LogicalPlan.subtract(
                 source.outputs,
-                Source.collectSlots(
+                LogicalPlan.collectSlots(
                         keys.stream().filter(Scalar.Slot.class::isInstance).toList()));
         for (Scope.RangeVariable variable : from.variables()) {
-            Source.TableRows rows = variable.table();
+            LogicalPlan.TableRows rows = variable.table();
             Index primaryKey = rows == null ? null : rows.table.findPrimaryKey();
             if (rows != null
                     && primaryKey != null
@@ -415,7 +419,7 @@ final class SelectBinder {
                     && primaryKey.getColumnIds().stream()
                             .noneMatch(id -> slots.get(rows.firstSlot + rows.table.getColumnIndex(id)))) {
                 if (binder.isInStatementText()
-                        && Source.intersect(slots, rows.outputs).intersects(consumedSlots)) {
+                        && LogicalPlan.intersect(slots, rows.outputs).intersects(consumedSlots)) {
                     binder.dependencies.add(new View.Dependency(primaryKey.oid(), 0));
                 }
                 slots.andNot(rows.outputs);
@@ -428,7 +432,7 @@ final class SelectBinder {
         if (keys.contains(expression)) {
             return;
         }
-        if (expression.getOperands().isEmpty() && SourcePlanner.reads(expression, ungroupedSlots)) {
+        if (expression.getOperands().isEmpty() && PhysicalPlanner.reads(expression, ungroupedSlots)) {
             throw expression instanceof Scalar.Slot
                     ? Binder.createError(
                             SqlState.GROUPING_ERROR,

@@ -1,11 +1,15 @@
 package dev.ordo.sql.planner;
 
 import dev.ordo.sql.ast.Query;
-import dev.ordo.sql.executor.AggregateCall;
-import dev.ordo.sql.executor.ProjectSet;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.operator.AggregateCall;
+import dev.ordo.sql.executor.operator.ProjectSet;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.function.Volatility;
+import dev.ordo.sql.planner.optimizer.EvaluationOrder;
+import dev.ordo.sql.planner.optimizer.FilterPushdown;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -100,7 +104,7 @@ final class SelectBlock {
     /** Returns whether one of expressions uses the values of a set-returning call. */
     boolean readsSetCall(List<Scalar> expressions) {
         return setCalls.stream()
-                .anyMatch(call -> Source.collectSlots(expressions).get(call.slot()));
+                .anyMatch(call -> LogicalPlan.collectSlots(expressions).get(call.slot()));
     }
 
     boolean hasVolatileSetCall() {
@@ -113,23 +117,24 @@ final class SelectBlock {
     }
 
     /** Expands input by calls. Those that take the result of another run in a later stage. */
-    static Source expandSets(Binder binder, Source input, List<ProjectSet.SetCall> calls, int ordinalitySlot) {
-        Source source = input;
+    static LogicalPlan expandSets(
+            Binder binder, LogicalPlan input, List<ProjectSet.SetCall> calls, int ordinalitySlot) {
+        LogicalPlan source = input;
         List<ProjectSet.SetCall> pending = calls;
         while (!pending.isEmpty()) {
             BitSet pendingSlots = new BitSet();
             pending.forEach(call -> pendingSlots.set(call.slot()));
             Predicate<ProjectSet.SetCall> isReady =
-                    call -> !Source.collectSlots(call.arguments()).intersects(pendingSlots);
+                    call -> !LogicalPlan.collectSlots(call.arguments()).intersects(pendingSlots);
             List<ProjectSet.SetCall> stage = pending.stream().filter(isReady).toList();
             pending = pending.stream().filter(isReady.negate()).toList();
             BitSet addedSlots = new BitSet();
             addedSlots.set(ordinalitySlot);
             stage.forEach(call -> addedSlots.set(call.slot()));
-            Plan plan = binder.planner.plan(source);
+            PhysicalPlan plan = binder.planner.plan(source);
             binder.reserveDepth(1);
-            Source.Planned expanded = new Source.Planned(
-                    new Plan(
+            LogicalPlan.Planned expanded = new LogicalPlan.Planned(
+                    new PhysicalPlan(
                             new ProjectSet(plan.operator(), stage, ordinalitySlot),
                             plan.rowCount() * 20,
                             plan.cost() + plan.rowCount() * 20,

@@ -2,6 +2,7 @@ package dev.ordo.sql.planner;
 
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.planner.optimizer.NamedValue;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -21,14 +21,18 @@ import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.Call;
-import dev.ordo.sql.executor.CopyInserter;
-import dev.ordo.sql.executor.DmlPlan;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Operator;
-import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.executor.TableWriter;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.RoutineBody;
+import dev.ordo.sql.executor.plan.DmlPlan;
+import dev.ordo.sql.executor.table.CopyInserter;
+import dev.ordo.sql.executor.table.TableWriter;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
+import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.ValueContext;
 import java.util.ArrayList;
@@ -163,7 +167,7 @@ public final class StatementPlanner {
                 ? Objects.requireNonNullElse(outputs.getFirst().name(), "column1")
                 : "result";
         BoundQuery query = new BoundQuery(
-                        Source.Planned.SINGLE_ROW,
+                        LogicalPlan.Planned.SINGLE_ROW,
                         List.of(new NamedValue(name, new Call(invocation.function(), invocation.arguments()))))
                 .project(binder);
         List<NamedValue> columns = outputs.size() > 1
@@ -175,7 +179,7 @@ public final class StatementPlanner {
 
     private DmlPlan createPlan(BoundQuery untyped, boolean returnsRows, String tagPrefix) {
         BoundQuery query = untyped.resolveUnknowns(binder);
-        Plan plan = binder.planner.plan(query.source());
+        PhysicalPlan plan = binder.planner.plan(query.source());
         Operator root = plan.operator();
         DmlPlan.Effect effect = binder.needsSnapshot
                         || (binder.callsVolatileRoutine && binder.tableScanCount + binder.stableCallCount > 0)
@@ -186,7 +190,7 @@ public final class StatementPlanner {
                 : null;
         return new DmlPlan(
                 binder.verifiedIndexes == null ? root : binder.verifiedIndexes.addSnapshotChecks(root),
-                SourcePlanner.toArray(query.getValues()),
+                PhysicalPlanner.toArray(query.getValues()),
                 columns,
                 tagPrefix,
                 effect,
@@ -249,7 +253,7 @@ public final class StatementPlanner {
         return new CopyInserter(
                 writer,
                 columns,
-                SourcePlanner.toArray(values),
+                PhysicalPlanner.toArray(values),
                 binder.callsVolatileRoutine || binder.stableCallCount > 0,
                 scope == RowInserter.Scope.ALL ? writer.selectTriggers(TriggerEvent.INSERT, Set.of()) : null,
                 execution);

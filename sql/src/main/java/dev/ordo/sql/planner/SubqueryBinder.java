@@ -5,11 +5,17 @@ import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.Call;
-import dev.ordo.sql.executor.Quantified;
 import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.executor.Sort;
-import dev.ordo.sql.executor.Subquery;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.Quantified;
+import dev.ordo.sql.executor.expression.Subquery;
+import dev.ordo.sql.executor.operator.Sort;
+import dev.ordo.sql.planner.optimizer.Comparison;
+import dev.ordo.sql.planner.optimizer.EvaluationOrder;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
+import dev.ordo.sql.planner.optimizer.SemiJoin;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
@@ -71,23 +77,23 @@ final class SubqueryBinder {
 
     Scalar createExists() {
         Scalar exists = create(Subquery.Kind.EXISTS, Types.BOOL, Sort.UNBOUNDED);
-        if (query.source() instanceof Source.InnerJoin join && !isVolatile) {
-            BitSet invariantSlots = Source.unite(join.outputs, binder.commonTableSlots);
+        if (query.source() instanceof LogicalPlan.InnerJoin join && !isVolatile) {
+            BitSet invariantSlots = LogicalPlan.unite(join.outputs, binder.commonTableSlots);
             List<Scalar> correlated = new ArrayList<>(join.conditions);
-            List<Scalar> local =
-                    SourcePlanner.extract(correlated, condition -> SourcePlanner.readsOnly(condition, invariantSlots));
+            List<Scalar> local = PhysicalPlanner.extract(
+                    correlated, condition -> PhysicalPlanner.readsOnly(condition, invariantSlots));
             List<Call> equalities = new ArrayList<>();
             for (Scalar condition : correlated) {
                 Comparison comparison =
-                        Comparison.find(condition, operand -> !SourcePlanner.reads(operand, join.outputs));
+                        Comparison.find(condition, operand -> !PhysicalPlanner.reads(operand, join.outputs));
                 if (comparison == null
                         || !comparison.operator().equals("=")
-                        || !SourcePlanner.readsOnly(comparison.value(), invariantSlots)) {
+                        || !PhysicalPlanner.readsOnly(comparison.value(), invariantSlots)) {
                     return exists;
                 }
                 equalities.add(binder.coercions.createOperator("=", comparison.subject(), comparison.value()));
             }
-            registerSemiJoin(exists, Source.InnerJoin.create(join.inputs, local), equalities);
+            registerSemiJoin(exists, LogicalPlan.InnerJoin.create(join.inputs, local), equalities);
         }
         return exists;
     }
@@ -104,7 +110,7 @@ final class SubqueryBinder {
         return exists;
     }
 
-    private void registerSemiJoin(Scalar exists, Source source, List<Call> equalities) {
+    private void registerSemiJoin(Scalar exists, LogicalPlan source, List<Call> equalities) {
         if (!equalities.isEmpty()) {
             binder.semiJoins.put(
                     exists,
@@ -119,7 +125,7 @@ final class SubqueryBinder {
         return createQuantified(query.source(), comparisons, isAll);
     }
 
-    private Scalar createQuantified(Source source, List<Call> comparisons, boolean isAll) {
+    private Scalar createQuantified(LogicalPlan source, List<Call> comparisons, boolean isAll) {
         Scalar element = collectOperands(comparisons, 1);
         Scalar list = create(source, Subquery.Kind.LIST, syntax, Types.ANYARRAY, element);
         return new Quantified(
@@ -167,10 +173,11 @@ final class SubqueryBinder {
         return create(query.source(), kind, syntax, type, value);
     }
 
-    private Scalar create(Source source, Subquery.Kind kind, Object identity, SqlType type, Scalar value) {
-        BitSet outerSlots = Source.unite(source.dependencies, Source.subtract(value.getSlots(), source.outputs));
+    private Scalar create(LogicalPlan source, Subquery.Kind kind, Object identity, SqlType type, Scalar value) {
+        BitSet outerSlots =
+                LogicalPlan.unite(source.dependencies, LogicalPlan.subtract(value.getSlots(), source.outputs));
         boolean isCorrelated =
-                !Source.subtract(outerSlots, binder.commonTableSlots).isEmpty();
+                !LogicalPlan.subtract(outerSlots, binder.commonTableSlots).isEmpty();
         Subquery subquery = new Subquery(
                 kind,
                 type,

@@ -3,6 +3,8 @@ package dev.ordo.sql.planner;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SyntaxTrees;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -54,7 +56,7 @@ final class SubqueryIdentities {
     private static void addColumns(
             String qualifier, List<NamedValue> columns, BitSet outerSlots, List<@Nullable Object> targets) {
         for (NamedValue column : columns) {
-            if (SourcePlanner.reads(column.value(), outerSlots)) {
+            if (PhysicalPlanner.reads(column.value(), outerSlots)) {
                 targets.add(List.of(qualifier, column.name(), column.value()));
             }
         }

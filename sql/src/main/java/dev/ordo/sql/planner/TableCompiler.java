@@ -12,15 +12,16 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.Call;
 import dev.ordo.sql.executor.Execution;
-import dev.ordo.sql.executor.ForeignKeyLink;
 import dev.ordo.sql.executor.Frame;
-import dev.ordo.sql.executor.IndexLayout;
 import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.executor.StatefulFunctions;
-import dev.ordo.sql.executor.TableLayout;
-import dev.ordo.sql.executor.TableWriter;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.StatefulFunctions;
+import dev.ordo.sql.executor.table.ForeignKeyLink;
+import dev.ordo.sql.executor.table.IndexLayout;
+import dev.ordo.sql.executor.table.TableLayout;
+import dev.ordo.sql.executor.table.TableWriter;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
@@ -48,7 +49,7 @@ public final class TableCompiler {
             Environment environment, Table table, Table restoredTable, boolean isForStatements) {
         Catalog catalog = environment.getCatalog();
         Binder binder = createBinder(environment, table);
-        Source.TableRows rows = new Source.TableRows(table, table.name(), binder);
+        LogicalPlan.TableRows rows = new LogicalPlan.TableRows(table, table.name(), binder);
         TableLayout layout = new TableLayout(table);
         List<IndexLayout> indexes = table.indexes().stream()
                 .map(index -> compileIndex(binder, rows, layout, index))
@@ -89,7 +90,8 @@ public final class TableCompiler {
                 isForStatements);
     }
 
-    private static IndexLayout compileIndex(Binder binder, Source.TableRows rows, TableLayout layout, Index index) {
+    private static IndexLayout compileIndex(
+            Binder binder, LogicalPlan.TableRows rows, TableLayout layout, Index index) {
         return new IndexLayout(
                 layout,
                 index,
@@ -148,7 +150,7 @@ public final class TableCompiler {
         }
         Scope scope = table == null || kind == DdlSupport.ExpressionKind.DEFAULT || binder.variables != null
                 ? Scope.EMPTY
-                : createScope(new Source.TableRows(table, table.name(), binder));
+                : createScope(new LogicalPlan.TableRows(table, table.name(), binder));
         Scalar bound = new ExpressionBinder(binder, scope, "a table definition").bind(expression);
         Scalar value = targetType == null
                 ? binder.coercions.resolveUnknown(bound)
@@ -199,13 +201,13 @@ public final class TableCompiler {
         }
     }
 
-    static Scalar bindKey(Binder binder, Source.TableRows rows, Index.Key key) {
+    public static Scalar bindKey(Binder binder, LogicalPlan.TableRows rows, Index.Key key) {
         return key.expression() == null
                 ? rows.columns.get(rows.table.getColumnIndex(key.columnId())).value()
                 : binder.coercions.resolveUnknown(bindStored(binder, rows, key.expression()));
     }
 
-    static Scalar bindCondition(Binder binder, Source.TableRows rows, SourceExpression condition) {
+    public static Scalar bindCondition(Binder binder, LogicalPlan.TableRows rows, SourceExpression condition) {
         return binder.coercions.toCondition(bindStored(binder, rows, condition), "CHECK");
     }
 
@@ -230,7 +232,7 @@ public final class TableCompiler {
                 || expression.getOperands().stream().anyMatch(TableCompiler::hasLiteral);
     }
 
-    private static Scalar bindStored(Binder binder, Source.TableRows rows, SourceExpression expression) {
+    private static Scalar bindStored(Binder binder, LogicalPlan.TableRows rows, SourceExpression expression) {
         Scalar value = binder.bindDefinition(
                 rows.table,
                 getSearchPath(binder.catalog, rows.table),
@@ -240,7 +242,7 @@ public final class TableCompiler {
         return value;
     }
 
-    private static Scope createScope(Source.TableRows rows) {
+    private static Scope createScope(LogicalPlan.TableRows rows) {
         return new Scope(null, List.of(new Scope.RangeVariable(rows.table.name(), rows.columns)), rows.columns);
     }
 

@@ -8,10 +8,10 @@ import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.executor.Construct;
-import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.executor.TableTriggers;
+import dev.ordo.sql.executor.expression.RoutineBody;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.executor.table.TableTriggers;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +66,7 @@ final class TriggerCompiler {
                 Scalar record = new Scalar.Parameter(rowType, index);
                 return qualifier == null
                         ? record
-                        : Construct.createFieldSelection(
+                        : SpecialFormExpression.createFieldSelection(
                                 record,
                                 table.getColumnIndex(table.getColumn(name).id()));
             }

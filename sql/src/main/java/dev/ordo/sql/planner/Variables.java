@@ -2,8 +2,8 @@ package dev.ordo.sql.planner;
 
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.catalog.Routine;
-import dev.ordo.sql.executor.Construct;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
 import org.jspecify.annotations.Nullable;
 
 /** The variables of the routine that contains a statement. They are passed as parameters. */
@@ -44,6 +44,6 @@ public interface Variables {
                 ? -1
                 : Iterables.indexOf(
                         record.getType().fields(), field -> field.name().equals(name));
-        return record == null || index < 0 ? null : Construct.createFieldSelection(record, index);
+        return record == null || index < 0 ? null : SpecialFormExpression.createFieldSelection(record, index);
     }
 }

@@ -4,13 +4,13 @@ import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.executor.Execution;
-import dev.ordo.sql.executor.IndexVerifier;
 import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.table.IndexVerifier;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
 /** The indexes that one plan may use only because {@link IndexVerifier} has found them correct. */
-final class VerifiedIndexes {
+public final class VerifiedIndexes {
     private final Environment environment;
     private final Execution execution;
     private final Set<TableIndex> admittedIndexes = new LinkedHashSet<>();
@@ -21,7 +21,7 @@ final class VerifiedIndexes {
     }
 
     /** Returns whether the plan may use index. Only with mayScan is an index verified now. */
-    boolean tryAdmit(Table table, Index index, boolean mayScan) {
+    public boolean tryAdmit(Table table, Index index, boolean mayScan) {
         IndexVerifier verifier = execution.getRunner().getIndexVerifier();
         boolean isCorrect = verifier.isVerified(index)
                 || (mayScan && verifier.tryVerify(environment.getWriter(table), index, execution));

@@ -12,10 +12,11 @@ import dev.ordo.sql.ast.WindowSpecification.FrameMode;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.AggregateCall;
-import dev.ordo.sql.executor.Ordering;
 import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.executor.Window;
+import dev.ordo.sql.executor.operator.AggregateCall;
+import dev.ordo.sql.executor.operator.Window;
+import dev.ordo.sql.executor.sort.Ordering;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
@@ -129,7 +130,8 @@ final class WindowBinder {
                 window.orderBy().stream()
                         .map(sortKey -> bindOrdering(expressions, sortKey, window))
                         .toList());
-        Source.concatenate(key.partition, key.order).forEach(ordering -> inputExpressions.add(ordering.expression()));
+        LogicalPlan.concatenate(key.partition, key.order)
+                .forEach(ordering -> inputExpressions.add(ordering.expression()));
         String name = call.name().name();
         AggregateCall aggregate = isWindowFunction(name) ? null : function.createAggregateCall();
         List<Scalar> arguments = aggregate == null ? bindArguments(expressions, call) : aggregate.getExpressions();
@@ -253,15 +255,15 @@ final class WindowBinder {
     }
 
     /** Returns input with the results of all calls. */
-    Source computeWindows(Source input) {
-        Source source = volatileKeySlots.isEmpty()
+    LogicalPlan computeWindows(LogicalPlan input) {
+        LogicalPlan source = volatileKeySlots.isEmpty()
                 ? input
-                : new Source.Projection(
+                : new LogicalPlan.Projection(
                         input, List.copyOf(volatileKeySlots.values()), List.copyOf(volatileKeySlots.keySet()));
         for (Map.Entry<WindowKey, List<Window.WindowCall>> entry : callsByWindow.entrySet()) {
             WindowKey key = entry.getKey();
             binder.reserveDepth(2);
-            source = new Source.Windowed(
+            source = new LogicalPlan.Windowed(
                     source, binder.referencedSlots, key.partition, key.order, entry.getValue(), inputExpressions);
         }
         return source;
@@ -269,6 +271,6 @@ final class WindowBinder {
 
     /** Returns whether slots contain the result of a call. */
     boolean readsResult(BitSet slots) {
-        return Source.collectSlots(results.values()).intersects(slots);
+        return LogicalPlan.collectSlots(results.values()).intersects(slots);
     }
 }

@@ -8,7 +8,7 @@ import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
-import dev.ordo.sql.executor.RoutineBody;
+import dev.ordo.sql.executor.expression.RoutineBody;
 import dev.ordo.sql.planner.Variables;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;

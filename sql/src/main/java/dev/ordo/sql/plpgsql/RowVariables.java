@@ -7,7 +7,7 @@ import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.executor.RoutineBody;
+import dev.ordo.sql.executor.expression.RoutineBody;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

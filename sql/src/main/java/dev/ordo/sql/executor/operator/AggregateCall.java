@@ -1,0 +1,147 @@
+package dev.ordo.sql.executor.operator;
+
+import dev.ordo.sql.executor.Frame;
+import dev.ordo.sql.executor.HashKey;
+import dev.ordo.sql.executor.MemoryAccount;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.expression.CallCost;
+import dev.ordo.sql.executor.sort.Ordering;
+import dev.ordo.sql.executor.sort.RowOrder;
+import dev.ordo.sql.executor.sort.SortedRuns;
+import dev.ordo.sql.function.FunctionBody;
+import dev.ordo.sql.function.ResolvedFunction;
+import dev.ordo.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A call of an aggregate function, whose result goes to slot. */
+public record AggregateCall(
+        ResolvedFunction function,
+        List<Scalar> arguments,
+        boolean isDistinct,
+        List<Ordering> order,
+        @Nullable Scalar filter,
+        int slot,
+        CallCost callCost) {
+    public AggregateCall(
+            ResolvedFunction function,
+            List<Scalar> arguments,
+            boolean isDistinct,
+            List<Ordering> order,
+            @Nullable Scalar filter,
+            int slot) {
+        this(function, arguments, isDistinct, order, filter, slot, CallCost.of(function));
+    }
+
+    /** Returns whether other computes the same value. */
+    public boolean isEquivalent(AggregateCall other) {
+        return function.definition().equals(other.function.definition())
+                && function.argumentTypes().equals(other.function.argumentTypes())
+                && arguments.equals(other.arguments)
+                && isDistinct == other.isDistinct
+                && order.equals(other.order)
+                && Objects.equals(filter, other.filter);
+    }
+
+    /** Returns every expression that the call evaluates. */
+    public List<Scalar> getExpressions() {
+        List<Scalar> expressions = new ArrayList<>(arguments);
+        order.forEach(key -> expressions.add(key.expression()));
+        if (filter != null) {
+            expressions.add(filter);
+        }
+        return expressions;
+    }
+
+    /** Returns whether the state of a group grows with its rows. */
+    boolean holdsArguments() {
+        return isDistinct || !order.isEmpty() || hasGrowingAccumulator();
+    }
+
+    /** Returns whether the accumulator keeps its arguments, as array_agg and string_agg do. */
+    private boolean hasGrowingAccumulator() {
+        return function.definition().name().endsWith("_agg");
+    }
+
+    /** The state of the call for one group. */
+    final class State {
+        private final FunctionBody.Accumulator accumulator =
+                ((FunctionBody.Aggregate) function.body()).createAccumulator();
+        private final @Nullable Object[] values = new Object[arguments.size()];
+
+        /** With DISTINCT or ORDER BY: the arguments and sort keys of the rows, which are aggregated at the end. */
+        private final @Nullable Map<Object, @Nullable Object[]> heldRows =
+                isDistinct || !order.isEmpty() ? new LinkedHashMap<>() : null;
+
+        private final boolean isGrowing = hasGrowingAccumulator();
+        private long heldByteCount;
+
+        /** The distinct arguments that no longer fit in heldRows. */
+        private @Nullable SortedRuns spilledRows;
+
+        void addRow(Frame frame, MemoryAccount memory) {
+            if (filter != null && !filter.isTrue(frame)) {
+                return;
+            }
+            for (int i = 0; i < values.length; i++) {
+                values[i] = arguments.get(i).evaluate(frame);
+            }
+            callCost.chargeCall(values, frame.execution);
+            if (heldRows == null) {
+                accumulator.add(frame.execution, values);
+                if (isGrowing) {
+                    for (Object value : values) {
+                        memory.addValue(value);
+                    }
+                }
+                return;
+            }
+            Object key = isDistinct
+                    ? HashKey.create(function.argumentTypes().toArray(new SqlType[0]), values)
+                    : (Object) heldRows.size();
+            long previousByteCount = memory.getByteCount();
+            heldRows.computeIfAbsent(key, _ -> memory.addRow(Ordering.appendKeys(values, order, frame)));
+            heldByteCount += memory.getByteCount() - previousByteCount;
+            if (!isGrowing && order.isEmpty() && frame.execution.shouldSpill(heldByteCount)) {
+                spilledRows = spilledRows != null ? spilledRows : new SortedRuns(frame, createArgumentOrder());
+                spilledRows.writeRun(new ArrayList<>(heldRows.values()));
+                heldRows.clear();
+                memory.addBytes(-heldByteCount);
+                heldByteCount = 0;
+            }
+        }
+
+        private RowOrder createArgumentOrder() {
+            return Ordering.createComparator(Ordering.listAscending(arguments), 0);
+        }
+
+        @Nullable
+        Object getResult(Frame frame) {
+            if (heldRows != null && spilledRows != null) {
+                spilledRows.writeRun(new ArrayList<>(heldRows.values()));
+                MemoryAccount buffers = new MemoryAccount(frame.execution);
+                Ordering.forEachDistinct(
+                        spilledRows.mergeRuns(buffers),
+                        createArgumentOrder(),
+                        row -> accumulator.add(frame.execution, row));
+                buffers.release();
+                spilledRows.close();
+            } else if (heldRows != null) {
+                List<@Nullable Object[]> rows = new ArrayList<>(heldRows.values());
+                if (!order.isEmpty()) {
+                    rows.sort(Ordering.createComparator(order, values.length));
+                } else if (isGrowing) {
+                    // PostgreSQL removes duplicates by sorting, and applications rely on the resulting order.
+                    rows.sort(createArgumentOrder());
+                }
+                rows.forEach(row -> accumulator.add(frame.execution, Arrays.copyOf(row, values.length)));
+            }
+            return accumulator.getResult(frame.execution);
+        }
+    }
+}

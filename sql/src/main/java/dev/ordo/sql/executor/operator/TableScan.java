@@ -1,0 +1,299 @@
+package dev.ordo.sql.executor.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.executor.Cursor;
+import dev.ordo.sql.executor.Frame;
+import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.Quantified;
+import dev.ordo.sql.executor.expression.RoutineBody;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.executor.table.IndexLayout;
+import dev.ordo.sql.executor.table.KeyRanges;
+import dev.ordo.sql.executor.table.TableLayout;
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.RowFilter;
+import dev.ordo.sql.replay.ValueCosts;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads rows of a table through its clustered or a secondary index. */
+public final class TableScan implements Operator {
+    /**
+     * Where the columns of an entry go.
+     *
+     * @param rowDecoder null if the entries of a secondary index hold all needed columns, which entryDecoder reads
+     * @param matchDecoder if not null, it reads the columns that no condition needs, of the rows that pass the filters
+     * @param keySlot receives the row's key, unless it is -1
+     */
+    public record Output(
+            TableLayout.@Nullable Decoder rowDecoder,
+            TableLayout.@Nullable KeyDecoder entryDecoder,
+            TableLayout.@Nullable Decoder matchDecoder,
+            int keySlot) {}
+
+    /**
+     * How the index is read.
+     *
+     * @param isPoint whether the equalities give whole keys of a unique index
+     * @param isRecorded false for the candidates of SKIP LOCKED
+     */
+    public record Mode(boolean isPoint, boolean isReverse, boolean isRecorded) {}
+
+    /**
+     * What a stored row must satisfy, whatever the other rows are.
+     *
+     * @param conjuncts the index conditions and the {@link #countLocalFilters local filters}
+     * @param columns the id, the type and the missing value of each column that they read
+     */
+    public record Condition(int storageId, List<Scalar> conjuncts, List<Column> columns) {}
+
+    private final Supplier<String> description;
+    private final byte[] tablePrefix;
+    private final KeyRanges ranges;
+    private final Output output;
+    private final Mode mode;
+    private final Scalar[] localFilters;
+    private final Scalar[] otherFilters;
+    private final boolean isSecondary;
+    private final boolean isSingleRange;
+    private final Condition condition;
+    private final boolean hasRowLocalFilter;
+
+    public TableScan(
+            Supplier<String> description,
+            byte[] tablePrefix,
+            KeyRanges ranges,
+            Output output,
+            Mode mode,
+            List<Scalar> filters,
+            Condition condition) {
+        this.condition = condition;
+        this.description = description;
+        this.tablePrefix = tablePrefix;
+        this.ranges = ranges;
+        this.output = output;
+        this.mode = mode;
+        this.localFilters = filters.subList(0, countLocalFilters(filters)).toArray(new Scalar[0]);
+        this.otherFilters = filters.subList(localFilters.length, filters.size()).toArray(new Scalar[0]);
+        this.isSecondary = !Arrays.equals(tablePrefix, ranges.prefix());
+        this.isSingleRange = ranges.isSingleRange();
+        this.hasRowLocalFilter = isSingleRange
+                && output.rowDecoder != null
+                && localFilters.length > 0
+                && condition.conjuncts.stream().allMatch(TableScan::isRowLocal);
+    }
+
+    /** Returns the number of leading filters that depend on the row and the statement's inputs alone. */
+    public static int countLocalFilters(List<Scalar> filters) {
+        return (int) filters.stream().takeWhile(TableScan::isRowLocal).count();
+    }
+
+    /** Returns the scan that is the first leaf of root, so that no other row is in its scope, or null. */
+    public static @Nullable TableScan findOutermost(Operator root) {
+        return root instanceof TableScan scan
+                ? scan
+                : root.getInputs().isEmpty()
+                        ? null
+                        : findOutermost(root.getInputs().getFirst());
+    }
+
+    /** Returns the filter that the scan would pass to {@link KeyValueTransaction#scanFiltered}, or null. */
+    public @Nullable RowFilter bindFilter(Frame frame) {
+        return hasRowLocalFilter ? new RangeCursor(frame, Collections.emptyIterator()) : null;
+    }
+
+    /** Returns whether expression depends on its slots and the statement's inputs alone. */
+    private static boolean isRowLocal(Scalar expression) {
+        boolean isNodeLocal = switch (expression) {
+            case Scalar.Constant _, Scalar.Parameter _, Scalar.Slot _, SpecialFormExpression _, Quantified _ -> true;
+            case Call call -> !(call.getFunction().body() instanceof RoutineBody);
+            default -> false;
+        };
+        return isNodeLocal
+                && !expression.isVolatile()
+                && expression.getOperands().stream().allMatch(TableScan::isRowLocal);
+    }
+
+    @Override
+    public Cursor open(Frame frame) {
+        if (!isSingleRange) {
+            return new RangeCursor(frame, ranges.iteratePrefixes(frame, mode.isReverse));
+        }
+        byte[] prefix = ranges.encodeSinglePrefix(frame);
+        if (prefix == null) {
+            return Cursor.EMPTY;
+        }
+        if (mode.isPoint) {
+            return readPoint(prefix, frame) ? Cursor.ofCurrentRow() : Cursor.EMPTY;
+        }
+        return new RangeCursor(frame, List.of(prefix).iterator());
+    }
+
+    /** Returns a scan of the same index entries that reads no row and applies no filter. */
+    public TableScan withEntriesOnly() {
+        return new TableScan(
+                description,
+                tablePrefix,
+                ranges,
+                new Output(null, new TableLayout.KeyDecoder(0, new Index.Key[0], new int[0]), null, -1),
+                mode,
+                List.of(),
+                condition);
+    }
+
+    private boolean readPoint(byte[] key, Frame frame) {
+        frame.execution.chargeRows(1);
+        byte[] value = read(key, frame);
+        return value != null && acceptEntry(key, value, null, frame);
+    }
+
+    private byte @Nullable [] read(byte[] key, Frame frame) {
+        return mode.isRecorded ? frame.reader.get(key) : frame.reader.getUnrecorded(key);
+    }
+
+    /** Decodes an entry into the slots, and returns whether it passes the filters. */
+    private boolean acceptEntry(byte[] key, byte[] value, @Nullable KeyValueCursor entries, Frame frame) {
+        if (output.rowDecoder == null) {
+            requireNonNull(output.entryDecoder).decode(key, frame.slots);
+            return frame.areAllTrue(localFilters) && frame.areAllTrue(otherFilters);
+        }
+        byte[] rowKey = isSecondary ? IndexLayout.decodeRowKey(tablePrefix, key, value) : key;
+        byte[] rowValue = isSecondary ? read(rowKey, frame) : value;
+        if (rowValue == null) {
+            // The transaction deleted the row after this cursor was opened.
+            return false;
+        }
+        decodeRow(output.rowDecoder, rowKey, rowValue, frame);
+        if (output.keySlot >= 0) {
+            frame.slots[output.keySlot] = rowKey;
+        }
+        if (!frame.areAllTrue(localFilters)) {
+            return false;
+        }
+        if (entries != null) {
+            entries.markMatch();
+        }
+        if (!frame.areAllTrue(otherFilters)) {
+            return false;
+        }
+        if (output.matchDecoder != null) {
+            decodeRow(output.matchDecoder, rowKey, rowValue, frame);
+        }
+        return true;
+    }
+
+    private static void decodeRow(TableLayout.Decoder decoder, byte[] rowKey, byte[] rowValue, Frame frame) {
+        if (decoder.parsesJson()) {
+            frame.execution.chargeCost(ValueCosts.estimateJsonRowCost(rowValue.length));
+        }
+        decoder.decode(rowKey, rowValue, frame.slots, frame.execution);
+    }
+
+    @Override
+    public String describe() {
+        Object[] filters = Stream.concat(Arrays.stream(localFilters), Arrays.stream(otherFilters))
+                .toArray();
+        return description.get() + (filters.length == 0 ? "" : "\nFilter: " + Operators.joinAll(filters, " AND "));
+    }
+
+    private final class RangeCursor implements Cursor, RowFilter {
+        private final Frame frame;
+        private final Iterator<byte[]> prefixes;
+        private @Nullable KeyValueCursor entries;
+
+        RangeCursor(Frame frame, Iterator<byte[]> prefixes) {
+            this.frame = frame;
+            this.prefixes = prefixes;
+        }
+
+        @Override
+        public boolean next() {
+            offerPause();
+            while (true) {
+                KeyValueCursor current = entries;
+                while (current != null && current.next()) {
+                    frame.execution.chargeRows(1);
+                    if (acceptEntry(current.getKey(), current.getValue(), current, frame)) {
+                        return true;
+                    }
+                    offerPause();
+                }
+                close();
+                if (!prefixes.hasNext()) {
+                    return false;
+                }
+                if (!mode.isPoint) {
+                    openRange(prefixes.next());
+                } else if (readPoint(prefixes.next(), frame)) {
+                    return true;
+                }
+            }
+        }
+
+        private void offerPause() {
+            if (frame.trial != null) {
+                frame.trial.pauseIfDue(TableScan.this);
+            }
+        }
+
+        private void openRange(byte[] prefix) {
+            frame.execution.chargeRows(1);
+            byte[] start = ranges.encodeBound(prefix, false, frame);
+            byte[] end = ranges.encodeBound(prefix, true, frame);
+            if (start != null && end != null && Arrays.compareUnsigned(start, end) < 0) {
+                if (!mode.isRecorded) {
+                    entries = frame.reader.scanUnrecorded(start, end, mode.isReverse);
+                } else if (hasRowLocalFilter && frame.execution.takeOutermostScan(TableScan.this)) {
+                    entries = frame.reader.scanFiltered(start, end, mode.isReverse, this);
+                } else {
+                    entries = frame.reader.scan(start, end, mode.isReverse);
+                }
+            }
+        }
+
+        @Override
+        public Object getDefinition() {
+            return condition;
+        }
+
+        @Override
+        public byte[] getTablePrefix() {
+            return tablePrefix;
+        }
+
+        @Override
+        public boolean isSecondary() {
+            return isSecondary;
+        }
+
+        @Override
+        public byte[] decodeRowKey(byte[] entryKey, byte[] entryValue) {
+            return isSecondary ? IndexLayout.decodeRowKey(tablePrefix, entryKey, entryValue) : entryKey;
+        }
+
+        @Override
+        public boolean acceptsRow(byte[] rowKey, byte[] rowValue) {
+            frame.execution.chargeRows(0); // Releases the values that were computed for the previous row.
+            decodeRow(requireNonNull(output.rowDecoder), rowKey, rowValue, frame);
+            return condition.conjuncts.stream().allMatch(conjunct -> conjunct.isTrue(frame));
+        }
+
+        @Override
+        public void close() {
+            if (entries != null) {
+                entries.close();
+                entries = null;
+            }
+        }
+    }
+}

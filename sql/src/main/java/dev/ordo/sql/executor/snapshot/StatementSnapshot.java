@@ -1,0 +1,228 @@
+package dev.ordo.sql.executor.snapshot;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.keyspace.RowFilter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view of a transaction as it was when a statement began, for statements that read tables after they have written.
+ * Writes go through {@link #getWriter}, which applies them at once and keeps the previous values for this view.
+ */
+public final class StatementSnapshot extends ForwardingTransaction {
+    private record Original(byte @Nullable [] value) {}
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record DeletedRange(byte[] start, byte[] end) {}
+
+    private static final int ENTRY_BYTES = 80;
+
+    private final List<DeletedRange> deletedRanges = new ArrayList<>();
+    private long originalBytes;
+
+    private final NavigableMap<byte[], Original> originals = new TreeMap<>(Arrays::compareUnsigned);
+
+    /** The rows that the statement itself has updated or deleted. */
+    private final Set<ByteBuffer> changedRowKeys = new HashSet<>();
+
+    public StatementSnapshot(KeyValueTransaction transaction) {
+        super(transaction);
+    }
+
+    /** Returns the current state of the transaction. */
+    public KeyValueTransaction getWriter() {
+        return new ForwardingTransaction(delegate) {
+            @Override
+            public void put(byte[] key, byte[] value) {
+                keepOriginal(key);
+                super.put(key, value);
+            }
+
+            @Override
+            public void delete(byte[] key) {
+                keepOriginal(key);
+                super.delete(key);
+            }
+        };
+    }
+
+    /** Returns false if the statement has changed the row at key before. Raises 27000 if a function has. */
+    public boolean beginRowChange(byte[] key) {
+        if (!changedRowKeys.add(ByteBuffer.wrap(key))) {
+            return false;
+        }
+        if (hasChanged(key)) {
+            throw createConcurrentChange();
+        }
+        return true;
+    }
+
+    /** Returns whether the statement, or a function or trigger that it has called, has changed the value of key. */
+    public boolean hasChanged(byte[] key) {
+        Original original = originals.get(key);
+        return original != null && !Arrays.equals(original.value, delegate.get(key));
+    }
+
+    /** Returns whether {@link #hasChanged} can be true, without a read. */
+    public boolean hasWritten(byte[] key) {
+        return originals.containsKey(key);
+    }
+
+    /** Reverses {@link #beginRowChange} for a row that a trigger has skipped. */
+    public void cancelRowChange(byte[] key) {
+        changedRowKeys.remove(ByteBuffer.wrap(key));
+    }
+
+    public static SqlException createConcurrentChange() {
+        return new SqlException(
+                SqlState.TRIGGERED_DATA_CHANGE_VIOLATION,
+                "tuple to be updated was already modified by an operation triggered by the current command");
+    }
+
+    /** Keeps the current value of key for this view, unless it already has one. */
+    public void keepOriginal(byte[] key) {
+        originals.computeIfAbsent(key, _ -> {
+            byte[] value = delegate.getUnrecorded(key);
+            originalBytes += (long) ENTRY_BYTES + key.length + (value == null ? 0 : value.length);
+            return new Original(value);
+        });
+    }
+
+    public long getOriginalBytes() {
+        return originalBytes;
+    }
+
+    /** Makes reads from start to end fail, because DDL has deleted that range without keeping its values. */
+    public void invalidateRange(byte[] start, byte[] end) {
+        deletedRanges.add(new DeletedRange(start, end));
+    }
+
+    private void checkNotDeleted(byte[] key) {
+        for (DeletedRange range : deletedRanges) {
+            if (Arrays.compareUnsigned(range.start, key) <= 0 && Arrays.compareUnsigned(key, range.end) < 0) {
+                throw new SqlException(
+                        SqlState.OBJECT_IN_USE,
+                        "a table or index was truncated, rewritten or dropped while an open query reads it");
+            }
+        }
+    }
+
+    private byte @Nullable [] chooseOriginal(byte[] key, byte @Nullable [] currentValue) {
+        checkNotDeleted(key);
+        Original original = originals.get(key);
+        return original == null ? currentValue : original.value;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return chooseOriginal(key, super.get(key));
+    }
+
+    @Override
+    public byte @Nullable [] getUnrecorded(byte[] key) {
+        return chooseOriginal(key, super.getUnrecorded(key));
+    }
+
+    @Override
+    public KeyValueCursor scan(byte[] start, byte[] end, boolean reverse) {
+        return new MergingCursor(super.scan(start, end, reverse), start, end, reverse, true);
+    }
+
+    @Override
+    public KeyValueCursor scanUnrecorded(byte[] start, byte[] end, boolean reverse) {
+        return new MergingCursor(super.scanUnrecorded(start, end, reverse), start, end, reverse, false);
+    }
+
+    @Override
+    public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {
+        return new MergingCursor(delegate.scanFiltered(start, end, reverse, filter), start, end, reverse, true);
+    }
+
+    private final class MergingCursor implements KeyValueCursor {
+        private final KeyValueCursor current;
+        private final NavigableMap<byte[], Original> range;
+        private final byte[] start;
+        private final boolean isRecorded;
+        private final Comparator<byte[]> order;
+        private boolean hasLookahead;
+        private boolean isCurrentExhausted;
+        private byte @Nullable [] key;
+        private byte @Nullable [] value;
+
+        MergingCursor(KeyValueCursor current, byte[] start, byte[] end, boolean reverse, boolean isRecorded) {
+            NavigableMap<byte[], Original> ascending = originals.subMap(start, true, end, false);
+            Comparator<byte[]> ascendingOrder = Arrays::compareUnsigned;
+            this.current = current;
+            this.start = start;
+            this.range = reverse ? ascending.descendingMap() : ascending;
+            this.order = reverse ? ascendingOrder.reversed() : ascendingOrder;
+            this.isRecorded = isRecorded;
+        }
+
+        @Override
+        public boolean next() {
+            checkNotDeleted(start);
+            do {
+                if (!hasLookahead && !isCurrentExhausted) {
+                    hasLookahead = current.next();
+                    isCurrentExhausted = !hasLookahead;
+                }
+                Map.Entry<byte[], Original> original = key == null ? range.firstEntry() : range.higherEntry(key);
+                if (original == null && !hasLookahead) {
+                    return false;
+                }
+                int comparison =
+                        original == null ? 1 : !hasLookahead ? -1 : order.compare(original.getKey(), current.getKey());
+                if (original != null && comparison <= 0) {
+                    key = original.getKey();
+                    value = original.getValue().value;
+                    if (isRecorded) {
+                        delegate.get(key);
+                    }
+                } else {
+                    key = current.getKey();
+                    value = current.getValue();
+                }
+                hasLookahead &= comparison < 0;
+            } while (value == null);
+            return true;
+        }
+
+        @Override
+        public byte[] getKey() {
+            return requireNonNull(key);
+        }
+
+        @Override
+        public byte[] getValue() {
+            return requireNonNull(value);
+        }
+
+        @Override
+        public void markMatch() {
+            // A row that only the originals have is one of the statement's writes, which replay reads anyway.
+            if (!hasLookahead && !isCurrentExhausted) {
+                current.markMatch();
+            }
+        }
+
+        @Override
+        public void close() {
+            current.close();
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package dev.ordo.sql.executor.table;
+
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.RowInserter;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.Frame;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.StatementEvents;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Inserts the rows of one COPY, or of one of its parts, as one statement. */
+public final class CopyInserter implements RowInserter {
+    private final TableWriter writer;
+    private final List<Column> columns;
+    private final Scalar[] values;
+    private final boolean mayUseOtherTables;
+    private final TableTriggers.@Nullable Selection triggers;
+    private final Execution execution;
+
+    /**
+     * Begins the statement.
+     *
+     * @param values an expression for each column of the table, whose slots are the indexes in columns
+     */
+    public CopyInserter(
+            TableWriter writer,
+            List<Column> columns,
+            Scalar[] values,
+            boolean mayUseOtherTables,
+            TableTriggers.@Nullable Selection triggers,
+            Execution execution) {
+        this.writer = writer;
+        this.columns = columns;
+        this.values = values;
+        this.mayUseOtherTables = mayUseOtherTables;
+        this.triggers = triggers;
+        this.execution = execution;
+        if (triggers != null) {
+            triggers.beginStatement(execution);
+        }
+    }
+
+    @Override
+    public List<ResultColumn> getColumns() {
+        return columns.stream()
+                .map(column -> new ResultColumn(column.name(), column.type(), getTableOid(), column.id()))
+                .toList();
+    }
+
+    @Override
+    public int getTableOid() {
+        return writer.getLayout().getTable().oid();
+    }
+
+    @Override
+    public long getHeldBytes() {
+        return execution.getReservedBytes();
+    }
+
+    @Override
+    public boolean canBeStaged() {
+        return !mayUseOtherTables && triggers == null && !StatementEvents.hasPending(execution);
+    }
+
+    @Override
+    public boolean insertRow(@Nullable Object[] inputValues) {
+        execution.chargeRows(1);
+        @Nullable Object[] row = Frame.forRow(execution, inputValues).evaluateAll(values);
+        if (triggers != null) {
+            row = triggers.fireBeforeRow(null, row, execution);
+            if (row == null) {
+                return false;
+            }
+            writer.checkDefinitionIsCurrent(execution);
+        }
+        int firstEventIndex = StatementEvents.countPending(execution);
+        writer.insertRow(writer.completeRow(row, execution));
+        if (triggers != null) {
+            triggers.queueAfterRow(null, row, firstEventIndex, execution);
+        }
+        return true;
+    }
+
+    @Override
+    public void finish() {
+        if (triggers != null) {
+            triggers.endStatement(execution);
+        }
+        StatementEvents.processAll(execution);
+    }
+}

@@ -1,0 +1,155 @@
+package dev.ordo.sql.executor.table;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Frame;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.expression.Call;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the entries of an index are stored and computed.
+ *
+ * <p>An entry's key is the index's prefix and its key values. Let the locator be the row's key without the table's
+ * prefix. In a unique index, an entry without nulls has the value 0x00 and the locator, so a duplicate is found by one
+ * point read. Every other entry has the locator at the end of its key, and the locator's length as its value.
+ */
+public final class IndexLayout {
+    /** The longest key of a row or an index entry. */
+    public static final int MAX_KEY_BYTES = 8192;
+
+    /**
+     * A stored entry.
+     *
+     * @param isUnique whether no other row may have its key
+     * @param isDeferrable whether no other row may have its values once a {@link DeferrableKey} is checked
+     */
+    record Entry(byte[] key, byte[] value, boolean isUnique, boolean isDeferrable) {}
+
+    private final TableLayout tableLayout;
+    private final Index index;
+    private final byte[] prefix;
+    private final Scalar[] keyExpressions;
+    private final @Nullable Scalar predicate;
+    private final int[] inputColumns;
+
+    /** The slots of keyExpressions and predicate are the table's column indexes. */
+    public IndexLayout(TableLayout tableLayout, Index index, List<Scalar> keyExpressions, @Nullable Scalar predicate) {
+        this.tableLayout = tableLayout;
+        this.index = index;
+        this.prefix = TableLayout.encodePrefix(index.storageId());
+        this.keyExpressions = keyExpressions.toArray(new Scalar[0]);
+        this.predicate = predicate;
+        BitSet columns = predicate == null ? new BitSet() : predicate.getSlots();
+        keyExpressions.forEach(expression -> expression.collectSlots(columns));
+        this.inputColumns = columns.stream().toArray();
+    }
+
+    public Index getIndex() {
+        return index;
+    }
+
+    public boolean isClustered() {
+        return tableLayout.getTable().isClustered(index);
+    }
+
+    /** Returns whether the entries of the rows could differ. */
+    boolean isAffected(@Nullable Object[] oldRow, @Nullable Object[] newRow) {
+        return TableLayout.haveDifference(inputColumns, oldRow, newRow);
+    }
+
+    /** Returns the entry of the row in rowFrame, or null if a partial index omits it. */
+    @Nullable
+    Entry createEntry(Frame rowFrame, byte[] rowKey) {
+        @Nullable Object[] values = evaluateKeys(rowFrame, predicate);
+        return values == null ? null : encodeEntry(values, rowKey);
+    }
+
+    /** Returns the key values of the row in rowFrame, or null if a partial index omits it. */
+    public @Nullable Object @Nullable [] evaluateKeys(Frame rowFrame) {
+        return evaluateKeys(rowFrame, predicate);
+    }
+
+    /** Returns null if filter rejects the row. An index's functions need no EXECUTE, because a deletion evaluates them too. */
+    private @Nullable Object @Nullable [] evaluateKeys(Frame rowFrame, @Nullable Scalar filter) {
+        rowFrame.execution.isMaintainingIndex = true;
+        try {
+            return filter != null && !filter.isTrue(rowFrame) ? null : rowFrame.evaluateAll(keyExpressions);
+        } finally {
+            rowFrame.execution.isMaintainingIndex = false;
+        }
+    }
+
+    /** Returns the entry with the given key values. */
+    Entry encodeEntry(@Nullable Object[] values, byte[] rowKey) {
+        ByteWriter key = encodeValues(prefix, index, values);
+        int locatorStart = tableLayout.getPrefix().length;
+        int locatorLength = rowKey.length - locatorStart;
+        ByteWriter value = new ByteWriter(locatorLength + 1);
+        boolean isUnique = index.isUnique() && !Call.hasNull(values);
+        value.writeVarInt(isUnique ? 0 : locatorLength);
+        (isUnique ? value : key).writeBytes(rowKey, locatorStart, locatorLength);
+        checkKeyLength(key.size(), index.name());
+        return new Entry(
+                key.toByteArray(), value.toByteArray(), isUnique, index.deferral() != null && !Call.hasNull(values));
+    }
+
+    /** Returns the key under which this unique index would hold the row in rowFrame, or null if none can conflict. */
+    public byte @Nullable [] findUniqueKey(Frame rowFrame) {
+        @Nullable Object[] values = evaluateKeys(rowFrame, predicate);
+        return values == null || Call.hasNull(values)
+                ? null
+                : encodeValues(prefix, index, values).toByteArray();
+    }
+
+    static ByteWriter encodeValues(byte[] prefix, Index index, @Nullable Object[] values) {
+        ByteWriter key = new ByteWriter(40).writeBytes(prefix);
+        for (int i = 0; i < values.length; i++) {
+            TableLayout.encodeKeyValue(key, index.keys().get(i), values[i]);
+        }
+        return key;
+    }
+
+    static void checkKeyLength(int keyLength, String indexName) {
+        if (keyLength > MAX_KEY_BYTES) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "index row size %d exceeds maximum %d for index \"%s\""
+                            .formatted(keyLength, MAX_KEY_BYTES, indexName));
+        }
+    }
+
+    /** Returns the key of the row that an entry of a secondary index refers to. */
+    public static byte[] decodeRowKey(byte[] tablePrefix, byte[] entryKey, byte[] entryValue) {
+        boolean isInValue = entryValue[0] == 0;
+        byte[] source = isInValue ? entryValue : entryKey;
+        int locatorLength = isInValue ? entryValue.length - 1 : new ByteReader(entryValue).readVarInt();
+        byte[] rowKey = Arrays.copyOf(tablePrefix, tablePrefix.length + locatorLength);
+        System.arraycopy(source, source.length - locatorLength, rowKey, tablePrefix.length, locatorLength);
+        return rowKey;
+    }
+
+    SqlException createDuplicateError(Frame rowFrame) {
+        return createUniqueViolation(rowFrame, "duplicate key value violates unique constraint", "already exists.");
+    }
+
+    SqlException createUniqueViolation(Frame rowFrame, String messageFormat, String detailSuffix) {
+        String key = TableLayout.describeKey(
+                tableLayout.getTable(), index.keys(), requireNonNull(evaluateKeys(rowFrame, null)), rowFrame.execution);
+        return TableWriter.createViolation(
+                        SqlState.UNIQUE_VIOLATION,
+                        messageFormat + " \"" + index.name() + "\"",
+                        tableLayout.getTable(),
+                        "Key " + key + " " + detailSuffix,
+                        rowFrame.execution)
+                .withConstraint(index.name());
+    }
+}
