@@ -19,7 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * One platform thread that polls sockets and timers, and is the only carrier of its virtual threads. Blocking JDBC
  * code thus runs without a wake-up between threads, and the state of one loop needs no locks. See
- * journal/load-generator.md.
+ * journal/decisions/load-generator.md.
  */
 final class EventLoop implements AutoCloseable {
     private static final long MAX_SELECT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);

@@ -31,7 +31,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The run from which the archive's ahead-of-time cache takes its classes and method profiles: three sites in this
- * process serve common kinds of statements, and one of them starts late and catches up. See journal/cold-start.md.
+ * process serve common kinds of statements, and one of them starts late and catches up. See journal/decisions/cold-start.md.
  */
 final class TrainingRun {
     private static final int SITE_COUNT = 3;

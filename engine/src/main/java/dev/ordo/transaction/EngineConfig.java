@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param isEarlyAbortEnabled whether the origin aborts a transaction that replay cannot save before broadcasting it
  * @param isOracleEnabled whether certified transactions are replayed too, and a different result halts the site. It
  *     finds incomplete read sets and nondeterminism. Off by default because it multiplies the cost of the apply stage;
- *     tests turn it on (journal/replay.md)
+ *     tests turn it on (journal/decisions/replay.md)
  * @param initialWindowBytes the least congestion window while there is no sign of congestion
  * @param spillSpace null if sorts and aggregates must fit in memory
  */

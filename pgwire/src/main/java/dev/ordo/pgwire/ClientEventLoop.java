@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * An event loop on which updates overtake queries and batches. These run at once only during the first time slice
- * after a poll. Later ones are deferred, and run a slice at a time between polls. See journal/client-event-loops.md.
+ * after a poll. Later ones are deferred, and run a slice at a time between polls. See journal/decisions/client-event-loops.md.
  */
 final class ClientEventLoop extends SingleThreadIoEventLoop {
     private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);

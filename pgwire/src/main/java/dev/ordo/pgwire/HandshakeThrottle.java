@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
 /**
  * Delays the handshakes of a reconnection storm while the site catches up. Such a site refuses statements, and a pool
  * answers each refusal with a new connection, whose TLS and SCRAM handshakes take the CPU from the catch-up. See
- * journal/cold-start.md. Thread-safe.
+ * journal/decisions/cold-start.md. Thread-safe.
  */
 final class HandshakeThrottle {
     static final Duration MAX_DELAY = Duration.ofSeconds(2);

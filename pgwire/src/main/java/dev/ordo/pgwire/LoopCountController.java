@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses how many event loops serve sessions. A busier loop is woken less often for the same requests, so the count is
- * the smallest that leaves headroom. See journal/client-event-loops.md. Thread-safe.
+ * the smallest that leaves headroom. See journal/decisions/client-event-loops.md. Thread-safe.
  */
 final class LoopCountController {
     /** The time that a loop's report covers, at least. */

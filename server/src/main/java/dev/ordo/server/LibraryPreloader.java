@@ -16,7 +16,7 @@ import java.util.concurrent.FutureTask;
 /**
  * Initializes the large libraries on threads of their own, while the starting thread opens the site's files. Two threads can
  * deadlock in the class initializers of one library, so the starting thread waits before it uses one. Failures are discarded,
- * since they recur at that use. See journal/cold-start.md.
+ * since they recur at that use. See journal/decisions/cold-start.md.
  */
 final class LibraryPreloader {
     private final Thread storageThread = startThread(Executors.callable(StoreFiles::loadNativeCode));

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.LiveFileMetaData;
 
 /**
- * Reads RocksDB's rows without RocksDB, which only writes, flushes and compacts them. See journal/table-reader.md.
+ * Reads RocksDB's rows without RocksDB, which only writes, flushes and compacts them. See journal/decisions/table-reader.md.
  *
  * <p>A reader names the sequence number of a RocksDB snapshot. Compaction keeps what a snapshot sees, so every later
  * {@link TreeVersion} serves that reader too, and it holds a version only for one step. Thread-safe.

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * @param coalescingNanos the minimum interval between two seqno assignments, and the unit of the {@link dev.ordo.broadcast.order.Outbox}'s intervals
  * @param relayPayloads whether origins send payloads to the sequencer alone, which forwards them. It keeps origins'
  *     traffic low, but multiplies the sequencer's by the number of sites, so it is off by default. Turn it on only where
- *     the sequencer has far more bandwidth than the others (journal/payload-dissemination.md)
+ *     the sequencer has far more bandwidth than the others (journal/decisions/payload-dissemination.md)
  * @param maxInFlightBytes the limit of one origin's sent and unstable payloads, and of the cache of delivered
  *     entries. The log's unstable, unsynced and undelivered parts in memory are each limited to four times this
  * @param maxUnappliedBytes the limit of delivered entries that {@link dev.ordo.broadcast.Broadcast#handleApplied} has not confirmed

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * <p>A first touch takes up to 5 s per GB on a virtual machine, and ZGC commits memory on one thread: before {@code
  * main} for {@code -Xms}, and otherwise inside an allocation, which delays safepoints. On Linux its heap is a memory
  * file that it uses from offset 0. Reading a page of that file allocates it and changes no byte, so ZGC later finds its
- * pages present. See journal/cold-start.md.
+ * pages present. See journal/decisions/cold-start.md.
  */
 final class HeapPrefaulter {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeapPrefaulter.class);

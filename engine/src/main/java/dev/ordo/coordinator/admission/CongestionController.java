@@ -8,7 +8,7 @@ import dev.ordo.coordinator.commit.Submitter.LatencySample;
 /**
  * Samples in, window out. The window is the size that a site may have in flight. By Little's law, it is scaled so that the
  * queueing delay at the bottleneck, be that a link, a disk or an apply thread, approaches a target. No state limits the
- * window for more than {@link #HEADROOM_NANOS} after the queue is gone. See journal/overload-detection.md.
+ * window for more than {@link #HEADROOM_NANOS} after the queue is gone. See journal/decisions/overload-detection.md.
  */
 final class CongestionController {
     /**

@@ -8,7 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Pauses long tasks, such as reports, so that together they stay within the process's {@link SpareCpu}. A task holds no
- * permit, so one that waits for a lock or the disk delays no other. See journal/long-readers.md.
+ * permit, so one that waits for a lock or the disk delays no other. See journal/decisions/long-readers.md.
  */
 public final class CpuPacer {
     /** The CPU time after which a task counts as long. */

@@ -6,7 +6,7 @@ import java.util.Queue;
 
 /**
  * Sets a donor's rate from its own commit latency, which rises whichever resource the copy exhausts: the link, the disk or
- * the CPU. It has no clock or thread of its own. See journal/state-transfer.md.
+ * the CPU. It has no clock or thread of its own. See journal/decisions/state-transfer.md.
  */
 public final class TransferPacer {
     public static final Duration INTERVAL = Duration.ofMillis(250);

@@ -1,4 +1,4 @@
-/** Compresses single values with a model that was trained on similar ones. See journal/value-compression.md. */
+/** Compresses single values with a model that was trained on similar ones. See journal/decisions/value-compression.md. */
 @NullMarked
 package dev.ordo.storage.compression;
 

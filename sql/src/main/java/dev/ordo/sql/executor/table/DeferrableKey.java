@@ -18,7 +18,7 @@ import java.util.Arrays;
  *
  * <p>A writer reads that prefix up to its first entry. This range is all that certification needs: a committed state has
  * one entry at most, so a concurrent transaction can add one only to an empty range, or by removing the one that was
- * read. Later checks of the prefix therefore stay out of the read set. See journal/deferrable-keys.md.
+ * read. Later checks of the prefix therefore stay out of the read set. See journal/decisions/deferrable-keys.md.
  */
 public final class DeferrableKey {
     private static final int EVENT_BYTES = 96;

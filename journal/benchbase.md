@@ -1,30 +1,0 @@
-# BenchBase: TPC-C and SEATS
-
-Two workloads that nothing in Ordo was written for: BenchBase at `33c00473`, with 2 warehouses and with scale 0.1, and 20
-terminals without think time. They were spread over three sites with the rail delays. `601185d` and `fcb7292b` ran
-alternately, three times for 12 s. The machine was shared, with a load average of 15 to 45 on 32 cores, so the abort shares
-mean more than the rates.
-
-| Attempts that got 40001 | `601185d` | `fcb7292b` | One PostgreSQL 15, serializable, one run |
-| --- | --- | --- | --- |
-| TPC-C NewOrder | 5.0% | 5.4% | 29% |
-| Payment | 1 of 2,601 | None | 69% |
-| Delivery | 34% | 32% | 20% |
-| SEATS, all types | 0.04% | 0.05% | 0.1%, with 4 terminals |
-
-| Completed transactions a second | `601185d` | `fcb7292b` |
-| --- | --- | --- |
-| TPC-C | 181, 171, 161 | 148, 167, 160 |
-| SEATS | 323, 378, 395 | 282, 363, 458 |
-
-The shares have not improved, because none of these aborts is needless. Replay already resolved the warehouse's and the
-district's totals. By the errors' details, NewOrder has received a stock quantity that another order changed, and two
-Deliveries have received the same oldest order. The second needs `SKIP LOCKED` in the application.
-
-No transaction got another error. After a run, BenchBase reports five statistics views as missing, such as
-`pg_stat_bgwriter`, and goes on.
-
-The slowest statement was FindFlights, at 8 to 12 ms. Running it alone showed that an index on a `timestamp` was not used
-for a comparison with `now()`. [That is fixed](adaptive-plans.md#trials-that-continue), which did not change FindFlights itself.
-
-A first alternating run of TPC-C was void: both workloads have a table named `customer`, and SEATS had replaced it.

@@ -1,0 +1,16 @@
+# A replica stays on a link that is too slow for small rows
+
+Status: open
+
+Found by the independent test of the fixes at ff909444. 13a8d40 has it too.
+
+Symptom: when the link from its upstream falls below the load, a replica refuses reads for as long as that lasts, although its other links are fast.
+Setting `replica.upstream` to another site avoids it.
+
+Cause: each message arrives within the timeout, and says that the upstream is current, although it has queued for seconds.
+
+Fix: only for messages that take longer than the timeout, as with [large rows](large-row-stops-replica.md).
+
+Failed attempts: none. A lapsed lease alone is no sufficient sign: a replica that is short of CPU has it too, and all replicas of a region would then dial remote sites.
+
+Test: `UpstreamLinkTest.leavesUpstreamWhoseQueueOutlastsOwnPayloads`, which is expected to fail.

@@ -1,0 +1,83 @@
+# Decisions
+
+## Foundations
+
+- [What certification-based replication offers, and what Ordo takes](certification-based-replication.md)
+- [The baseline: plain certification](baseline.md)
+
+## Broadcast, log and transport
+
+- [The broadcast protocol: where it departs from the starting design](broadcast-protocol.md)
+- [Who sends the payloads](payload-dissemination.md)
+- [Timestamp order: below the sequencer's latency floor](timestamp-order.md)
+- [Availability under overlapping faults](failover.md)
+- [Packet loss between sites](packet-loss.md)
+- [Packets and wake-ups on the commit path](packets-and-wake-ups.md)
+- [The log's format](log-format.md)
+
+## Certification, replay and hot rows
+
+- [Replay: committing the transactions that fail certification](replay.md)
+- [The replayable subset](replayable-subset.md)
+- [One apply thread, or parallel replay](parallel-replay.md)
+- [Escrow columns](escrow-columns.md)
+- [Certifying large ranges by their changes](large-ranges.md)
+- [Certifying conditions and constraints by the changed rows](predicate-reads.md)
+- [Needless aborts](needless-aborts.md)
+- [Catalog loads, large transactions and stuck entries](apply-thread-limits.md)
+- [Advisory locks as queues in the order](advisory-locks.md)
+- [Whose request id it is, and for how long](request-id-ownership.md)
+
+## Overload
+
+- [Admission control, early abort and SKIP LOCKED](flow-control.md)
+- [Congestion control](congestion-control.md)
+- [Overload detection under faults](overload-detection.md)
+
+## Storage
+
+- [The memory overlay over RocksDB](storage-overlay.md)
+- [The range cache, and the cost of a written row](range-cache.md)
+- [Reading table files without RocksDB](table-reader.md)
+- [Compression of imported rows](compression.md)
+- [Compressing single values](value-compression.md)
+- [The write path, background priorities and large transactions](write-path.md)
+- [Staggering and pacing compactions](compaction-pacing.md)
+- [Long readers beside short transactions](long-readers.md)
+
+## SQL
+
+- [The SQL executor: slots, one join operator, and plans without statistics](sql-executor.md)
+- [SQL values and their encodings](values-and-codecs.md)
+- [The catalog: one version key, and expressions as text](catalog.md)
+- [Plans that survive skew](adaptive-plans.md)
+- [Online index builds and validation](online-schema-changes.md)
+- [Triggers](triggers.md)
+- [Deferrable keys](deferrable-keys.md)
+- [Spilling sorts and aggregates](spilling.md)
+- [SQL of applications that were not written for Ordo](application-sql.md)
+
+## Clients
+
+- [The client protocol's threads and read path](client-protocol.md)
+- [The cost of a client request, and the tail at the peak](request-path.md)
+- [Event loops for clients: fewer, and separate ones for updates](client-event-loops.md)
+- [COPY beyond the transaction limit](copy-in-parts.md)
+- [Bounding what a client makes a site hold](session-memory.md)
+
+## Recovery, replicas and the change stream
+
+- [State transfer](state-transfer.md)
+- [Restarting a site under load](cold-start.md)
+- [A rolling restart under load](rolling-restart.md)
+- [Rolled-back disks, clones and the last good copy](rollbacks-and-last-copies.md)
+- [Point-in-time recovery from the order](archive.md)
+- [Replicas: the order or the net writes, and whose lease](replicas.md)
+- [The change stream: where it is stored, and what a position is](change-stream.md)
+
+## Test tools
+
+- [Making the model check exhaustive](model-check.md)
+- [The history checker and the fault tests](history-checker.md)
+- [A cheaper load generator](load-generator.md)
+- [The link emulator, and nine sites on a small machine](local-cluster.md)

@@ -1,53 +1,0 @@
-# Review of changed fault tests
-
-Reviewers who wrote none of these tests read each change, and compared it with its original.
-
-| Test | Change | Verdict |
-| --- | --- | --- |
-| The `overload` scenario | Since a7389d8, its statement is costly only in replay | A less strict workload. `CostlyUpdateOverloadTest` restores the original in simulated time, with a model of the workers' queue. It passes if workers have a core, and is expected to fail if three sites share two: clients then wait 1 s for workers, and only 2 s are refused |
-| `view-change-crash` | A window of 16 MB, and a follower that is cut off first | As strict: both restore the original's conditions. The default window is untested |
-| `electsThroughHubWhoseDiskIsStalled` | 3 s instead of a draft's 1.5 s | Less strict. Restored, and [passes after a fix](bug-lost-payloads-are-fetched-slowly.md) |
-| The slower site's share in `ContentionTest` | A sixth instead of a draft's fifth | Less strict. Restored, and passes |
-| The pauses in `ContentionTest` | 100 instead of 40 | Stricter |
-| `keepsTheBoundWhenALateCommitWaitsForACutOffAttachedSite` | Another schedule; the original is a test of its own | As strict |
-| `TimestampOrderTest` | Other bounds for a changed algorithm, in f939697 | Less strict by 1 to 3 ms at five sites, and stricter at four. `commitsInTwoOneWayDelays` restores the upper bounds, and is expected to fail, by 1 to 2 ms at four sites. Meeting them would make every commit depend on all nine sites again |
-| `verifyFindsTheSameWrongRowAtMajority` | Asks another site for the report | The same assertion. It no longer needs an answer from the outvoted site, which stops at once |
-| `OnlineMigrationTest`, `RestoreOrderTest` | They find a started change in `ordo_schema_changes`, since the catalogs omit it | As strict. The latter now also asserts that its query differs outside a dump |
-| `answersOpenSessionBetweenLogins` | Reads `now()`, which the event loop fixes, instead of a worker's clock | As strict, with the same limit. It failed on busy cores, and still fails without the pacing |
-| `TimeSearchTest`, `ArchiveTest.recoveryIgnoresAFastClockAndAnotherCluster` | Their entries have an advancing stable seqno, as real ones do | As strict, with the same clocks and assertions |
-| All other changes since 784a217 | Expected failures became plain tests, and cases were added | No limit, timing, workload or seed is less strict |
-
-## `PublishedMigrationTest.streamAndRowsAgree`
-
-cc32a1bc let this test accept 0A000 from the publisher, and then run the statements one by one. A reviewer who did not write that change checked it.
-
-- It was justified. The seed, statements and 400 rounds are the same, and 2 rounds are refused. Both delete the rows of a table without a primary key and then add a column
-  with a default, which [a subscriber can silently skip](bug-later-ddl-changes-old-row.md). The original required that to commit, and its copy of stored bytes cannot see that harm.
-- It was less strict than necessary: it accepted any number of refusals, also on a table with a primary key, and ignored errors of all split statements but the last.
-- It now allows at most those 2, only without a primary key, and every split statement must succeed. The other 398 rounds have the original's assertions.
-
-## Tests that had not been seen to fail
-
-- `ReplayableSyntaxTest` fails when a parser gets a new keyword.
-- `SegmentedLogTest.recoveredTailIsDurableIfItWasOnlyInPageCache` fails without `TailRewrite.rewriteRecords`.
-
-## Failures on busy machines
-
-`FaultToleranceTest` checks the 3 s bound in real time, so it needs its cores. It passes on two cores of its own. It failed once at a load average of 136 on 32 cores,
-with one answer of 3.7 s; commits had stalled for 2.6 s before the first fault. The earlier failures, whose logs are lost, occurred on busy machines too.
-
-## A suspicion that broke no promise
-
-`UpstreamLink` drops a payload that has queued for 4 s. Its client gets 40003, or 40001 once a later payload is applied. `ReplicaTable` then ignores any copy, so both
-outcomes are true: `ReplicaGuaranteesTest.commitThatWasReportedAsDroppedHasNoEffectWhenItIsSentAgain`.
-
-## The differences between 13a8d40 and 74c840a6
-
-The independent test of the fixes at 74c840a6 found none of these less strict.
-
-| File | Change |
-| --- | --- |
-| `FaultInjector`, `ConnectivityOracle`, `simulation/pom.xml` | None to the logic |
-| `PartitionScenarioTest` | It keeps 3,000 ms and adds 1,500 ms. The new case of a chain allows 7,000 ms, and is expected to fail at 3,000 ms |
-| `ReconfigurationScenarioTest`, `TimestampOrderTest` | More tests |
-| `SiteProcess` | A `ForkException` still fails a test, unless it forked that disk |

@@ -1,0 +1,21 @@
+# Measurements
+
+## Checks
+
+- [Fault runs at 40 GB](fault-runs-at-full-size.md)
+- [Can the checks fail?](planted-bugs.md)
+- [PostgreSQL's regression suite](postgres-regression-suite.md)
+- [Audit of durability, determinism and privileges](audit.md)
+- [Review of changed fault tests](fault-test-review.md)
+- [Suspected transaction bugs that broke no promise](suspected-transaction-bugs.md)
+
+## Speed
+
+- [Nine sites on one machine](one-machine.md)
+- [Where the time goes at the peak, on 8-core virtual machines](measuring-on-virtual-machines.md)
+- [Figures on data that fits in the cache, at 601185d](figures-on-small-data.md)
+- [How the cost grows with connections, transaction size and interface](cost-of-size-and-interface.md)
+- [Fair runs of the peers](peers.md)
+- [Rejoins and restarts on nine machines](rejoin-runs.md)
+- [The peak at 40 GB on nine machines](full-size-runs.md)
+- [BenchBase: TPC-C and SEATS](benchbase.md)
