@@ -32,6 +32,9 @@ class RailWorkloadTest {
             new Loader(endpoints.getFirst(), 4, DISCARDED_OUTPUT).load(DataSet.ofScale(0.012, 1));
             var files = new ArrayList<Path>();
             for (Workload workload : Workload.values()) {
+                if (workload.usesShop()) {
+                    continue;
+                }
                 var settings = new RunSettings(
                         endpoints,
                         1,

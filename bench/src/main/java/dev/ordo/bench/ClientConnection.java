@@ -1,9 +1,11 @@
 package dev.ordo.bench;
 
+import com.google.common.collect.ObjectArrays;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -11,11 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One JDBC connection with its prepared statements. Only one virtual thread of its event loop may use it. */
 final class ClientConnection {
+    /** Precedes the first statement of a transaction, in the same round trip. */
+    private static final String SET_REQUEST_ID = "SELECT set_config('ordo.request_id', ?, true); ";
+
     private final Connector connector;
     private final EventLoop loop;
     private final Map<String, PreparedStatement> statements = new HashMap<>();
     private @Nullable Connection connection;
     private boolean isCommitSent;
+    private @Nullable String requestId;
+    private boolean isFirstStatement;
+    private long applicationNanos;
 
     ClientConnection(Connector connector, EventLoop loop) {
         this.connector = connector;
@@ -36,7 +44,9 @@ final class ClientConnection {
         return current;
     }
 
-    void startAttempt(boolean isAutoCommit) throws SQLException {
+    void startAttempt(boolean isAutoCommit, @Nullable String requestId) throws SQLException {
+        this.requestId = requestId;
+        isFirstStatement = true;
         isCommitSent = false;
         open().setAutoCommit(isAutoCommit);
     }
@@ -47,13 +57,39 @@ final class ClientConnection {
     }
 
     int update(String sql, Object... parameters) throws SQLException {
-        PreparedStatement statement = bind(sql, parameters);
-        isCommitSent = getOpenConnection().getAutoCommit();
-        return statement.executeUpdate();
+        return execute(sql, parameters, true).getUpdateCount();
     }
 
     ResultSet query(String sql, Object... parameters) throws SQLException {
-        return bind(sql, parameters).executeQuery();
+        return execute(sql, parameters, false).getResultSet();
+    }
+
+    ResultSet queryWithWrites(String sql, Object... parameters) throws SQLException {
+        return execute(sql, parameters, true).getResultSet();
+    }
+
+    /** Keeps the transaction idle for {@code duration}. */
+    void simulateApplicationWork(Duration duration) throws SQLException {
+        try {
+            Thread.sleep(duration);
+            applicationNanos += duration.toNanos();
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new SQLException("the run ended inside a transaction", "57014", exception);
+        }
+    }
+
+    /** Returns the time of {@link #simulateApplicationWork} since the previous call. */
+    long takeApplicationNanos() {
+        long nanos = applicationNanos;
+        applicationNanos = 0;
+        return nanos;
+    }
+
+    /** Continues the attempt in a new transaction block. */
+    void restartTransaction() throws SQLException {
+        getOpenConnection().rollback();
+        isFirstStatement = true;
     }
 
     void commit() throws SQLException {
@@ -87,6 +123,20 @@ final class ClientConnection {
 
     private Connection getOpenConnection() {
         return Objects.requireNonNull(connection, "no attempt has started");
+    }
+
+    private PreparedStatement execute(String sql, Object[] parameters, boolean writes) throws SQLException {
+        String unsentRequestId = isFirstStatement ? requestId : null;
+        isFirstStatement = false;
+        PreparedStatement statement = unsentRequestId == null
+                ? bind(sql, parameters)
+                : bind(SET_REQUEST_ID + sql, ObjectArrays.concat(unsentRequestId, parameters));
+        isCommitSent = writes && getOpenConnection().getAutoCommit();
+        statement.execute();
+        if (unsentRequestId != null) {
+            statement.getMoreResults();
+        }
+        return statement;
     }
 
     private PreparedStatement bind(String sql, Object[] parameters) throws SQLException {

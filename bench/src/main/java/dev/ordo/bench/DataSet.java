@@ -2,13 +2,20 @@ package dev.ordo.bench;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The size of the rail data, which the table {@code bench_data_set} records.
  *
  * @param trainCount the number of extra trips with {@link #TRAIN_SEAT_COUNT} seats, for the first-free workload
+ * @param shop the tables of the checkout and opening workloads, or null if they are not loaded
  */
-public record DataSet(int tripCount, long bookingCount, int trainCount) {
+public record DataSet(
+        int tripCount,
+        long bookingCount,
+        int trainCount,
+        @Nullable ShopDataSet shop) {
     /** Row values add up to 40 GB: 100 million seats of 20 bytes, and bookings of 232 bytes on average. */
     public static final DataSet FULL = new DataSet(200_000, 164_000_000, 0);
 
@@ -26,6 +33,10 @@ public record DataSet(int tripCount, long bookingCount, int trainCount) {
         }
     }
 
+    public DataSet(int tripCount, long bookingCount, int trainCount) {
+        this(tripCount, bookingCount, trainCount, null);
+    }
+
     public static DataSet ofScale(double scale, int trainCount) {
         return new DataSet((int) Math.round(scale * 10_000), Math.round(scale * 1_000_000), trainCount);
     }
@@ -36,14 +47,22 @@ public record DataSet(int tripCount, long bookingCount, int trainCount) {
             if (!row.next()) {
                 throw new SQLException("the data set is incomplete; run `ordo bench load`");
             }
-            return new DataSet(row.getInt(1), row.getLong(2), row.getInt(3));
+            return new DataSet(row.getInt(1), row.getLong(2), row.getInt(3), ShopDataSet.read(connection));
         } catch (SQLException exception) {
-            // The SQLSTATEs of an undefined table in PostgreSQL and in MariaDB.
-            if ("42P01".equals(exception.getSQLState()) || "42S02".equals(exception.getSQLState())) {
+            if (isUndefinedTable(exception)) {
                 throw new SQLException("the database has no data set; run `ordo bench load`", exception);
             }
             throw exception;
         }
+    }
+
+    /** Recognizes the SQLSTATEs of PostgreSQL and of MariaDB. */
+    static boolean isUndefinedTable(SQLException exception) {
+        return "42P01".equals(exception.getSQLState()) || "42S02".equals(exception.getSQLState());
+    }
+
+    ShopDataSet getLoadedShop() {
+        return Objects.requireNonNull(shop, "the shop is not loaded");
     }
 
     long getCustomerCount() {

@@ -52,6 +52,10 @@ final class DataSetReader {
                 throw new SQLException("train=%d does not exist; load the data with `--trains %d`"
                         .formatted(settings.train(), Math.max(1, settings.train())));
             }
+            if (settings.workload().usesShop() && dataSet.shop() == null) {
+                throw new SQLException("workload=%s needs the shop's tables; run `ordo bench load-shop`"
+                        .formatted(settings.workload()));
+            }
             return dataSet;
         }
     }

@@ -1,11 +1,10 @@
 package dev.ordo.bench;
 
-import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Draws the keys of requests: skewed towards the departing trips, or uniformly over all rows. Thread-safe. */
 final class KeyChooser {
-    private static final double ZIPF_EXPONENT = 0.99;
+
     /** New bookings spread over this many times the preloaded customers, who thus keep about 3 bookings each. */
     private static final int CUSTOMER_GROWTH_FACTOR = 64;
     /** Larger than any count of seats, and thus coprime with it. */
@@ -20,24 +19,20 @@ final class KeyChooser {
     final DataSet dataSet;
     private final boolean isUniform;
     private final int firstTripId;
-    private final double[] cumulativeWeights;
+    private final ZipfDistribution hotRows;
 
     KeyChooser(DataSet dataSet, Workload workload, int hotRowCount) {
         this.dataSet = dataSet;
         this.isUniform = workload == Workload.UNIFORM;
         this.firstTripId = isUniform ? 1 : DataSet.DEPARTING_TRIP_COUNT + 1;
-        this.cumulativeWeights = new double[hotRowCount];
-        Arrays.setAll(cumulativeWeights, index -> Math.pow(index + 1, -ZIPF_EXPONENT));
-        Arrays.parallelPrefix(cumulativeWeights, Double::sum);
+        this.hotRows = new ZipfDistribution(hotRowCount);
     }
 
     int drawInventoryId() {
         if (isUniform) {
             return drawBetween(1, dataSet.tripCount() * DataSet.FARE_CLASS_COUNT);
         }
-        double weight = ThreadLocalRandom.current().nextDouble(cumulativeWeights[cumulativeWeights.length - 1]);
-        int index = Arrays.binarySearch(cumulativeWeights, weight);
-        return 1 + (index >= 0 ? index : -index - 1);
+        return hotRows.drawRank();
     }
 
     Seat drawSeatToSell() {

@@ -119,17 +119,27 @@ public final class LoadGenerator {
         return List.copyOf(loops.subList(loops.size() - loopCount, loops.size()));
     }
 
+    private double estimateRoundTripsPerUpdate() {
+        return switch (settings.workload()) {
+            case CHECKOUT ->
+                settings.variation().checkoutStyle() == RunSettings.CheckoutStyle.FUNCTION
+                        ? ROUND_TRIPS_PER_UPDATE
+                        : CheckoutRequests.ROUND_TRIP_COUNT;
+            case OPENING -> OpeningRequests.ROUND_TRIP_COUNT;
+            default -> ROUND_TRIPS_PER_UPDATE + settings.variation().seatsPerSale() - 1;
+        };
+    }
+
     private void startWorkers(Run run) throws IOException {
         double updateRate = settings.updateRate() * Math.max(1, settings.burst().factor());
-        List<EventLoop> updateLoops = startEventLoops(
-                updateRate * (ROUND_TRIPS_PER_UPDATE + settings.variation().seatsPerSale() - 1), true);
+        List<EventLoop> updateLoops = startEventLoops(updateRate * estimateRoundTripsPerUpdate(), true);
         updateLoops.forEach(loop -> loop.submitTask(updateThreadSetup));
         List<EventLoop> readLoops = startEventLoops(settings.readRate(), false);
-        var sharedBookingId = new AtomicLong();
+        var sharedRowId = new AtomicLong();
         List<Endpoint> readEndpoints = settings.variation().readEndpoints();
         for (int index = 0; index < settings.endpoints().size(); index++) {
             int site = settings.firstSite() + index;
-            var client = new SiteClient(site, settings.isSingleClient() ? sharedBookingId : new AtomicLong());
+            var client = new SiteClient(site, settings.isSingleClient() ? sharedRowId : new AtomicLong());
             clients.add(client);
             String applicationName = settings.isSingleClient() ? "bench" : "bench-" + site;
             var connector = new Connector(settings.endpoints().get(index), applicationName);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
 
 /** Replaces the rail tables with freshly generated ones. */
@@ -34,9 +35,52 @@ public final class Loader {
     }
 
     public void load(DataSet dataSet) throws SQLException, IOException, InterruptedException {
-        long startNanos = System.nanoTime();
         List<TableRows> tables = TableRows.listTables(dataSet);
+        if (endpoint.isPostgresProtocol()) {
+            dropShop();
+        }
         createSchema(dataSet, tables);
+        loadTables(tables);
+    }
+
+    /** Adds the shop's tables. Only {@link #load} drops them, so that they always agree with the result files. */
+    public void loadShop(ShopDataSet shop) throws SQLException, IOException, InterruptedException {
+        if (!endpoint.isPostgresProtocol()) {
+            throw new SQLException("the shop's schema needs PostgreSQL's dialect, but url=" + endpoint);
+        }
+        try (var connection = endpoint.connect("bench-load")) {
+            if (DataSet.read(connection).shop() != null) {
+                throw new SQLException("the shop is already loaded; `ordo bench load` resets all tables");
+            }
+        }
+        dropShop();
+        executeSql(ShopDataSet.getSchema());
+        loadTables(shop.listTables());
+    }
+
+    /** Drops nothing unless {@code bench_shop} exists, because an application may have tables of the same names. */
+    private void dropShop() throws SQLException {
+        String tableNames =
+                SiteScan.SHOP_TABLES.stream().map(SiteScan.Table::getSqlName).collect(Collectors.joining(", "));
+        try {
+            executeSql("DROP TABLE bench_shop, " + tableNames
+                    + "; DROP FUNCTION create_order, record_change, set_updated_at");
+        } catch (SQLException exception) {
+            if (!DataSet.isUndefinedTable(exception)) {
+                throw exception;
+            }
+        }
+    }
+
+    private void executeSql(String sql) throws SQLException {
+        try (var connection = endpoint.connect("bench-load");
+                var statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    private void loadTables(List<TableRows> tables) throws SQLException, InterruptedException {
+        long startNanos = System.nanoTime();
         for (TableRows table : tables) {
             var nextIndex = new AtomicLong();
             int taskCount = (int) Math.clamp(table.rowCount() / ROWS_PER_TRANSACTION, 1L, connectionCount);
@@ -129,9 +173,6 @@ public final class Loader {
 
     /** Declares the counter of the inventory an escrow column, or an ordinary one. */
     public void setEscrow(boolean isEscrow) throws SQLException {
-        try (var connection = endpoint.connect("bench-escrow");
-                var statement = connection.createStatement()) {
-            statement.execute("ALTER TABLE seat_inventory ALTER COLUMN sold SET (escrow = " + isEscrow + ")");
-        }
+        executeSql("ALTER TABLE seat_inventory ALTER COLUMN sold SET (escrow = " + isEscrow + ")");
     }
 }

@@ -9,7 +9,7 @@ final class ReadRequests {
     private static final String SEAT_COLUMNS =
             "SELECT trip_id, seat_no, booking_id, held_by, held_until_ms, hold_count FROM seats";
     private static final int SEAT_MAP_SIZE = 50;
-    /** One read in this many is followed by a read of the client's latest booking. */
+    /** One read in this many is followed by a read of the client's latest commit. */
     private static final int OWN_COMMIT_SAMPLE_INTERVAL = 200;
 
     private final Run run;
@@ -65,19 +65,14 @@ final class ReadRequests {
     }
 
     private void checkOwnCommit(ClientConnection connection) throws SQLException {
-        long bookingId = client.acknowledgedBookingId.get();
-        if (bookingId != 0
-                && countRows(connection.query("SELECT trip_id FROM bookings WHERE booking_id = ?", bookingId)) != 1) {
-            run.recordAnomaly("a read missed the client's own acknowledged booking");
+        long rowId = client.acknowledgedRowId.get();
+        if (rowId != 0 && countRows(connection.query(run.settings.workload().getOwnCommitQuery(), rowId)) != 1) {
+            run.recordAnomaly("a read missed the client's own acknowledged commit");
         }
     }
 
     private void checkRowCount(RequestType type, int expectedRowCount, ResultSet rows) throws SQLException {
-        int rowCount = countRows(rows);
-        if (rowCount != expectedRowCount) {
-            run.recordAnomaly(
-                    "%s returned %d rows, expected %d".formatted(type.getLabel(), rowCount, expectedRowCount));
-        }
+        run.checkRowCount(type.getLabel(), countRows(rows), expectedRowCount);
     }
 
     private static int countRows(ResultSet rows) throws SQLException {

@@ -26,6 +26,8 @@ public final class Report {
     private final Map<String, Long> problemCounts = new TreeMap<>();
     private final Map<Integer, Long> longestStallMillisBySite = new TreeMap<>();
 
+    private long unconfirmedPaymentCount;
+
     public Report(List<RunResult> results) {
         first = results.getFirst();
         for (RunResult result : results) {
@@ -41,6 +43,8 @@ public final class Report {
             result.readsBySecond()
                     .forEach((second, statistics) ->
                             getSecond(readsBySecond, second).add(statistics));
+            unconfirmedPaymentCount += result.acknowledged().chargedHoldIds.size()
+                    - result.acknowledged().paidHoldIds.size();
             usageByFirstSite.putAll(result.usageByFirstSite());
             result.errorCounts().forEach((message, count) -> problemCounts.merge("error " + message, count, Long::sum));
             result.anomalyCounts()
@@ -77,13 +81,22 @@ public final class Report {
         readsBySite.forEach((site, statistics) -> printRow(output, "  site " + site + " reads", statistics));
         usageByFirstSite.forEach((site, usage) -> output.printf("generator at site %d: %s%n", site, usage.format()));
         if (updates.getRequestCount() > 0) {
-            boolean isWithinCapacity = byType.entrySet().stream()
-                    .allMatch(entry -> !entry.getKey().isUpdate() || isWithinCapacity(entry.getValue()));
+            boolean isWithinCapacity = hasFewFailures(reads)
+                    && byType.entrySet().stream()
+                            .allMatch(entry -> !entry.getKey().isUpdate() || isWithinCapacity(entry.getValue()));
             output.printf(
                     "within capacity: %s; unknown outcomes: %d; longest time without a commit, ms by site: %s%n",
                     isWithinCapacity ? "yes" : "no",
                     updates.getCount(Counter.UNKNOWN_OUTCOME),
                     longestStallMillisBySite.values());
+        }
+        if (first.workload() == Workload.OPENING) {
+            output.printf(
+                    "moves to the next train: %d; payments without an acknowledged confirmation: %d%n",
+                    updates.getCount(Counter.NEXT_TRAIN), unconfirmedPaymentCount);
+            output.printf(
+                    "latencies omit the application's time: %d ms in hold_seats, %d ms in pay_hold%n",
+                    OpeningRequests.SELECTION_TIME.toMillis(), OpeningRequests.PAYMENT_TIME.toMillis());
         }
         problemCounts.forEach((message, count) -> output.printf("%8d x %s%n", count, message));
     }
@@ -126,8 +139,11 @@ public final class Report {
     }
 
     private static boolean isWithinCapacity(Statistics statistics) {
-        return statistics.getLatencyMillis(99) <= CAPACITY_P99_MILLIS
-                && statistics.getCount(Counter.FAILURE) <= statistics.getRequestCount() * CAPACITY_FAILURE_SHARE;
+        return statistics.getLatencyMillis(99) <= CAPACITY_P99_MILLIS && hasFewFailures(statistics);
+    }
+
+    private static boolean hasFewFailures(Statistics statistics) {
+        return statistics.getCount(Counter.FAILURE) <= statistics.getRequestCount() * CAPACITY_FAILURE_SHARE;
     }
 
     private void printRow(PrintStream output, String label, Statistics statistics) {

@@ -10,12 +10,17 @@ public enum RequestType {
     MOVE_VEHICLE(true),
     REBOOK(true),
     SELL_FIRST_FREE(true),
+    CHECKOUT(true),
+    HOLD_SEATS(true),
+    PAY_HOLD(true),
+    RELEASE_HOLDS(true),
     GET_SEAT(false),
     GET_AVAILABILITY(false),
     LIST_BOOKINGS(false),
     GET_SEAT_MAP(false);
 
     private final boolean isUpdate;
+    private final String label = name().toLowerCase(Locale.ROOT);
 
     RequestType(boolean isUpdate) {
         this.isUpdate = isUpdate;
@@ -26,6 +31,6 @@ public enum RequestType {
     }
 
     String getLabel() {
-        return name().toLowerCase(Locale.ROOT);
+        return label;
     }
 }

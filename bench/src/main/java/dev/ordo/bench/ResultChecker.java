@@ -34,7 +34,7 @@ public final class ResultChecker {
             result.anomalyCounts().forEach((description, count) -> violations.add(count + " x " + description));
         }
         List<SiteCheck.Result> siteResults =
-                scanSites(endpoints, skipsPreloadedBookings, scan -> new SiteCheck(scan, acknowledged, unknown).run());
+                scanSites(endpoints, skipsPreloadedBookings, scan -> checkSite(scan, acknowledged, unknown));
         for (int index = 0; index < endpoints.size(); index++) {
             Endpoint endpoint = endpoints.get(index);
             SiteCheck.Result result = siteResults.get(index);
@@ -47,7 +47,9 @@ public final class ResultChecker {
         violations.forEach(violation -> output.println("VIOLATION " + violation));
         output.printf(
                 "checks %s: %,d acknowledged bookings, %d sites%n",
-                violations.isEmpty() ? "passed" : "FAILED", acknowledged.countBookings(), endpoints.size());
+                violations.isEmpty() ? "passed" : "FAILED",
+                acknowledged.bookingIds.size() + acknowledged.orderIds.size() + acknowledged.paidHoldIds.size(),
+                endpoints.size());
         return violations;
     }
 
@@ -61,6 +63,19 @@ public final class ResultChecker {
         for (int index = 0; index < endpoints.size(); index++) {
             output.printf("%s: %s%n", endpoints.get(index), digests.get(index));
         }
+    }
+
+    private static SiteCheck.Result checkSite(SiteScan scan, Ledger acknowledged, Ledger unknown)
+            throws SQLException, InterruptedException {
+        SiteCheck.Result result = new SiteCheck(scan, acknowledged, unknown).run();
+        if (scan.dataSet().shop() != null) {
+            return result.add(new CheckoutCheck(scan, acknowledged, unknown).run())
+                    .add(new OpeningCheck(scan, acknowledged, unknown).run());
+        }
+        boolean hasShopCommits = acknowledged.orderIds.size() + acknowledged.holdIds.size() > 0;
+        return hasShopCommits
+                ? result.add(new SiteCheck.Result(TableScan.Digest.EMPTY, List.of("the shop's tables are missing")))
+                : result;
     }
 
     private static <T> List<T> scanSites(List<Endpoint> endpoints, boolean skipsPreloadedBookings, SiteTask<T> siteTask)

@@ -121,6 +121,14 @@ final class Run {
         anomalyCounts.merge(description, 1L, Long::sum);
     }
 
+    /** For a statement that has {@code expectedRowCount} in every serial execution. Returns whether it had. */
+    boolean checkRowCount(String requestName, int rowCount, int expectedRowCount) {
+        if (rowCount != expectedRowCount) {
+            recordAnomaly("%s matched %d rows, expected %d".formatted(requestName, rowCount, expectedRowCount));
+        }
+        return rowCount == expectedRowCount;
+    }
+
     RunResult createResult(List<SiteClient> clients, GeneratorUsage usage) {
         var statisticsBySite = new TreeMap<Integer, Map<RequestType, Statistics>>();
         var longestStallMillisBySite = new TreeMap<Integer, Long>();

@@ -37,6 +37,14 @@ public record RunSettings(
         public static final Burst NONE = new Burst(0, 0, 1);
     }
 
+    /** How the checkout workload sends an order. */
+    public enum CheckoutStyle {
+        /** One function call in autocommit. */
+        FUNCTION,
+        /** A transaction block with one round trip for each statement. */
+        STATEMENTS
+    }
+
     /**
      * Departures from the defined workload.
      *
@@ -51,8 +59,10 @@ public record RunSettings(
             int readConnectionCount,
             int saleConnectionCount,
             int seatsPerSale,
-            OptionalLong firstSeatIndex) {
-        public static final Variation NONE = new Variation(List.of(), 0, 0, 1, OptionalLong.empty());
+            OptionalLong firstSeatIndex,
+            CheckoutStyle checkoutStyle) {
+        public static final Variation NONE =
+                new Variation(List.of(), 0, 0, 1, OptionalLong.empty(), CheckoutStyle.FUNCTION);
 
         public Variation {
             if (Math.min(readConnectionCount, saleConnectionCount) < 0

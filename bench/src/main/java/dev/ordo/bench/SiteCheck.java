@@ -3,25 +3,31 @@ package dev.ordo.bench;
 import dev.ordo.bench.SiteScan.Table;
 import dev.ordo.bench.TableScan.Digest;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /** Compares the rail tables at one idle site with the ledgers. Rows are arrays in the column order of schema.sql. */
 final class SiteCheck {
-    private static final int MAX_REPORTED_VIOLATION_COUNT = 10;
 
     /** {@code violations} lists the first few. */
-    record Result(Digest digest, List<String> violations) {}
+    record Result(Digest digest, List<String> violations) {
+        Result add(Result other) {
+            return new Result(
+                    digest.add(other.digest),
+                    Stream.concat(violations.stream(), other.violations.stream())
+                            .toList());
+        }
+    }
 
     private final SiteScan scan;
     private final DataSet dataSet;
     private final Ledger acknowledged;
     private final Ledger unknown;
-    private final List<String> violations = new ArrayList<>();
+    private final Violations violations = new Violations();
     /** The booking that names each seat, at index {@code seat_no - 1}; 0 if none does. */
     private final Map<Integer, AtomicLongArray> bookingIdsByTripId = new ConcurrentHashMap<>();
 
@@ -39,23 +45,24 @@ final class SiteCheck {
 
     Result run() throws SQLException, InterruptedException {
         Digest bookings = scan.scanTable(Table.BOOKINGS, this::checkBooking);
-        checkCount("acknowledged bookings", acknowledgedBookingCount.sum(), acknowledged.countBookings());
-        checkCount(
+        violations.checkCount("acknowledged bookings", acknowledgedBookingCount.sum(), acknowledged.bookingIds.size());
+        violations.checkCount(
                 "preloaded bookings",
                 preloadedBookingCount.sum(),
                 scan.skipsPreloadedBookings() ? 0 : dataSet.bookingCount());
         Digest inventory = scan.scanTable(Table.SEAT_INVENTORY, this::checkInventory);
-        checkCount("inventory rows", inventory.rowCount(), (long) dataSet.tripCount() * DataSet.FARE_CLASS_COUNT);
+        violations.checkCount(
+                "inventory rows", inventory.rowCount(), (long) dataSet.tripCount() * DataSet.FARE_CLASS_COUNT);
         Digest vehicles = scan.scanTable(Table.VEHICLES, this::checkVehicle);
-        checkCount("vehicles", vehicles.rowCount(), DataSet.VEHICLE_COUNT);
+        violations.checkCount("vehicles", vehicles.rowCount(), DataSet.VEHICLE_COUNT);
         Digest seats = scan.scanTable(Table.SEATS, this::checkSeat);
-        checkCount(
+        violations.checkCount(
                 "seats",
                 seats.rowCount(),
                 (long) dataSet.tripCount() * DataSet.SEATS_PER_TRIP
                         + (long) dataSet.trainCount() * DataSet.TRAIN_SEAT_COUNT);
-        checkCount("bookings of seats that do not exist", unmatchedSeatBookingCount.sum(), 0);
-        return new Result(bookings.add(inventory).add(vehicles).add(seats), violations);
+        violations.checkCount("bookings of seats that do not exist", unmatchedSeatBookingCount.sum(), 0);
+        return new Result(bookings.add(inventory).add(vehicles).add(seats), violations.toList());
     }
 
     private void checkBooking(long[] row) {
@@ -65,16 +72,16 @@ final class SiteCheck {
         long inventoryId = row[4];
         if (bookingId >= 1 && bookingId <= dataSet.bookingCount()) {
             preloadedBookingCount.increment();
-        } else if (acknowledged.containsBooking(bookingId)) {
+        } else if (acknowledged.bookingIds.contains(bookingId)) {
             acknowledgedBookingCount.increment();
-        } else if (!unknown.containsBooking(bookingId)) {
-            addViolation("booking_id=%d exists, but no result file records its commit".formatted(bookingId));
+        } else if (!unknown.bookingIds.contains(bookingId)) {
+            violations.add("booking_id=%d exists, but no result file records its commit".formatted(bookingId));
         }
         if (seatNo != 0) {
             if (exchangeBookingId(tripId, seatNo, bookingId) == 0) {
                 unmatchedSeatBookingCount.increment();
             } else {
-                addViolation("trip_id=%d seat_no=%d has two bookings".formatted(tripId, seatNo));
+                violations.add("trip_id=%d seat_no=%d has two bookings".formatted(tripId, seatNo));
             }
         }
         if (inventoryId != 0) {
@@ -100,7 +107,8 @@ final class SiteCheck {
         long inventoryId = row[0];
         long soldCount = row[4];
         LongAdder bookingCount = bookingCountByInventoryId.get(inventoryId);
-        checkCount("sold of inventory_id=" + inventoryId, soldCount, bookingCount == null ? 0 : bookingCount.sum());
+        violations.checkCount(
+                "sold of inventory_id=" + inventoryId, soldCount, bookingCount == null ? 0 : bookingCount.sum());
     }
 
     private void checkVehicle(long[] row) {
@@ -108,7 +116,7 @@ final class SiteCheck {
         long odometerKilometers = row[2];
         long excess = odometerKilometers - acknowledged.getKilometers(vehicleId);
         if (excess < 0 || excess > unknown.getKilometers(vehicleId)) {
-            addViolation("odometer_km of vehicle_id=%d differs from the acknowledged sum by %d"
+            violations.add("odometer_km of vehicle_id=%d differs from the acknowledged sum by %d"
                     .formatted(vehicleId, excess));
         }
     }
@@ -124,28 +132,16 @@ final class SiteCheck {
             unmatchedSeatBookingCount.decrement();
         }
         if (bookingId != expectedBookingId) {
-            addViolation("trip_id=%d seat_no=%d has booking_id=%d, but its booking is %s"
+            violations.add("trip_id=%d seat_no=%d has booking_id=%d, but its booking is %s"
                     .formatted(tripId, seatNo, bookingId, expectedBookingId == 0 ? "null" : expectedBookingId));
         }
         if (bookingId == 0 && acknowledged.wasReportedSold(tripId, seatKey)) {
-            addViolation("trip_id=%d seat_no=%d is free, but a sale was refused".formatted(tripId, seatNo));
+            violations.add("trip_id=%d seat_no=%d is free, but a sale was refused".formatted(tripId, seatNo));
         }
         long excess = holdCount - acknowledged.getHoldCount(seatKey);
         if (excess < 0 || (excess > 0 && excess > unknown.getHoldCount(seatKey))) {
-            addViolation("hold_count of trip_id=%d seat_no=%d differs from the acknowledged count by %d"
+            violations.add("hold_count of trip_id=%d seat_no=%d differs from the acknowledged count by %d"
                     .formatted(tripId, seatNo, excess));
-        }
-    }
-
-    private void checkCount(String name, long actual, long expected) {
-        if (actual != expected) {
-            addViolation("%s: found %d, expected %d".formatted(name, actual, expected));
-        }
-    }
-
-    private synchronized void addViolation(String description) {
-        if (violations.size() < MAX_REPORTED_VIOLATION_COUNT) {
-            violations.add(description);
         }
     }
 }

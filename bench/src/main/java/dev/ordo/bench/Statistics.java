@@ -28,6 +28,8 @@ public final class Statistics {
         ABORT,
         /** A request that the site refused as overload. */
         OVERLOAD,
+        /** A train on which a customer found no free seat. */
+        NEXT_TRAIN,
         UNKNOWN_OUTCOME,
         FAILURE
     }

@@ -37,7 +37,7 @@ final class UpdateRequests {
     }
 
     private Request createFirstFreeSale() {
-        long bookingId = client.allocateBookingIds(1);
+        long bookingId = client.allocateIds(1);
         int tripId = run.getKeys().dataSet.tripCount() + run.settings.train();
         return createSale(RequestType.SELL_FIRST_FREE, bookingId, 1, () -> {}, connection -> {
             try (var row = connection.query(
@@ -58,7 +58,7 @@ final class UpdateRequests {
         for (int index = 0; index < run.settings.variation().seatsPerSale(); index++) {
             seats.add(chooseSeatToSell());
         }
-        long firstBookingId = client.allocateBookingIds(seats.size());
+        long firstBookingId = client.allocateIds(seats.size());
         return createSale(RequestType.SELL_SEAT, firstBookingId, seats.size(), () -> {}, connection -> {
             long bookingId = firstBookingId;
             for (Seat seat : seats) {
@@ -80,8 +80,7 @@ final class UpdateRequests {
     }
 
     private Request createInventorySale() {
-        var booking =
-                new InventoryBooking(client.allocateBookingIds(1), run.getKeys().drawInventoryId());
+        var booking = new InventoryBooking(client.allocateIds(1), run.getKeys().drawInventoryId());
         return createSale(
                 RequestType.SELL_INVENTORY, booking.bookingId(), 1, () -> movableBooking = booking, connection -> {
                     int inventoryId = booking.inventoryId();
@@ -103,11 +102,11 @@ final class UpdateRequests {
             RequestType type, long firstBookingId, int bookingCount, Runnable onCommit, Request.Body body) {
         Consumer<Ledger> effect = ledger -> {
             for (int index = 0; index < bookingCount; index++) {
-                ledger.addBooking(firstBookingId + index);
+                ledger.bookingIds.add(firstBookingId + index);
             }
         };
         return new Request(type, false, body, effect, () -> {
-            client.acknowledgedBookingId.set(firstBookingId);
+            client.acknowledgedRowId.set(firstBookingId);
             onCommit.run();
         });
     }
@@ -227,9 +226,6 @@ final class UpdateRequests {
 
     /** For updates that match one row in every serial execution. */
     private boolean checkOneRow(int rowCount, String requestName) {
-        if (rowCount != 1) {
-            run.recordAnomaly("%s matched %d rows, expected 1".formatted(requestName, rowCount));
-        }
-        return rowCount == 1;
+        return run.checkRowCount(requestName, rowCount, 1);
     }
 }

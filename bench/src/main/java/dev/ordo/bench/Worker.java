@@ -34,6 +34,8 @@ final class Worker implements Runnable {
     private final ClientConnection connection;
     private final UpdateRequests updates;
     private final ReadRequests reads;
+    private final CheckoutRequests checkouts;
+    private final OpeningRequests opening;
 
     Worker(Run run, WorkerPool pool, EventLoop loop) {
         this.run = run;
@@ -42,6 +44,8 @@ final class Worker implements Runnable {
         this.connection = new ClientConnection(pool.connector, loop);
         this.updates = new UpdateRequests(run, client);
         this.reads = new ReadRequests(run, client);
+        this.checkouts = new CheckoutRequests(run, client);
+        this.opening = new OpeningRequests(run, pool);
     }
 
     /** Ends only when the thread is interrupted, because closing connections earlier would delay the last answers. */
@@ -52,10 +56,11 @@ final class Worker implements Runnable {
         run.waitForDataSet();
         while (!Thread.currentThread().isInterrupted()) {
             if (connection.isOpen()) {
-                long arrivalNanos = pool.takeArrival();
-                if (arrivalNanos != ArrivalSchedule.END) {
-                    RequestType type = pool.drawType();
-                    process(type.isUpdate() ? updates.createRequest(type) : reads.createRequest(type), arrivalNanos);
+                WorkerPool.Arrival arrival = pool.takeArrival();
+                if (arrival != null) {
+                    process(
+                            arrival.request() != null ? arrival.request() : createRequest(arrival.type()),
+                            arrival.nanos());
                     pool.completeRequest();
                 }
             } else {
@@ -63,6 +68,15 @@ final class Worker implements Runnable {
             }
         }
         connection.close();
+    }
+
+    private Request createRequest(RequestType type) {
+        return switch (type) {
+            case CHECKOUT -> checkouts.createCheckout();
+            case HOLD_SEATS -> opening.createHold();
+            case RELEASE_HOLDS -> opening.createRelease();
+            default -> type.isUpdate() ? updates.createRequest(type) : reads.createRequest(type);
+        };
     }
 
     private void openConnection() {
@@ -87,6 +101,9 @@ final class Worker implements Runnable {
             } else if (outcome != Outcome.INTERRUPTED) {
                 break;
             }
+            if (!run.settings.workload().retriesErrors()) {
+                break;
+            }
             long maxBackoffNanos = Math.min(MAX_BACKOFF_NANOS, BASE_BACKOFF_NANOS << Math.min(attempt, 8));
             run.waitUntil(run.getElapsedNanos() + ThreadLocalRandom.current().nextLong(maxBackoffNanos));
         }
@@ -94,11 +111,12 @@ final class Worker implements Runnable {
     }
 
     private void recordOutcome(Request request, Outcome outcome, long arrivalNanos) {
-        long latencyNanos = run.getElapsedNanos() - arrivalNanos;
+        long endNanos = run.getElapsedNanos();
+        long latencyNanos = endNanos - arrivalNanos - connection.takeApplicationNanos();
         if (outcome == Outcome.COMMITTED && request.type().isUpdate()) {
             request.effect().accept(run.acknowledged);
             request.onCommit().run();
-            client.recordCommitTime(run.toMeasuredNanos(arrivalNanos + latencyNanos));
+            client.recordCommitTime(run.toMeasuredNanos(endNanos));
         } else if (outcome == Outcome.UNKNOWN) {
             request.effect().accept(run.unknown);
         }
@@ -121,21 +139,11 @@ final class Worker implements Runnable {
     }
 
     private Outcome executeAttempt(Request request, long deadlineNanos) {
-        boolean hasRequestId = run.settings.usesRequestIds() && request.type().isUpdate();
-        String requestId = hasRequestId
-                ? new UUID(
-                                ThreadLocalRandom.current().nextLong(),
-                                ThreadLocalRandom.current().nextLong())
-                        .toString()
-                : "";
+        boolean hasRequestId = request.type() == RequestType.CHECKOUT
+                || (run.settings.usesRequestIds() && request.type().isUpdate());
+        String requestId = hasRequestId ? createRequestId() : null;
         try {
-            if (hasRequestId) {
-                connection.startAttempt(true);
-                try (var statement = connection.open().createStatement()) {
-                    statement.execute("SET ordo.request_id = '" + requestId + "'");
-                }
-            }
-            connection.startAttempt(request.isAutoCommit());
+            connection.startAttempt(request.isAutoCommit(), requestId);
             if (!request.body().execute(connection)) {
                 connection.rollBack();
                 return Outcome.REFUSED;
@@ -146,13 +154,22 @@ final class Worker implements Runnable {
             return Outcome.COMMITTED;
         } catch (SQLException exception) {
             Outcome outcome = classifyError(exception);
-            if (outcome != Outcome.UNKNOWN || !hasRequestId) {
+            if (outcome != Outcome.UNKNOWN || requestId == null) {
                 return outcome;
             }
             Outcome resolved = resolveRequest(requestId, deadlineNanos);
             // A hold commits even if it matches no row, and its row count is lost with the answer.
             return resolved == Outcome.COMMITTED && request.type() == RequestType.HOLD_SEAT ? outcome : resolved;
         }
+    }
+
+    /** Returns a UUID of version 7, which starts with its creation time. */
+    private static String createRequestId() {
+        var random = ThreadLocalRandom.current();
+        return new UUID(
+                        System.currentTimeMillis() << 16 | 0x7000 | random.nextInt(1 << 12),
+                        Long.MIN_VALUE | random.nextLong() >>> 2)
+                .toString();
     }
 
     private Outcome classifyError(SQLException exception) {
@@ -175,7 +192,7 @@ final class Worker implements Runnable {
     private Outcome resolveRequest(String requestId, long deadlineNanos) {
         while (canRetry(deadlineNanos)) {
             try {
-                connection.startAttempt(true);
+                connection.startAttempt(true, null);
                 try (var row = connection.query("SELECT ordo_resolve_request(?)", requestId)) {
                     row.next();
                     return row.getString(1).equals("committed") ? Outcome.COMMITTED : Outcome.INTERRUPTED;

@@ -1,18 +1,25 @@
 package dev.ordo.bench;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Hands the arrivals of one schedule to the workers of one event loop, in FIFO order. Only that loop may use it. */
 final class WorkerPool implements EventLoop.Timer {
-    private static final long NO_ARRIVAL = -1;
+    /** {@code request} is null if the worker has to create one of {@code type}. */
+    record Arrival(long nanos, RequestType type, @Nullable Request request) {}
 
     private static final class IdleWorker {
         final Thread thread = Thread.currentThread();
-        long arrivalNanos = NO_ARRIVAL;
+
+        @Nullable
+        Arrival arrival;
     }
 
     final SiteClient client;
@@ -21,7 +28,8 @@ final class WorkerPool implements EventLoop.Timer {
     private final ArrivalSchedule schedule;
     private final RequestStream stream;
     private final Deque<IdleWorker> idleWorkers = new ArrayDeque<>();
-    private final Queue<Long> queuedArrivalNanos = new ArrayDeque<>();
+    private final Queue<Arrival> queuedArrivals = new ArrayDeque<>();
+    private final Queue<Arrival> scheduledArrivals = new PriorityQueue<>(Comparator.comparingLong(Arrival::nanos));
     private long nextArrivalNanos;
     private int activeRequestCount;
     private volatile boolean isFinished;
@@ -41,36 +49,43 @@ final class WorkerPool implements EventLoop.Timer {
         for (;
                 nextArrivalNanos <= nowNanos && run.isBeforeEnd(nextArrivalNanos);
                 nextArrivalNanos = schedule.takeNextArrival()) {
-            dispatchArrival(nextArrivalNanos, nowNanos);
+            dispatchArrival(
+                    new Arrival(nextArrivalNanos, stream.mix().apply(ThreadLocalRandom.current()), null), nowNanos);
+        }
+        while (getNextScheduledNanos() <= nowNanos && run.isBeforeEnd(getNextScheduledNanos())) {
+            dispatchArrival(scheduledArrivals.remove(), nowNanos);
         }
         failArrivalsBefore(nowNanos - Worker.DEADLINE_NANOS);
-        if (run.isBeforeEnd(nextArrivalNanos)) {
-            return nextArrivalNanos - nowNanos;
+        long nextNanos = Math.min(nextArrivalNanos, getNextScheduledNanos());
+        if (run.isBeforeEnd(nextNanos)) {
+            return nextNanos - nowNanos;
         }
-        isFinished = queuedArrivalNanos.isEmpty() && activeRequestCount == 0;
+        isFinished = queuedArrivals.isEmpty() && activeRequestCount == 0;
         return Long.MAX_VALUE;
     }
 
-    /** Waits for an arrival, and returns its time. Returns {@link ArrivalSchedule#END} if the thread is interrupted. */
-    long takeArrival() {
-        if (!queuedArrivalNanos.isEmpty()) {
+    /** Makes {@code request} arrive after {@code delay}, unless the run has ended by then. */
+    void scheduleRequest(Request request, Duration delay) {
+        scheduledArrivals.add(new Arrival(run.getElapsedNanos() + delay.toNanos(), request.type(), request));
+    }
+
+    /** Waits for an arrival. Returns null if the thread is interrupted. */
+    @Nullable
+    Arrival takeArrival() {
+        if (!queuedArrivals.isEmpty()) {
             activeRequestCount++;
-            return queuedArrivalNanos.remove();
+            return queuedArrivals.remove();
         }
         var worker = new IdleWorker();
         idleWorkers.add(worker);
-        while (worker.arrivalNanos == NO_ARRIVAL) {
+        while (worker.arrival == null) {
             if (worker.thread.isInterrupted()) {
                 idleWorkers.remove(worker);
-                return ArrivalSchedule.END;
+                return null;
             }
             LockSupport.park();
         }
-        return worker.arrivalNanos;
-    }
-
-    RequestType drawType() {
-        return stream.mix().apply(ThreadLocalRandom.current());
+        return worker.arrival;
     }
 
     /** Ends the request of an arrival that {@link #takeArrival} returned. */
@@ -85,24 +100,31 @@ final class WorkerPool implements EventLoop.Timer {
 
     /** Counts the queued arrivals before {@code nanos} as failed. Once the loop has stopped, any thread may call it. */
     void failArrivalsBefore(long nanos) {
-        while (!queuedArrivalNanos.isEmpty() && queuedArrivalNanos.element() < nanos) {
-            run.record(client, drawType(), queuedArrivalNanos.remove(), Statistics::recordFailure);
+        while (!queuedArrivals.isEmpty() && queuedArrivals.element().nanos() < nanos) {
+            Arrival arrival = queuedArrivals.remove();
+            run.record(client, arrival.type(), arrival.nanos(), Statistics::recordFailure);
         }
     }
 
-    private void dispatchArrival(long arrivalNanos, long nowNanos) {
-        boolean isMeasured = run.toMeasuredNanos(arrivalNanos) >= 0;
+    private long getNextScheduledNanos() {
+        return scheduledArrivals.isEmpty()
+                ? ArrivalSchedule.END
+                : scheduledArrivals.element().nanos();
+    }
+
+    private void dispatchArrival(Arrival arrival, long nowNanos) {
+        boolean isMeasured = run.toMeasuredNanos(arrival.nanos()) >= 0;
         if (isMeasured) {
-            run.lateness.recordLatency(nowNanos - arrivalNanos);
+            run.lateness.recordLatency(nowNanos - arrival.nanos());
         }
         IdleWorker worker = stream.isReadOnly() ? idleWorkers.pollLast() : idleWorkers.pollFirst();
         if (worker != null) {
             activeRequestCount++;
-            worker.arrivalNanos = arrivalNanos;
+            worker.arrival = arrival;
             LockSupport.unpark(worker.thread);
             return;
         }
-        queuedArrivalNanos.add(arrivalNanos);
+        queuedArrivals.add(arrival);
         if (isMeasured) {
             run.queuedCount.increment();
         }

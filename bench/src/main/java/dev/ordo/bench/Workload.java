@@ -10,14 +10,37 @@ public enum Workload {
     STORM,
     REBOOK,
     CLIENT_RMW,
-    FIRST_FREE;
+    FIRST_FREE,
+    CHECKOUT,
+    OPENING;
+
+    /** Whether the updates use the tables of {@link ShopDataSet}. */
+    public boolean usesShop() {
+        return this == CHECKOUT || this == OPENING;
+    }
+
+    boolean retriesErrors() {
+        return this != OPENING;
+    }
+
+    /** Returns the query that finds a row by {@link SiteClient#acknowledgedRowId}. */
+    String getOwnCommitQuery() {
+        return switch (this) {
+            case CHECKOUT -> "SELECT status FROM orders WHERE id = ?";
+            case OPENING -> "SELECT state FROM holds WHERE id = ?";
+            default -> "SELECT trip_id FROM bookings WHERE booking_id = ?";
+        };
+    }
 
     /** Returns the share of updates that {@link #drawUpdateType} can exclude as inventory sales. */
     int getSeparableSalePercent() {
-        return this == STORM || this == REBOOK ? 0 : 20;
+        return this == STORM || this == REBOOK || usesShop() ? 0 : 20;
     }
 
     RequestType drawUpdateType(RandomGenerator random, boolean excludesSales) {
+        if (this == CHECKOUT) {
+            return RequestType.CHECKOUT;
+        }
         if (this == STORM) {
             return RequestType.SELL_INVENTORY;
         }

@@ -5,6 +5,7 @@ import dev.ordo.bench.Loader;
 import dev.ordo.bench.Report;
 import dev.ordo.bench.ResultChecker;
 import dev.ordo.bench.RunResult;
+import dev.ordo.bench.ShopDataSet;
 import dev.ordo.bench.TableRows;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -26,6 +27,7 @@ import picocli.CommandLine.Parameters;
 public final class BenchCommand {
     private static final int ROWS_PER_CHUNK = 5000;
     private static final int PARALLEL_CHUNK_COUNT = 32;
+    private static final int SHOP_CONNECTION_COUNT = 16;
 
     static final class SizeOptions {
         @Option(
@@ -71,6 +73,28 @@ public final class BenchCommand {
                 Files.delete(file);
             }
         }
+    }
+
+    @Command(
+            name = "load-shop",
+            description = "Adds the tables of the checkout and opening workloads to the rail tables.")
+    void loadShop(
+            @Mixin TargetOptions target,
+            @Option(
+                            names = "--customers",
+                            paramLabel = "N",
+                            defaultValue = "200000",
+                            description = "Customers, and legs for checkout (default: ${DEFAULT-VALUE}).")
+                    int customerCount,
+            @Option(
+                            names = "--trains",
+                            paramLabel = "N",
+                            defaultValue = "4000",
+                            description = "Trains of 650 seats for opening (default: ${DEFAULT-VALUE}).")
+                    int trainCount)
+            throws IOException, SQLException, InterruptedException {
+        new Loader(target.getEndpoints(false).getFirst(), SHOP_CONNECTION_COUNT, System.out)
+                .loadShop(new ShopDataSet(customerCount, trainCount));
     }
 
     @Command(description = "Makes seat_inventory.sold an escrow column, for client-rmw. Only Ordo has them.")

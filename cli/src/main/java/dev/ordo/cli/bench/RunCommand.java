@@ -36,6 +36,9 @@ final class RunCommand implements Callable<Integer> {
     @Option(names = "--workload", paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
     Workload workload = Workload.PEAK;
 
+    @Option(names = "--style", paramLabel = "function|statements", description = "How checkout sends an order.")
+    RunSettings.CheckoutStyle checkoutStyle = RunSettings.CheckoutStyle.FUNCTION;
+
     @Option(names = "--rate", paramLabel = "N", description = "Updates a second, over all sites.")
     double updateRate = 20_000;
 
@@ -112,7 +115,10 @@ final class RunCommand implements Callable<Integer> {
     @Option(names = "--burst-factor", paramLabel = "X", description = "Multiplies the update rate during the burst.")
     double burstFactor = 1;
 
-    @Option(names = "--burst-start", paramLabel = "SECOND", description = "The burst's start in the measured period.")
+    @Option(
+            names = "--burst-start",
+            paramLabel = "SECOND",
+            description = "The start of the burst, or of the opening, in the measured period.")
     int burstStartSecond = 5;
 
     @Option(names = "--burst-duration", paramLabel = "SECONDS", description = "The burst's length.")
@@ -156,7 +162,8 @@ final class RunCommand implements Callable<Integer> {
                         readConnectionCount,
                         saleConnectionCount,
                         seatsPerSale,
-                        firstSeatIndex == null ? OptionalLong.empty() : OptionalLong.of(firstSeatIndex)));
+                        firstSeatIndex == null ? OptionalLong.empty() : OptionalLong.of(firstSeatIndex),
+                        checkoutStyle));
         Path file = Files.createDirectories(target.getResultDirectory())
                 .resolve("%s-site-%d-%d%s"
                         .formatted(label, firstSite, System.currentTimeMillis(), RunResult.FILE_SUFFIX));
