@@ -6,11 +6,11 @@ import dev.ordo.sql.ast.SortKey;
 import dev.ordo.sql.ast.SourcePosition;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.Call;
-import dev.ordo.sql.executor.expression.RoutineBody;
 import dev.ordo.sql.executor.expression.SpecialFormExpression;
 import dev.ordo.sql.executor.sort.Ordering;
 import dev.ordo.sql.function.ResolvedFunction;
@@ -429,7 +429,7 @@ final class ExpressionBinder {
             binder.addDependency(relation.oid(), 0);
             relation.columns().forEach(column -> binder.addDependency(relation.oid(), column.id()));
             binder.isImmutable = false;
-            SqlType rowType = RoutineBody.getRowType(relation);
+            SqlType rowType = RowTypes.getRowType(relation);
             binder.findNameRecorder().ifPresent(recorder -> recorder.recordRowCast(cast.type(), rowType, relation));
             return toRecordValue(coercions.coerceRow(bind(cast.operand()), rowType, CastContext.EXPLICIT));
         }

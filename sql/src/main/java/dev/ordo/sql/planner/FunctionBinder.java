@@ -6,6 +6,7 @@ import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.error.PostgresNames;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -407,7 +408,7 @@ final class FunctionBinder {
                     && !(isExpanded
                             && overloads.stream()
                                     .anyMatch(other -> other.parameterTypes().equals(types)))) {
-                SqlType resultType = RoutineBody.getResultType(binder.catalog, routine);
+                SqlType resultType = RowTypes.getResultType(binder.catalog, routine);
                 FunctionBody body = new RoutineBody(routine, resultType);
                 overloads.add(new FunctionDefinition(
                         lookupName,
@@ -539,7 +540,7 @@ final class FunctionBinder {
             if (parameter.relationOid() != 0) {
                 values.add(coercions.coerceRow(
                         values.removeLast(),
-                        RoutineBody.getParameterType(binder.catalog, parameter),
+                        RowTypes.getParameterType(binder.catalog, parameter),
                         CastContext.ASSIGNMENT));
             }
         }

@@ -3,8 +3,8 @@ package dev.ordo.sql.planner;
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.executor.expression.RoutineBody;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record RoutineParameters(Catalog catalog, Routine routine) implements Variables {
     public List<SqlType> getTypes() {
         return routine.getInputParameters().stream()
-                .map(parameter -> RoutineBody.getParameterType(catalog, parameter))
+                .map(parameter -> RowTypes.getParameterType(catalog, parameter))
                 .toList();
     }
 

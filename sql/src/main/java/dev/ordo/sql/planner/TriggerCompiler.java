@@ -5,11 +5,11 @@ import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.executor.expression.RoutineBody;
 import dev.ordo.sql.executor.expression.SpecialFormExpression;
 import dev.ordo.sql.executor.table.TableTriggers;
 import dev.ordo.sql.type.SqlType;
@@ -52,7 +52,7 @@ final class TriggerCompiler {
 
     /** Returns OLD and NEW, as parameters 0 and 1. */
     static Variables createVariables(Table table) {
-        SqlType rowType = RoutineBody.getRowType(table);
+        SqlType rowType = RowTypes.getRowType(table);
         return new Variables() {
             @Override
             public @Nullable Scalar findVariable(@Nullable String qualifier, String name) {

@@ -5,10 +5,10 @@ import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
-import dev.ordo.sql.executor.expression.RoutineBody;
 import dev.ordo.sql.planner.Variables;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
@@ -91,7 +91,7 @@ final class Compilation {
 
     /** Returns the row type of relation. A variable that is declared with it follows changes of the columns. */
     SqlType createRowType(Relation relation) {
-        SqlType type = RoutineBody.getRowType(relation);
+        SqlType type = RowTypes.getRowType(relation);
         relationsByRowType.put(type, relation);
         rowTypeOids.add(relation.oid());
         return type;

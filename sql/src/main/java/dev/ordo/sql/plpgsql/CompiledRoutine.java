@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.TriggerCall;
-import dev.ordo.sql.executor.expression.RoutineBody;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.planner.Variables;
 import dev.ordo.sql.type.SqlType;
@@ -47,7 +47,7 @@ public final class CompiledRoutine {
                 Variable variable = compilation.declare(
                         Objects.requireNonNullElse(parameter.name(), ""),
                         routine.name(),
-                        RoutineBody.getParameterType(catalog, parameter));
+                        RowTypes.getParameterType(catalog, parameter));
                 if (parameter.mode().isInput()) {
                     inputs.add(variable);
                 }

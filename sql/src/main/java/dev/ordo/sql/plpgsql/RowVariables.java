@@ -5,9 +5,9 @@ import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.executor.expression.RoutineBody;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +29,7 @@ final class RowVariables {
                     old -> relation.oid() == current.oid()
                             ? old.id() == column.id()
                             : old.name().equals(column.name()));
-            return index < 0 ? null : new TypedValue(RoutineBody.getRowType(relation), value).getField(index);
+            return index < 0 ? null : new TypedValue(RowTypes.getRowType(relation), value).getField(index);
         }
     }
 
@@ -94,7 +94,7 @@ final class RowVariables {
                 : catalog.findObject(row.relation.schemaOid()) instanceof Schema schema
                         ? catalog.findRelation(new QualifiedName(schema.name(), row.relation.name()), List.of())
                         : null;
-        return current != null && !RoutineBody.getRowType(current).equals(RoutineBody.getRowType(row.relation))
+        return current != null && !RowTypes.getRowType(current).equals(RowTypes.getRowType(row.relation))
                 ? current
                 : null;
     }
@@ -119,7 +119,7 @@ final class RowVariables {
         hasChangedType = true;
         variables = new TreeMap<>(variables);
         variables.put(row.variable.index(), new RowVariable(row.variable, current));
-        activation.setType(row.variable, RoutineBody.getRowType(current));
+        activation.setType(row.variable, RowTypes.getRowType(current));
         activation.setValue(row.variable, value);
     }
 }

@@ -1,6 +1,7 @@
 package dev.ordo.sql.plpgsql;
 
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.error.SqlException;
@@ -8,7 +9,6 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.TriggerCall;
-import dev.ordo.sql.executor.expression.RoutineBody;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.parser.TokenStream;
 import dev.ordo.sql.type.SqlType;
@@ -32,7 +32,7 @@ final class TriggerVariables {
     /** Declares the variables. table is null when only the syntax is checked. */
     TriggerVariables(Compilation compilation, Routine function, @Nullable Table table) {
         this.tableOid = table == null ? 0 : table.oid();
-        this.rowType = table == null ? Types.RECORD : RoutineBody.getRowType(table);
+        this.rowType = table == null ? Types.RECORD : RowTypes.getRowType(table);
         for (SqlType.Field field : List.of(
                 new SqlType.Field("old", rowType),
                 new SqlType.Field("new", rowType),

@@ -35,8 +35,30 @@ public record SqlType(
     private static final int MAX_FIELD_COUNT = 4000;
     private static final int MAX_RECORD_DEPTH = 16;
 
-    /** One field of a record type. */
-    public record Field(String name, SqlType type) {}
+    /**
+     * One field of a record type. In the row type of a relation, relationOid and columnId identify its column, and otherwise they
+     * are 0. Record types are compared by structure, so equality ignores both.
+     */
+    public record Field(String name, SqlType type, int relationOid, int columnId) {
+        public Field(String name, SqlType type) {
+            this(name, type, 0, 0);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Field field && name.equals(field.name) && type.equals(field.type);
+        }
+
+        @Override
+        public int hashCode() {
+            return name.hashCode() * 31 + type.hashCode();
+        }
+    }
+
+    /** Returns the relation whose row type this is, or 0. */
+    public int findRelationOid() {
+        return fields.isEmpty() ? 0 : fields.getLast().relationOid;
+    }
 
     /** Creates a user-defined enum type. */
     public static SqlType createEnum(int oid, int arrayOid, String name, List<EnumLabel> labels) {

@@ -3,9 +3,7 @@ package dev.ordo.sql.executor.expression;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.catalog.AccessControl;
-import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Privilege;
-import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.function.FunctionBody;
@@ -13,10 +11,7 @@ import dev.ordo.sql.function.FunctionContext;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The body of a user-defined function, for a caller that expects values of resultType. */
@@ -46,35 +41,5 @@ public record RoutineBody(Routine routine, SqlType resultType)
     /** Returns whether function is a routine that must not see the writes of the statement that calls it. */
     public static boolean readsSnapshot(ResolvedFunction function) {
         return function.body() instanceof RoutineBody body && body.routine.volatility() == Routine.Volatility.STABLE;
-    }
-
-    /** Returns the type of one result of routine, with the fields of a record if they are known. */
-    public static SqlType getResultType(Catalog catalog, Routine routine) {
-        if (routine.returnRelationOid() != 0) {
-            return getRowType(catalog.getObject(routine.returnRelationOid(), Relation.class));
-        }
-        List<SqlType.Field> fields = new ArrayList<>();
-        for (Routine.Parameter parameter : routine.getOutputParameters()) {
-            fields.add(new SqlType.Field(
-                    Objects.requireNonNullElse(parameter.name(), "column" + (fields.size() + 1)),
-                    getParameterType(catalog, parameter)));
-        }
-        return fields.size() > 1
-                ? SqlType.createRecord(fields)
-                : fields.isEmpty() ? routine.returnType() : fields.getFirst().type();
-    }
-
-    /** Returns the type of parameter, with the fields of a row type. */
-    public static SqlType getParameterType(Catalog catalog, Routine.Parameter parameter) {
-        return parameter.relationOid() == 0
-                ? parameter.type()
-                : getRowType(catalog.getObject(parameter.relationOid(), Relation.class));
-    }
-
-    /** Returns the record type of the rows of relation. */
-    public static SqlType getRowType(Relation relation) {
-        return SqlType.createRecord(relation.columns().stream()
-                .map(column -> new SqlType.Field(column.name(), column.type()))
-                .toList());
     }
 }

@@ -1,0 +1,15 @@
+package dev.ordo.sql.bound;
+
+import java.util.List;
+
+/**
+ * The identity of a built-in function, aggregate or operator, which no later overload changes.
+ *
+ * @param name the name of a function, or the symbol of an operator
+ * @param parameterTypeOids the declared types, which may be polymorphic
+ */
+public record FunctionId(String name, List<Integer> parameterTypeOids) {
+    public boolean isOperator() {
+        return !Character.isLetter(name.charAt(0)) && name.charAt(0) != '_';
+    }
+}
