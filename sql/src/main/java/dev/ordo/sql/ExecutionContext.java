@@ -7,6 +7,7 @@ import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.FunctionContext;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.sql.replay.PlanningLedger;
 import java.util.List;
 import java.util.function.Supplier;
@@ -114,6 +115,11 @@ public interface ExecutionContext extends FunctionContext {
     /** Returns null below cluster version 3, where a transaction-level lock is a key that certification checks. */
     default @Nullable TransactionLocks getTransactionLocks() {
         return null;
+    }
+
+    /** Returns what implements the locking clauses of the current statement. */
+    default RowLocker getRowLocker() {
+        return RowLocker.UNCONTENDED;
     }
 
     /** Runs action, whose site functions and site relations then have the privileges of ownerName instead of the session's. */

@@ -19,6 +19,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.operator.TableScan;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.system.ObjectNames;
@@ -521,6 +522,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public DeferredConstraints getDeferredConstraints() {
         return context.getDeferredConstraints();
+    }
+
+    @Override
+    public RowLocker getRowLocker() {
+        return context.getRowLocker();
     }
 
     @Override

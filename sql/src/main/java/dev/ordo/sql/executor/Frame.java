@@ -26,6 +26,7 @@ public final class Frame {
     public @Nullable CostProbe trial;
 
     private @Nullable Object[] states = EMPTY;
+    private @Nullable CandidateReads candidateReads;
     private @Nullable Set<SortedRuns> openRuns;
 
     public Frame(
@@ -53,6 +54,13 @@ public final class Frame {
             openRuns = new HashSet<>();
         }
         return openRuns;
+    }
+
+    public CandidateReads getCandidateReads() {
+        if (candidateReads == null) {
+            candidateReads = new CandidateReads();
+        }
+        return candidateReads;
     }
 
     /** Deletes the temporary files that are still open, as they are after an error. */

@@ -108,6 +108,9 @@ public final class Binder {
     /** Grows with each construct whose evaluation must not be repeated or omitted. */
     public int volatileCount;
 
+    /** The views and subqueries that are about to be bound under an outer locking clause. */
+    final IdentityHashMap<Query, LockedTables.Parent> lockingParents = new IdentityHashMap<>();
+
     /** The query whose result gets the versions of its locked rows as a last column. */
     @Nullable
     Query lockingCursorQuery;

@@ -65,7 +65,15 @@ final class FromBinder {
     private final Binder binder;
     private final Scope outerScope;
 
+    /** Null unless the clause is that of a SELECT. */
+    private final @Nullable LockedTables lockedTables;
+
     FromBinder(Binder binder, Scope outerScope) {
+        this(binder, outerScope, null);
+    }
+
+    FromBinder(Binder binder, Scope outerScope, @Nullable LockedTables lockedTables) {
+        this.lockedTables = lockedTables;
         this.binder = binder;
         this.outerScope = outerScope;
     }
@@ -91,7 +99,9 @@ final class FromBinder {
             case FromItem.Relation relation -> bindRelation(relation);
             case FromItem.Subquery subquery ->
                 bindLockable(
-                        binder.queries.bindQuery(subquery.query(), subquery.isLateral() ? lateralScope : outerScope),
+                        binder.queries.bindQuery(
+                                passLockingClauses(subquery.query(), "", subquery.alias()),
+                                subquery.isLateral() ? lateralScope : outerScope),
                         "",
                         null,
                         subquery.alias());
@@ -200,6 +210,13 @@ final class FromBinder {
         binder.readsLimitedView |= new LockingSources(query, true).hasLockingClause();
         if (binder.lockableRows != null) {
             binder.lockableRows.sources.addView(item, query);
+        }
+        return passLockingClauses(query, item.name().name(), item.alias());
+    }
+
+    private Query passLockingClauses(Query query, String name, FromItem.@Nullable Alias alias) {
+        if (lockedTables != null) {
+            lockedTables.addItem(alias == null ? name : alias.name(), query);
         }
         return query;
     }

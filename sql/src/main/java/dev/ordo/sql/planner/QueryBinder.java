@@ -84,7 +84,7 @@ final class QueryBinder {
                                     body.columns().get(index).value(), key.descending(), key.nullsFirst()));
         }
         return new ResultClauses(binder, query, expressions.scope)
-                .apply(body, order, List.of(), new BitSet(), List.of());
+                .apply(body, order, List.of(), List.of(), false, List.of());
     }
 
     private BoundQuery bindValues(Query.Values values, Scope scope) {

@@ -5,8 +5,8 @@ import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.executor.operator.ClaimRows;
 import dev.ordo.sql.executor.operator.Distinct;
+import dev.ordo.sql.executor.operator.LockRows;
 import dev.ordo.sql.executor.operator.Operators;
 import dev.ordo.sql.executor.operator.ProjectSet;
 import dev.ordo.sql.executor.operator.Sort;
@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Applies DISTINCT, ORDER BY, SKIP LOCKED and LIMIT to the rows of a query. */
+/** Applies DISTINCT, ORDER BY, the locking clauses and LIMIT to the rows of a query. */
 final class ResultClauses {
     private final Binder binder;
     private final Query query;
@@ -94,14 +94,15 @@ final class ResultClauses {
     }
 
     /**
-     * @param claimedKeySlots the key slots of the tables that are read with SKIP LOCKED
+     * @param locksRows whether to lock the rows of lockTargets, or only to keep their keys for an outer query
      * @param lateSetCalls the set-returning calls that expand the rows after ORDER BY and DISTINCT ON
      */
     BoundQuery apply(
             BoundQuery input,
             List<Ordering> order,
             List<Scalar> distinctKeys,
-            BitSet claimedKeySlots,
+            List<LockRows.Target> lockTargets,
+            boolean locksRows,
             List<ProjectSet.SetCall> lateSetCalls) {
         LogicalPlan source = input.source();
         // Duplicates are removed last where the order selects among them, or where an index lets the query stop early.
@@ -117,16 +118,15 @@ final class ResultClauses {
             source = removeDuplicates(binder, source, distinctKeys);
         }
         if (!order.isEmpty()) {
-            BitSet keptSlots = LogicalPlan.unite(
-                    LogicalPlan.collectSlots(LogicalPlan.concatenate(input.getValues(), distinctKeys)),
-                    claimedKeySlots);
+            BitSet keptSlots = LogicalPlan.collectSlots(LogicalPlan.concatenate(input.getValues(), distinctKeys));
+            lockTargets.forEach(target -> keptSlots.set(target.keySlot()));
             lateSetCalls.forEach(call -> keptSlots.or(LogicalPlan.collectSlots(call.arguments())));
             if (binder.lockableRows != null) {
                 keptSlots.or(binder.lockableRows.keySlots);
             }
             boolean isBounded = !isDistinctLast
                     && lateSetCalls.isEmpty()
-                    && claimedKeySlots.isEmpty()
+                    && lockTargets.stream().noneMatch(LockRows.Target::isSkipLocked)
                     && fetchCondition == null
                     && !limit.isVolatile()
                     && !offset.isVolatile();
@@ -158,14 +158,8 @@ final class ResultClauses {
             checked.pushdown = new FilterPushdown(source, filterFactory, false);
             source = checked;
         }
-        if (!claimedKeySlots.isEmpty()) {
-            PhysicalPlan plan = binder.planner.plan(source);
-            Operator claim = new ClaimRows(
-                    plan.operator(),
-                    claimedKeySlots.stream().toArray(),
-                    binder.getReferencedOutputs(source),
-                    binder.getReferencedOutputs(input.source()));
-            source = new LogicalPlan.Planned(plan.withOperator(claim), source, List.of(), new BitSet());
+        if (locksRows && !lockTargets.isEmpty()) {
+            source = lockRows(source, input.source(), lockTargets);
         }
         BoundQuery result = new BoundQuery(source, columns);
         if (query.offset() != null
@@ -183,6 +177,17 @@ final class ResultClauses {
             source = new LogicalPlan.Planned(limited, source, List.of(limit, offset), new BitSet());
         }
         return new BoundQuery(source, result.columns());
+    }
+
+    private LogicalPlan lockRows(LogicalPlan source, LogicalPlan unsortedSource, List<LockRows.Target> targets) {
+        PhysicalPlan plan = binder.planner.plan(source);
+        int[] slots = binder.getReferencedOutputs(source);
+        int[] inputSlots = binder.getReferencedOutputs(unsortedSource);
+        UnaryOperator<Operator> lockFactory = rows -> new LockRows(rows, targets, slots, inputSlots);
+        LogicalPlan.Planned locked = new LogicalPlan.Planned(
+                plan.withOperator(lockFactory.apply(plan.operator())), source, List.of(), new BitSet());
+        locked.pushdown = new FilterPushdown(source, lockFactory, false);
+        return locked;
     }
 
     static LogicalPlan removeDuplicates(Binder binder, LogicalPlan source, List<Scalar> keys) {

@@ -4,13 +4,13 @@ import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SortKey;
 import dev.ordo.sql.catalog.Index;
-import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.RowVersions;
 import dev.ordo.sql.executor.expression.RowsUnchanged;
+import dev.ordo.sql.executor.operator.LockRows;
 import dev.ordo.sql.executor.operator.ProjectSet;
 import dev.ordo.sql.executor.sort.Ordering;
 import dev.ordo.sql.planner.optimizer.EvaluationOrder;
@@ -38,6 +38,7 @@ final class SelectBinder {
     private final Scope outerScope;
     private final FromBinder.BoundFrom from;
     private final Scope scope;
+    private final LockedTables lockedTables;
     private final SelectBlock block;
 
     /** The result columns, followed by the other expressions of ORDER BY and DISTINCT ON. */
@@ -55,7 +56,9 @@ final class SelectBinder {
         if (binder.lockableRows != null && !query.locking().isEmpty()) {
             binder.lockableRows.sources.addLockingQuery(query);
         }
-        this.from = new FromBinder(binder, outerScope).bindItems(FromBinder.BoundFrom.EMPTY, select.from());
+        this.lockedTables = new LockedTables(binder, query);
+        this.from =
+                new FromBinder(binder, outerScope, lockedTables).bindItems(FromBinder.BoundFrom.EMPTY, select.from());
         this.scope = from.createScope(outerScope);
         this.block = new SelectBlock(binder, select.windows());
         this.source = from.source();
@@ -97,7 +100,8 @@ final class SelectBinder {
         checkDistinctOrder(sortTargets, distinctTargets);
         boolean isGrouped = !select.groupBy().isEmpty() || select.having() != null || !block.aggregates.isEmpty();
         boolean isRowMerging = isGrouped || !distinctTargets.isEmpty() || !block.windows.isEmpty();
-        BitSet claimedKeySlots = bindLocking(isRowMerging);
+        List<LockRows.Target> lockTargets = lockedTables.bindTargets(from.variables(), isRowMerging);
+        checkLockingClauses();
         if (isGrouped) {
             group(new ArrayList<>(having));
         }
@@ -132,7 +136,8 @@ final class SelectBinder {
                         new BoundQuery(source, targets.subList(0, columnCount)),
                         order,
                         distinctKeys,
-                        claimedKeySlots,
+                        lockTargets,
+                        lockedTables.locksOwnRows(),
                         expandsSetsLast ? block.setCalls : List.of());
     }
 
@@ -273,16 +278,9 @@ final class SelectBinder {
         targets.set(index, target);
     }
 
-    /** Checks the locking clauses, and returns the key slots of the tables that are read with SKIP LOCKED. */
     @SuppressWarnings("ReferenceEquality")
-    private BitSet bindLocking(boolean isRowMerging) {
-        BitSet keySlots = new BitSet();
+    private void checkLockingClauses() {
         for (Query.LockingClause clause : query.locking()) {
-            if (isRowMerging) {
-                throw new SqlException(
-                        SqlState.FEATURE_NOT_SUPPORTED,
-                        "FOR UPDATE and FOR SHARE are not allowed with DISTINCT, grouping or window functions");
-            }
             for (String name : clause.tables()) {
                 if (from.variables().stream()
                         .noneMatch(variable -> variable.name().equals(name))) {
@@ -294,36 +292,6 @@ final class SelectBinder {
             }
             binder.readsLockingView |= binder.readsLimitedView || query != binder.outermostStatement;
             new LockingPrivileges(binder, outerScope).checkItems(select.from(), clause.tables());
-            for (Scope.RangeVariable variable : from.variables()) {
-                if (clause.tables().isEmpty() || clause.tables().contains(variable.name())) {
-                    lockRelation(variable, clause.waitPolicy() == Query.WaitPolicy.SKIP_LOCKED, keySlots);
-                }
-            }
-        }
-        if (keySlots.isEmpty()
-                && query.locking().stream().anyMatch(clause -> clause.waitPolicy() == Query.WaitPolicy.SKIP_LOCKED)
-                && !select.from().isEmpty()) {
-            throw SqlException.unsupported("SKIP LOCKED on a view or subquery");
-        }
-        return keySlots;
-    }
-
-    private void lockRelation(Scope.RangeVariable variable, boolean isSkipLocked, BitSet keySlots) {
-        LogicalPlan.TableRows rows = variable.table();
-        if (rows == null) {
-            return;
-        }
-        if (variable.isNullable()) {
-            throw new SqlException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "FOR UPDATE cannot be applied to the nullable side of an outer join");
-        }
-        binder.access.checkPrivilege(rows.table, Privilege.UPDATE);
-        if (isSkipLocked) {
-            rows.isSkipLocked = true;
-            keySlots.set(rows.getKeySlot());
-            binder.referencedSlots.set(rows.getKeySlot());
-            binder.volatileCount++;
         }
     }
 

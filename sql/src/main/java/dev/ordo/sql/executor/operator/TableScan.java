@@ -154,7 +154,17 @@ public final class TableScan implements Operator {
     private boolean readPoint(byte[] key, Frame frame) {
         frame.execution.chargeRows(1);
         byte[] value = read(key, frame);
+        if (!mode.isRecorded && !frame.execution.isReplay()) {
+            frame.getCandidateReads().addRead(output.keySlot, () -> recordPoint(key, frame));
+        }
         return value != null && acceptEntry(key, value, null, frame);
+    }
+
+    private void recordPoint(byte[] key, Frame frame) {
+        byte[] value = frame.reader.get(key);
+        if (value != null && isSecondary) {
+            frame.reader.get(IndexLayout.decodeRowKey(tablePrefix, key, value));
+        }
     }
 
     private byte @Nullable [] read(byte[] key, Frame frame) {
@@ -251,12 +261,35 @@ public final class TableScan implements Operator {
             byte[] start = ranges.encodeBound(prefix, false, frame);
             byte[] end = ranges.encodeBound(prefix, true, frame);
             if (start != null && end != null && Arrays.compareUnsigned(start, end) < 0) {
-                if (!mode.isRecorded) {
-                    entries = frame.reader.scanUnrecorded(start, end, mode.isReverse);
-                } else if (hasRowLocalFilter && frame.execution.takeOutermostScan(TableScan.this)) {
-                    entries = frame.reader.scanFiltered(start, end, mode.isReverse, this);
-                } else {
-                    entries = frame.reader.scan(start, end, mode.isReverse);
+                entries = mode.isRecorded
+                        ? scanRecorded(start, end, takeFilteredScan())
+                        : frame.reader.scanUnrecorded(start, end, mode.isReverse);
+                if (!mode.isRecorded && !frame.execution.isReplay()) {
+                    frame.getCandidateReads().addRead(output.keySlot, () -> recordRange(start, end));
+                }
+            }
+        }
+
+        private boolean takeFilteredScan() {
+            return hasRowLocalFilter && frame.execution.takeOutermostScan(TableScan.this);
+        }
+
+        private KeyValueCursor scanRecorded(byte[] start, byte[] end, boolean isFiltered) {
+            return isFiltered
+                    ? frame.reader.scanFiltered(start, end, mode.isReverse, this)
+                    : frame.reader.scan(start, end, mode.isReverse);
+        }
+
+        /** Adds to the read set what a recorded scan of the whole range would. It evaluates no filter with side effects. */
+        private void recordRange(byte[] start, byte[] end) {
+            boolean isFiltered = takeFilteredScan();
+            try (KeyValueCursor range = scanRecorded(start, end, isFiltered)) {
+                while (range.next()) {
+                    byte[] rowKey = decodeRowKey(range.getKey(), range.getValue());
+                    byte[] rowValue = isSecondary ? frame.reader.get(rowKey) : range.getValue();
+                    if (isFiltered && rowValue != null && acceptsRow(rowKey, rowValue)) {
+                        range.markMatch();
+                    }
                 }
             }
         }

@@ -6,10 +6,10 @@ import dev.ordo.sql.executor.expression.Subquery;
 import dev.ordo.sql.executor.operator.AdaptiveLookup;
 import dev.ordo.sql.executor.operator.AdaptiveOperator;
 import dev.ordo.sql.executor.operator.Aggregate;
-import dev.ordo.sql.executor.operator.ClaimRows;
 import dev.ordo.sql.executor.operator.CommonTables;
 import dev.ordo.sql.executor.operator.Distinct;
 import dev.ordo.sql.executor.operator.HashLookup;
+import dev.ordo.sql.executor.operator.LockRows;
 import dev.ordo.sql.executor.operator.Modifications;
 import dev.ordo.sql.executor.operator.NestedLoop;
 import dev.ordo.sql.executor.operator.Operators;
@@ -49,7 +49,7 @@ public record ReplayProfile(int planningStepCount, @Nullable String deniedConstr
             AdaptiveOperator.class,
             AdaptiveLookup.class,
             Aggregate.class,
-            ClaimRows.class,
+            LockRows.class,
             CommonTables.With.class,
             CommonTables.Scan.class,
             CommonTables.Recursion.class,

@@ -1,0 +1,133 @@
+package dev.ordo.sql.executor.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.executor.Cursor;
+import dev.ordo.sql.executor.Frame;
+import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.lock.RowLock;
+import dev.ordo.sql.lock.RowLockMode;
+import dev.ordo.sql.lock.RowLocker;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A locking clause: locks the table rows behind each row of input.
+ *
+ * <p>With SKIP LOCKED, the scans of those tables record no reads. Each row that is taken enters the read set. If the
+ * candidates run out, the result depends on the absence of others, so all scanned ranges enter it too.
+ *
+ * @param slots all slots that the consumer reads
+ * @param inputSlots all slots that the input may read again
+ */
+public record LockRows(Operator input, List<Target> targets, int[] slots, int[] inputSlots) implements Operator.Unary {
+    /** A locked table, whose row's key is in keySlot. */
+    public record Target(int keySlot, RowLockMode mode, Query.WaitPolicy waitPolicy) {
+        public boolean isSkipLocked() {
+            return waitPolicy == Query.WaitPolicy.SKIP_LOCKED;
+        }
+
+        private RowLock createLock(Frame frame) {
+            return new RowLock((byte[]) requireNonNull(frame.slots[keySlot]), mode);
+        }
+    }
+
+    private boolean skipsLockedRows() {
+        return targets.stream().anyMatch(Target::isSkipLocked);
+    }
+
+    @Override
+    public Cursor open(Frame frame) {
+        if (skipsLockedRows()) {
+            return new SkippingCursor(this, frame);
+        }
+        return new Cursor.Forwarding(input.open(frame)) {
+            @Override
+            public boolean next() {
+                boolean hasRow = source.next();
+                if (hasRow) {
+                    takeRow(frame);
+                }
+                return hasRow;
+            }
+        };
+    }
+
+    private void takeRow(Frame frame) {
+        for (Target target : targets) {
+            RowLock lock = target.createLock(frame);
+            if (target.isSkipLocked()) {
+                frame.reader.get(lock.key());
+            } else {
+                frame.execution.getRowLocker().lockRow(lock, target.waitPolicy == Query.WaitPolicy.NOWAIT);
+            }
+        }
+    }
+
+    @Override
+    public String describe() {
+        return skipsLockedRows() ? "Skip Locked" : "LockRows";
+    }
+
+    private static final class SkippingCursor extends Cursor.Forwarding {
+        private final LockRows plan;
+        private final Frame frame;
+        private final List<Target> targets;
+        private final RowLocker.Selection selection;
+        private final Deque<@Nullable Object[]> deferredRows = new ArrayDeque<>();
+        private @Nullable Object @Nullable [] lastInputRow;
+        private boolean isInputExhausted;
+
+        SkippingCursor(LockRows plan, Frame frame) {
+            super(plan.input.open(frame));
+            this.plan = plan;
+            this.frame = frame;
+            this.targets = plan.targets.stream().filter(Target::isSkipLocked).toList();
+            RowLocker locker = frame.execution.getRowLocker();
+            this.selection =
+                    locker.equals(RowLocker.UNCONTENDED) ? new ClaimSelection(frame.reader) : locker.openSelection();
+        }
+
+        @Override
+        public boolean next() {
+            while (true) {
+                boolean isRetry = deferredRows.size() >= selection.getMaxDeferredCount() || !advanceInput();
+                if (isRetry) {
+                    if (deferredRows.isEmpty()) {
+                        selection.reportExhaustion();
+                        targets.forEach(target -> frame.getCandidateReads().recordReads(target.keySlot));
+                        return false;
+                    }
+                    if (lastInputRow == null) {
+                        lastInputRow = frame.saveSlots(plan.inputSlots);
+                    }
+                    frame.restoreSlots(plan.slots, deferredRows.removeFirst());
+                }
+                List<RowLock> locks = new ArrayList<>(targets.size());
+                targets.forEach(target -> locks.add(target.createLock(frame)));
+                RowLocker.Decision decision = selection.offerCandidate(locks, !isRetry);
+                if (decision == RowLocker.Decision.TAKE) {
+                    plan.takeRow(frame);
+                    return true;
+                }
+                if (decision == RowLocker.Decision.DEFER) {
+                    deferredRows.addLast(frame.saveSlots(plan.slots));
+                }
+            }
+        }
+
+        private boolean advanceInput() {
+            if (lastInputRow != null) {
+                // The input expects its slots as it left them.
+                frame.restoreSlots(plan.inputSlots, lastInputRow);
+                lastInputRow = null;
+            }
+            isInputExhausted = isInputExhausted || !source.next();
+            return !isInputExhausted;
+        }
+    }
+}

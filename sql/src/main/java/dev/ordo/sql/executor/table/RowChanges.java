@@ -1,0 +1,90 @@
+package dev.ordo.sql.executor.table;
+
+import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.lock.RowLockMode;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the lock that a write of a stored row needs, for the tables of one catalog. Thread-safe. */
+public final class RowChanges {
+    /** The indexes of a table's columns, by what their change needs. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Columns(TableLayout layout, int[] keyIndexes, int[] plainIndexes, boolean hasEscrow) {}
+
+    private final Catalog catalog;
+    private final Map<Integer, Table> tablesByStorageId;
+    private final Map<Integer, Columns> columnsByStorageId = new ConcurrentHashMap<>();
+
+    public RowChanges(Catalog catalog) {
+        this.catalog = catalog;
+        this.tablesByStorageId =
+                catalog.getObjects(Table.class).stream().collect(Collectors.toMap(Table::storageId, table -> table));
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    /** Returns whether key belongs to a table's rows, and not to a secondary index or the catalog. */
+    public boolean isRowKey(byte[] key) {
+        return tablesByStorageId.containsKey(TableLayout.readStorageId(new ByteReader(key)));
+    }
+
+    /** Returns the mode for replacing oldValue, the row at key, by newValue, which is null for a deletion. */
+    public RowLockMode findRequiredMode(byte[] key, byte[] oldValue, byte @Nullable [] newValue) {
+        Table table = tablesByStorageId.get(TableLayout.readStorageId(new ByteReader(key)));
+        if (table == null || newValue == null) {
+            return RowLockMode.UPDATE;
+        }
+        Columns columns = columnsByStorageId.computeIfAbsent(table.storageId(), _ -> classifyColumns(table));
+        @Nullable Object[] oldRow = columns.layout.decodeRow(key, oldValue);
+        @Nullable Object[] newRow = columns.layout.decodeRow(key, newValue);
+        if (TableLayout.haveDifference(columns.keyIndexes, oldRow, newRow)) {
+            return RowLockMode.UPDATE;
+        }
+        return columns.hasEscrow && !TableLayout.haveDifference(columns.plainIndexes, oldRow, newRow)
+                ? RowLockMode.ESCROW
+                : RowLockMode.NO_KEY_UPDATE;
+    }
+
+    /** As in PostgreSQL, the key columns are those that a foreign key could reference. A generated column follows its inputs. */
+    private static Columns classifyColumns(Table table) {
+        int[] keyIndexes = table.indexes().stream()
+                .filter(index -> index.kind() != Index.Kind.PLAIN
+                        && index.predicate() == null
+                        && !index.getColumnIds().contains(0))
+                .flatMap(index -> index.getColumnIds().stream())
+                .mapToInt(table::getColumnIndex)
+                .toArray();
+        List<Column> columns = table.columns();
+        int[] plainIndexes = IntStream.range(0, columns.size())
+                .filter(index -> columns.get(index).escrow() == null
+                        && columns.get(index).generation() == null)
+                .toArray();
+        return new Columns(new TableLayout(table), keyIndexes, plainIndexes, hasEscrowColumn(table));
+    }
+
+    /** Returns the mode in which a locking clause locks the rows of table. SKIP LOCKED allocates rows, so it never shares them for escrow. */
+    public static RowLockMode getLockMode(Table table, Query.LockStrength strength, Query.WaitPolicy waitPolicy) {
+        boolean isEscrow = waitPolicy != Query.WaitPolicy.SKIP_LOCKED && hasEscrowColumn(table);
+        return switch (strength) {
+            case KEY_SHARE -> RowLockMode.KEY_SHARE;
+            case SHARE -> isEscrow ? RowLockMode.ESCROW : RowLockMode.SHARE;
+            case NO_KEY_UPDATE -> isEscrow ? RowLockMode.ESCROW : RowLockMode.NO_KEY_UPDATE;
+            case UPDATE -> isEscrow ? RowLockMode.ESCROW : RowLockMode.UPDATE;
+        };
+    }
+
+    private static boolean hasEscrowColumn(Table table) {
+        return table.columns().stream().anyMatch(column -> column.escrow() != null);
+    }
+}

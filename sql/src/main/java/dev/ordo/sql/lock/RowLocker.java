@@ -1,0 +1,43 @@
+package dev.ordo.sql.lock;
+
+import java.util.List;
+
+/** Implements the locking clauses of queries. */
+public interface RowLocker {
+    /** Grants every lock, for a keyspace without other transactions. */
+    RowLocker UNCONTENDED = () -> (_, _) -> Decision.TAKE;
+
+    /** What SKIP LOCKED does with a candidate. */
+    enum Decision {
+        TAKE,
+        SKIP,
+        /** Offer it again if the later candidates do not suffice. */
+        DEFER
+    }
+
+    /** One scan with SKIP LOCKED. */
+    interface Selection {
+        int DEFAULT_MAX_DEFERRED_COUNT = 1024;
+
+        /**
+         * Decides on the next qualifying row, in result order.
+         *
+         * @param locks one for each locked table of the row
+         * @param allowsDeferral whether the answer may be {@link Decision#DEFER}
+         */
+        Decision offerCandidate(List<RowLock> locks, boolean allowsDeferral);
+
+        /** Returns the number of deferred candidates at which the first of them is offered again. */
+        default int getMaxDeferredCount() {
+            return DEFAULT_MAX_DEFERRED_COUNT;
+        }
+
+        /** Reports that the query needs another row, and has no more candidates. */
+        default void reportExhaustion() {}
+    }
+
+    /** Locks a row that a query without SKIP LOCKED is about to return. */
+    default void lockRow(RowLock lock, boolean isNowait) {}
+
+    Selection openSelection();
+}
