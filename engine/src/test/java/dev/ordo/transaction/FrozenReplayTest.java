@@ -89,14 +89,16 @@ class FrozenReplayTest {
         checkLog(lines, clusterVersion);
     }
 
-    static Stream<Path> listVersion3Logs() throws IOException {
-        return MoreFiles.listFiles(LOG_DIRECTORY.resolve("cluster-version-3")).stream();
+    static Stream<Path> listScriptLogs() throws IOException {
+        return Stream.concat(
+                MoreFiles.listFiles(LOG_DIRECTORY.resolve("cluster-version-3")).stream(),
+                MoreFiles.listFiles(LOG_DIRECTORY.resolve("cluster-version-4")).stream());
     }
 
-    /** {@link FrozenScriptRecorder} wrote these logs with the code of 13a8d40, so they have its wrong results. */
+    /** {@link FrozenScriptRecorder} wrote these logs with the code of their releases, wrong results included. */
     @ParameterizedTest
-    @MethodSource("listVersion3Logs")
-    void reproducesTheOutcomesAndDigestsOfClusterVersion3(Path logPath) throws IOException {
+    @MethodSource("listScriptLogs")
+    void reproducesTheOutcomesAndDigestsOfTheReleases(Path logPath) throws IOException {
         checkLog(readLines(logPath), 0);
     }
 
