@@ -2,6 +2,11 @@ package dev.ordo.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.session.block.TransactionBlock;
+import dev.ordo.session.output.Suspension;
+import dev.ordo.session.portal.LockingCursors;
+import dev.ordo.session.portal.Portal;
+import dev.ordo.session.portal.SessionObjects;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SessionStatement;
@@ -9,7 +14,7 @@ import dev.ordo.sql.ast.WithClause;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
-import dev.ordo.transaction.QueryResult;
+import dev.ordo.transaction.record.QueryResult;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The portals of queries between Bind and their first Execute. A query reads the state of its transaction at Bind, so it is
  * opened before any other statement runs. Usually its own Execute comes first, and nothing is opened here.
  */
-final class BoundQueries {
+public final class BoundQueries {
     private final SessionObjects objects;
     private final TransactionBlock block;
     private final List<Portal> portals = new ArrayList<>(1);
@@ -40,7 +45,7 @@ final class BoundQueries {
         }
     }
 
-    static boolean hasModification(@Nullable WithClause with) {
+    public static boolean hasModification(@Nullable WithClause with) {
         return with != null && with.expressions().stream().anyMatch(table -> !(table.statement() instanceof Query));
     }
 

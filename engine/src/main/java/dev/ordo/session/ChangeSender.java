@@ -6,6 +6,10 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
 import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.memory.MemoryAccount;
+import dev.ordo.session.block.TransactionBlock;
+import dev.ordo.session.context.SessionContext;
+import dev.ordo.session.output.Suspension;
 import dev.ordo.session.replication.RelationEncoder;
 import dev.ordo.session.replication.ReplicationCommand;
 import dev.ordo.sql.catalog.Catalog;
@@ -25,7 +29,6 @@ import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.SnapshotExpiredException;
-import dev.ordo.transaction.MemoryReservation;
 import dev.ordo.transaction.ReplicationSlots;
 import dev.ordo.transaction.SlotLease;
 import java.time.Instant;
@@ -105,7 +108,7 @@ public final class ChangeSender {
     private long recordPosition;
 
     /** Is empty between batches: the output buffer counts toward the session. */
-    private final MemoryReservation memory;
+    private final MemoryAccount memory;
 
     private long reservedBytes;
 

@@ -1,5 +1,18 @@
 package dev.ordo.session;
 
+import dev.ordo.session.block.SessionValueContext;
+import dev.ordo.session.block.TransactionBlock;
+import dev.ordo.session.command.CopyCommands;
+import dev.ordo.session.command.ScriptStatement;
+import dev.ordo.session.command.SessionCommands;
+import dev.ordo.session.command.StatementPreparer;
+import dev.ordo.session.context.SessionContext;
+import dev.ordo.session.output.Formats;
+import dev.ordo.session.output.ResponseWriter;
+import dev.ordo.session.output.Suspension;
+import dev.ordo.session.portal.Portal;
+import dev.ordo.session.portal.PreparedStatement;
+import dev.ordo.session.portal.SessionObjects;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.ast.SessionStatement;
@@ -11,8 +24,8 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
-import dev.ordo.transaction.ParameterLabels;
 import dev.ordo.transaction.activity.SessionActivity;
+import dev.ordo.transaction.statement.ParameterLabels;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;

@@ -1,13 +1,17 @@
 package dev.ordo.session;
 
 import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.engine.Engine;
+import dev.ordo.session.context.SessionContext;
+import dev.ordo.session.output.ResponseWriter;
 import dev.ordo.session.settings.StartupOptions;
+import dev.ordo.session.tracking.OutcomeListener;
+import dev.ordo.session.tracking.SlowStatementLog;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.transaction.Engine;
 import dev.ordo.transaction.activity.SessionActivity;
 import java.net.InetSocketAddress;
 import java.util.Map;

@@ -2,6 +2,16 @@ package dev.ordo.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.session.block.TransactionBlock;
+import dev.ordo.session.command.OnlineSchemaChange;
+import dev.ordo.session.command.SessionCommands;
+import dev.ordo.session.command.StatementPreparer;
+import dev.ordo.session.context.SessionContext;
+import dev.ordo.session.output.ResponseWriter;
+import dev.ordo.session.output.Suspension;
+import dev.ordo.session.portal.FetchResult;
+import dev.ordo.session.portal.LockingCursors;
+import dev.ordo.session.portal.Portal;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
@@ -11,9 +21,9 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
-import dev.ordo.transaction.QueryResult;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.activity.HeapEstimates;
+import dev.ordo.transaction.record.QueryResult;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;

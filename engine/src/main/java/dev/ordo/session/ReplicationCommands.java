@@ -1,6 +1,10 @@
 package dev.ordo.session;
 
 import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.session.block.TransactionBlock;
+import dev.ordo.session.context.SessionContext;
+import dev.ordo.session.output.Formats;
+import dev.ordo.session.output.Suspension;
 import dev.ordo.session.replication.ReplicationCommand;
 import dev.ordo.session.replication.ReplicationCommand.SnapshotAction;
 import dev.ordo.session.replication.ReplicationParser;
@@ -11,8 +15,8 @@ import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.StreamLog;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.ReplicationSlots;
-import dev.ordo.transaction.SharedSnapshot;
 import dev.ordo.transaction.SlotLease;
+import dev.ordo.transaction.snapshot.SharedSnapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,17 @@
 package dev.ordo.session;
 
+import dev.ordo.session.block.RepeatableOperation;
+import dev.ordo.session.block.TransactionBlock;
+import dev.ordo.session.command.OnlineSchemaChange;
+import dev.ordo.session.command.SchemaChangeRetry;
+import dev.ordo.session.command.ScriptStatement;
+import dev.ordo.session.command.StatementPreparer;
+import dev.ordo.session.context.SessionContext;
+import dev.ordo.session.output.Formats;
+import dev.ordo.session.output.ResponseWriter;
+import dev.ordo.session.output.Suspension;
+import dev.ordo.session.portal.Portal;
+import dev.ordo.session.portal.PreparedStatement;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.storage.ReadMode;
 import java.util.List;

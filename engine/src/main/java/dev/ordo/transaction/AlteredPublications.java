@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.Publication;
@@ -9,6 +10,8 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.commit.HeapLimit;
+import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -7,6 +7,8 @@ import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.VersionedValue;
+import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.statement.OriginContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,10 +1,12 @@
 package dev.ordo.transaction;
 
+import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.record.RecordingTransaction;
 
 /** Reconstructs the intermediate catalogs of a transaction from its writes. */
 final class CatalogHistory {

@@ -2,11 +2,18 @@ package dev.ordo.transaction;
 
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.consistency.Attachments;
+import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.RequestTable;
+import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.client.TransactionOptions;
+import dev.ordo.transaction.lock.AdvisoryLocks;
+import dev.ordo.transaction.request.RequestResolver;
+import dev.ordo.transaction.sequence.RangeReservations;
+import dev.ordo.transaction.statement.ParameterLabels;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,27 +22,27 @@ import org.jspecify.annotations.Nullable;
 
 /** The engine's state for one client session. One thread at a time uses it and its transactions. */
 public final class Connection implements AutoCloseable {
-    final SiteServices site;
-    final ClientContext client;
-    final RangeReservations rangeReservations;
-    final ParameterLabels parameterLabels = new ParameterLabels();
+    public final SiteServices site;
+    public final ClientContext client;
+    public final RangeReservations rangeReservations;
+    public final ParameterLabels parameterLabels = new ParameterLabels();
 
     /** The values of {@code currval}, by sequence OID. */
-    final Map<Integer, Long> currentSequenceValues = new HashMap<>();
+    public final Map<Integer, Long> currentSequenceValues = new HashMap<>();
 
     /** The sequence whose current value is {@code lastval}, or 0. */
-    int lastSequenceOid;
+    public int lastSequenceOid;
 
     /** The seqno of the last commit that went through replay. */
-    volatile long replayedSeqno = -1;
+    public volatile long replayedSeqno = -1;
 
-    volatile boolean hasReplayLeftRequestId;
+    public volatile boolean hasReplayLeftRequestId;
 
     private Attachments.@Nullable LocalClient localClient;
     private @Nullable AdvisoryLocks locks;
     private CompletableFuture<?> lastSequenceSkip = Futures.DONE;
 
-    Connection(SiteServices site, ClientContext client) {
+    public Connection(SiteServices site, ClientContext client) {
         this.site = site;
         this.client = client;
         this.rangeReservations = new RangeReservations(site);
@@ -77,7 +84,7 @@ public final class Connection implements AutoCloseable {
     }
 
     /** Returns the site's record of the client's current identity. */
-    Attachments.LocalClient getLocalClient() {
+    public Attachments.LocalClient getLocalClient() {
         String identity = client.getClientIdentity();
         Attachments.LocalClient cached = localClient;
         if (cached == null || cached.isRetired() || !cached.getIdentity().equals(identity)) {
@@ -149,7 +156,7 @@ public final class Connection implements AutoCloseable {
         return site.stateMachine.getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION ? guards : CommitGuards.NONE;
     }
 
-    AdvisoryLocks getLocks() {
+    public AdvisoryLocks getLocks() {
         if (locks == null) {
             locks = new AdvisoryLocks(site, client);
         }

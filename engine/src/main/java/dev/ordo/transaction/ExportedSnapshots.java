@@ -2,6 +2,7 @@ package dev.ordo.transaction;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.transaction.snapshot.SharedSnapshot;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

@@ -1,17 +1,20 @@
 package dev.ordo.transaction;
 
+import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.ValueContext;
+import dev.ordo.transaction.commit.HeapLimit;
+import dev.ordo.transaction.record.RecordingTransaction;
 
 /** Refuses the renaming of a publication where the change stream could not record it. */
-final class PublicationRenames {
+public final class PublicationRenames {
     private PublicationRenames() {}
 
     /** Throws 55000 if transaction renames a publication beside a slot, before the cluster has {@link PublicationHistory}. */
-    static void checkRecordable(SiteServices site, RecordingTransaction transaction) {
+    public static void checkRecordable(SiteServices site, RecordingTransaction transaction) {
         if (!transaction.hasStructuralWrites()
                 || site.stateMachine.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
             return;

@@ -1,6 +1,8 @@
 package dev.ordo.transaction;
 
 import com.google.common.collect.Streams;
+import dev.ordo.engine.SiteServices;
+import dev.ordo.memory.MemoryAccount;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Publication;
@@ -19,6 +21,9 @@ import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.commit.HeapLimit;
+import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.statement.OriginContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -32,7 +37,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares the writes of a transaction with DDL, TRUNCATE or setval for the change stream. */
-final class PublishedWrites {
+public final class PublishedWrites {
     private final SiteServices site;
     private final RecordingTransaction transaction;
     private final OriginContext context;
@@ -45,7 +50,7 @@ final class PublishedWrites {
 
     private final List<Table> truncatedTables = new ArrayList<>();
 
-    PublishedWrites(Connection connection, RecordingTransaction transaction) {
+    public PublishedWrites(Connection connection, RecordingTransaction transaction) {
         this.site = connection.site;
         this.context = new OriginContext(connection);
         this.transaction = transaction;
@@ -60,7 +65,7 @@ final class PublishedWrites {
     }
 
     /** Marks the rewritten tables, and names the unaltered ones as those whose writes keep their order. Throws 0A000 if a consumer could not follow. */
-    void prepareWrites() {
+    public void prepareWrites() {
         try {
             transaction.setReadMode(ReadMode.BLOCKING);
             new AlteredPublications(site, transaction, oldCatalog, newCatalog).checkWrites();
@@ -155,7 +160,7 @@ final class PublishedWrites {
     }
 
     /** Returns the writes of the dropped tables, the net writes of transaction with its ordered writes last, and then all writes to its ordered storage. */
-    static List<Write> listWrites(RecordingTransaction transaction) {
+    public static List<Write> listWrites(RecordingTransaction transaction) {
         if (transaction.orderedStorageIds.isEmpty()
                 && transaction.orderedWrites.isEmpty()
                 && transaction.droppedTableWrites.isEmpty()) {
@@ -220,7 +225,7 @@ final class PublishedWrites {
         if (newCatalog.getReferencingKeys(table.oid()).isEmpty() && UpdateOrder.canResendRows(publications)) {
             return null;
         }
-        MemoryReservation memory = new MemoryReservation(site.memory);
+        MemoryAccount memory = new MemoryAccount(site.memory);
         try {
             return difference.orderWrites(changedKeys, memory);
         } finally {

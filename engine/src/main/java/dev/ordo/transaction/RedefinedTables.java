@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.EnumDefinition;
@@ -17,6 +18,8 @@ import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.VersionedValue;
+import dev.ordo.transaction.commit.HeapLimit;
+import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,6 +2,7 @@ package dev.ordo.transaction;
 
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Role;
@@ -17,6 +18,8 @@ import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StreamLog;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.snapshot.SharedSnapshot;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -31,7 +34,7 @@ public final class ReplicationSlots {
     private final SiteServices site;
     private final ClientContext client;
 
-    ReplicationSlots(SiteServices site, ClientContext client) {
+    public ReplicationSlots(SiteServices site, ClientContext client) {
         this.site = site;
         this.client = client;
     }
@@ -65,7 +68,7 @@ public final class ReplicationSlots {
     }
 
     /** Drops the slots of {@link StateMachine#getUnsafeSlotNames}. It runs on the scheduler. */
-    static void dropUnsafeSlots(SiteServices site) {
+    public static void dropUnsafeSlots(SiteServices site) {
         if (site.stateMachine.getUnsafeSlotNames().isEmpty() || !site.lease.isCurrent()) {
             return;
         }

@@ -3,6 +3,7 @@ package dev.ordo.transaction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import dev.ordo.memory.MemoryAccount;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Table;
@@ -18,6 +19,8 @@ import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.statement.OriginContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -83,7 +86,7 @@ final class RewriteDifference {
      * @param changedKeys the keys that the transaction's other statements have written, in any storage of the table
      */
     @Nullable
-    List<Write> orderWrites(List<byte[]> changedKeys, MemoryReservation memory) {
+    List<Write> orderWrites(List<byte[]> changedKeys, MemoryAccount memory) {
         List<Write> insertions = new ArrayList<>();
         if (PublishedWrites.isEmpty(committedState, oldTable)) {
             readRows(transaction, table, row -> insertions.add(row.write));

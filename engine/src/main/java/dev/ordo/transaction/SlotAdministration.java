@@ -1,5 +1,7 @@
 package dev.ordo.transaction;
 
+import dev.ordo.engine.SiteServices;
+import dev.ordo.engine.system.SiteFunctions;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.catalog.Catalog;
@@ -18,10 +20,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL functions on replication slots, and the view {@code pg_replication_slots}. */
-final class SlotAdministration {
-    static final String RELATION_NAME = "pg_replication_slots";
+public final class SlotAdministration {
+    public static final String RELATION_NAME = "pg_replication_slots";
 
-    static final SiteObjects.Relation RELATION = new SiteObjects.Relation(
+    public static final SiteObjects.Relation RELATION = new SiteObjects.Relation(
             RELATION_NAME,
             List.of(
                     new ResultColumn("slot_name", Types.NAME),
@@ -43,7 +45,7 @@ final class SlotAdministration {
 
     private SlotAdministration() {}
 
-    static void addFunctions(SiteFunctions functions) {
+    public static void addFunctions(SiteFunctions functions) {
         for (List<SqlType> types :
                 List.of(List.of(Types.NAME, Types.NAME), List.of(Types.NAME, Types.NAME, Types.BOOL))) {
             functions.add(
@@ -104,7 +106,7 @@ final class SlotAdministration {
         return SiteFunctions.VOID;
     }
 
-    static List<@Nullable Object[]> readRows(SiteServices site) {
+    public static List<@Nullable Object[]> readRows(SiteServices site) {
         List<@Nullable Object[]> rows = new ArrayList<>();
         try (Snapshot snapshot = site.store.acquireSnapshot()) {
             SlotTable table = SlotTable.read(snapshot);

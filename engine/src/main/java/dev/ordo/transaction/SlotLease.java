@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.engine.SiteServices;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.storage.StoreReader;

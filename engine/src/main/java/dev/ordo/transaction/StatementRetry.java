@@ -3,6 +3,7 @@ package dev.ordo.transaction;
 import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.record.QueryResult;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +85,7 @@ public final class StatementRetry {
                 .getBuffered());
     }
 
-    boolean hasReachedLimit() {
+    public boolean hasReachedLimit() {
         long elapsedNanos = connection.site.scheduler.getNanoTime() - startNanos;
         return attemptCount == (isSchemaChange ? MAX_SCHEMA_CHANGE_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT)
                 || elapsedNanos + elapsedNanos / attemptCount

@@ -20,6 +20,8 @@ import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.statement.OriginContext;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,6 +1,7 @@
 package dev.ordo.transaction;
 
 import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PlannedExecution;
@@ -20,6 +21,21 @@ import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.client.ReadConsistency;
+import dev.ordo.transaction.client.TransactionOptions;
+import dev.ordo.transaction.commit.DiskFullGuard;
+import dev.ordo.transaction.readset.RangeValidation;
+import dev.ordo.transaction.record.QueryResult;
+import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.record.SnapshotAdvance;
+import dev.ordo.transaction.retry.StatementAbort;
+import dev.ordo.transaction.snapshot.ReadGate;
+import dev.ordo.transaction.snapshot.SharedSnapshot;
+import dev.ordo.transaction.snapshot.UnconfirmedSnapshot;
+import dev.ordo.transaction.statement.ContinuedStatement;
+import dev.ordo.transaction.statement.OriginContext;
+import dev.ordo.transaction.statement.ReplayableCursor;
+import dev.ordo.transaction.statement.StatementExecutor;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +64,7 @@ public final class Transaction {
     private final Connection connection;
     private final SiteServices site;
     private final ReadGate gate;
-    private final GrowthGate growthGate = new GrowthGate();
+    private final DiskFullGuard growthGate = new DiskFullGuard();
     private final OriginContext context;
     private final StatementExecutor executor;
     private TransactionOptions options;

@@ -14,6 +14,8 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
+import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.statement.OriginContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -9,6 +9,8 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StreamLog;
 import dev.ordo.storage.StoreReader;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;

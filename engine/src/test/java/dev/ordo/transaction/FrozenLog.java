@@ -15,7 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 
 /** Applies the recorded payloads of a cluster of one site to its recorded founding state. */
-final class FrozenLog {
+public final class FrozenLog {
     private static final String CLUSTER_RECORD_KEY = "0056";
 
     private final StateMachine stateMachine;
@@ -58,7 +58,7 @@ final class FrozenLog {
     }
 
     /** Returns value, with clusterVersion if key is that of the cluster record and clusterVersion is not 0. */
-    static byte[] replaceClusterVersion(byte[] key, byte[] value, int clusterVersion) {
+    public static byte[] replaceClusterVersion(byte[] key, byte[] value, int clusterVersion) {
         byte[] result = value.clone();
         if (clusterVersion != 0 && HexFormat.of().formatHex(key).equals(CLUSTER_RECORD_KEY)) {
             result[1] = (byte) clusterVersion;

@@ -5,6 +5,8 @@ import com.google.common.base.Splitter;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,6 +10,8 @@ import dev.ordo.statemachine.StreamLog;
 import dev.ordo.statemachine.StreamRecord;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.ordo.session.ClientSessionFactory;
-import dev.ordo.session.OutcomeListener;
+import dev.ordo.session.tracking.OutcomeListener;
 import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StreamLog;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.testkit.LocalEngine;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
+import dev.ordo.transaction.client.SystemClient;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

@@ -3,12 +3,15 @@ package dev.ordo.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ordo.engine.Engine;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.SlotTable.Action;
 import dev.ordo.statemachine.StreamLog;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,12 +1,16 @@
 package dev.ordo.transaction;
 
-import static dev.ordo.transaction.TestClient.catchError;
+import static dev.ordo.testkit.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.broadcast.entry.Rejoin;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
+import dev.ordo.transaction.client.ReadConsistency;
+import dev.ordo.transaction.client.TransactionOptions;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

@@ -4,12 +4,15 @@ import static dev.ordo.statemachine.ClusterRecord.SUPPORTED_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ordo.engine.Engine;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

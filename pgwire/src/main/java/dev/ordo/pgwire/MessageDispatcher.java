@@ -4,7 +4,7 @@ import static dev.ordo.pgwire.MessageReader.createProtocolError;
 
 import dev.ordo.session.ChangeSender;
 import dev.ordo.session.ClientSession;
-import dev.ordo.session.Formats;
+import dev.ordo.session.output.Formats;
 import dev.ordo.sql.error.SqlException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

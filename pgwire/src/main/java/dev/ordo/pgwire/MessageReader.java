@@ -1,7 +1,7 @@
 package dev.ordo.pgwire;
 
 import com.google.common.primitives.Ints;
-import dev.ordo.session.Formats;
+import dev.ordo.session.output.Formats;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Utf8;

@@ -1,8 +1,8 @@
 package dev.ordo.pgwire;
 
 import dev.ordo.session.ClientSession;
-import dev.ordo.session.Formats;
-import dev.ordo.session.ResponseWriter;
+import dev.ordo.session.output.Formats;
+import dev.ordo.session.output.ResponseWriter;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.WireFormat;
@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes backend messages into a connection's output buffer. */
-final class MessageWriter implements ResponseWriter {
+public final class MessageWriter implements ResponseWriter {
     /** Results up to this size can be held until their transaction's outcome. */
     private static final int FULL_BYTES = 128 << 10;
 
@@ -36,7 +36,7 @@ final class MessageWriter implements ResponseWriter {
 
     private int releasedLength;
 
-    MessageWriter(LongAdder errorCount) {
+    public MessageWriter(LongAdder errorCount) {
         this.errorCount = errorCount;
     }
 

@@ -5,18 +5,18 @@ import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** Limits the connections that have not authenticated yet. At the limit, a new one replaces one that has stalled. Thread-safe. */
-final class PendingLogins {
+public final class PendingLogins {
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final int maxCount;
     private final LinkedHashMap<Channel, Long> startNanosByChannel = new LinkedHashMap<>();
 
-    PendingLogins(int maxCount) {
+    public PendingLogins(int maxCount) {
         this.maxCount = maxCount;
     }
 
     /** Returns false if channel must be refused. */
-    synchronized boolean tryAdd(Channel channel, long nowNanos) {
+    public synchronized boolean tryAdd(Channel channel, long nowNanos) {
         if (startNanosByChannel.size() >= maxCount) {
             if (nowNanos - startNanosByChannel.firstEntry().getValue() < STALL_NANOS) {
                 return false;

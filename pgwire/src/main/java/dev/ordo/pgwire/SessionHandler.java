@@ -2,7 +2,7 @@ package dev.ordo.pgwire;
 
 import dev.ordo.session.ChangeSender;
 import dev.ordo.session.ClientSession;
-import dev.ordo.session.Suspension;
+import dev.ordo.session.output.Suspension;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.transaction.activity.SessionActivity;

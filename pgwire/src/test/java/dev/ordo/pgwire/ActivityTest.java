@@ -3,6 +3,8 @@ package dev.ordo.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.ordo.pgwire.testkit.ServerFixture;
+import dev.ordo.pgwire.testkit.WireClient;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;

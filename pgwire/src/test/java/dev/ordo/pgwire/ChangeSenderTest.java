@@ -3,9 +3,12 @@ package dev.ordo.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
+import dev.ordo.memory.MemoryAccount;
+import dev.ordo.pgwire.testkit.ServerFixture;
+import dev.ordo.pgwire.testkit.TestServer;
+import dev.ordo.pgwire.testkit.WireClient;
 import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.codec.ByteReader;
-import dev.ordo.transaction.MemoryReservation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -65,7 +68,7 @@ class ChangeSenderTest extends ServerFixture {
         runTransactions(
                 "CREATE TABLE readings (id int PRIMARY KEY, speeds numeric[])",
                 "INSERT INTO readings SELECT 1, array_agg(1e-16000) FROM generate_series(1, 300)");
-        MemoryReservation otherUse = server.engine.getEngine().createMemoryReservation();
+        MemoryAccount otherUse = server.engine.getEngine().createMemoryReservation();
         otherUse.resize(Runtime.getRuntime().maxMemory() / 2 - (16 << 20));
         startStream("sales");
         assertThat(readTransaction()).containsExactly("E:53200");

@@ -2,6 +2,8 @@ package dev.ordo.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.pgwire.testkit.ServerFixture;
+import dev.ordo.pgwire.testkit.WireClient;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -2,6 +2,7 @@ package dev.ordo.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.pgwire.testkit.ServerFixture;
 import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;

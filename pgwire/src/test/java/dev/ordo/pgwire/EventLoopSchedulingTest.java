@@ -3,9 +3,11 @@ package dev.ordo.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.ordo.pgwire.testkit.TestServer;
+import dev.ordo.pgwire.testkit.WireClient;
 import dev.ordo.session.ClientSessionFactory;
-import dev.ordo.session.OutcomeListener;
-import dev.ordo.transaction.LocalEngine;
+import dev.ordo.session.tracking.OutcomeListener;
+import dev.ordo.testkit.LocalEngine;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import java.io.IOException;

@@ -3,6 +3,9 @@ package dev.ordo.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.ordo.pgwire.testkit.ServerFixture;
+import dev.ordo.pgwire.testkit.TestServer;
+import dev.ordo.pgwire.testkit.WireClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

@@ -3,6 +3,7 @@ package dev.ordo.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ordo.pgwire.testkit.TestServer;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

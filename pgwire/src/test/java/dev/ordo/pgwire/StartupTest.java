@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
+import dev.ordo.pgwire.testkit.TestServer;
+import dev.ordo.pgwire.testkit.WireClient;
 import dev.ordo.session.ClientSessionFactory;
-import dev.ordo.session.OutcomeListener;
+import dev.ordo.session.tracking.OutcomeListener;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;

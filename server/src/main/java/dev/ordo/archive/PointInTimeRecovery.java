@@ -1,5 +1,6 @@
 package dev.ordo.archive;
 
+import dev.ordo.engine.Engine;
 import dev.ordo.recovery.Recovery;
 import dev.ordo.recovery.backup.Backup;
 import dev.ordo.statemachine.DecodedEntry;
@@ -8,7 +9,6 @@ import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.StoreOptions;
-import dev.ordo.transaction.Engine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

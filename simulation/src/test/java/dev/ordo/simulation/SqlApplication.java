@@ -4,7 +4,7 @@ import static dev.ordo.simulation.EventLoop.MILLISECOND;
 
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
-import dev.ordo.transaction.EngineConfig;
+import dev.ordo.engine.EngineConfig;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

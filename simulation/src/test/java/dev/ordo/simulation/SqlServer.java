@@ -1,6 +1,6 @@
 package dev.ordo.simulation;
 
-import dev.ordo.transaction.Engine;
+import dev.ordo.engine.Engine;
 
 /** One run of a site or a replica, as a {@link SqlClient} uses it. */
 interface SqlServer {

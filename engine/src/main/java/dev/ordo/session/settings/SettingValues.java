@@ -8,7 +8,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
-import dev.ordo.transaction.ReadConsistency;
+import dev.ordo.transaction.client.ReadConsistency;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;

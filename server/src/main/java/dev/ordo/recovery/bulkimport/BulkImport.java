@@ -2,6 +2,7 @@ package dev.ordo.recovery.bulkimport;
 
 import com.google.common.io.ByteSource;
 import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.engine.Engine;
 import dev.ordo.recovery.Recovery;
 import dev.ordo.recovery.backup.Backup;
 import dev.ordo.recovery.files.StoreDirectories;
@@ -22,7 +23,6 @@ import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreFiles;
 import dev.ordo.storage.StoreOptions;
 import dev.ordo.storage.StoreWriter;
-import dev.ordo.transaction.Engine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

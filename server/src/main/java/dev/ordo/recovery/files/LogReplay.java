@@ -1,6 +1,7 @@
 package dev.ordo.recovery.files;
 
 import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.engine.Engine;
 import dev.ordo.log.LogReader;
 import dev.ordo.recovery.Recovery;
 import dev.ordo.statemachine.DecodedEntry;
@@ -8,7 +9,6 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.StoreOptions;
-import dev.ordo.transaction.Engine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;

@@ -1,8 +1,8 @@
 package dev.ordo.recovery.verification;
 
+import dev.ordo.engine.Engine;
 import dev.ordo.recovery.Recovery;
 import dev.ordo.recovery.transfer.ReplicaTransfer;
-import dev.ordo.transaction.Engine;
 import java.util.concurrent.CompletableFuture;
 
 /** Has a replica take part in verifications. It has no vote there, and replaces its rows if they differ. */

@@ -2,13 +2,13 @@ package dev.ordo.recovery.verification;
 
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.coordinator.admission.CpuPacer;
+import dev.ordo.engine.Engine;
 import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.ThreadPriority;
-import dev.ordo.transaction.Engine;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;

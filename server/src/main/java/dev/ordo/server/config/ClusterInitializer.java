@@ -2,10 +2,10 @@ package dev.ordo.server.config;
 
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.engine.Engine;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.StoreOptions;
-import dev.ordo.transaction.Engine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.ordo.server.status;
 
-import dev.ordo.session.OutcomeListener;
+import dev.ordo.session.tracking.OutcomeListener;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

@@ -1,9 +1,9 @@
 package dev.ordo.server.status;
 
 import dev.ordo.broadcast.site.BroadcastStatus;
+import dev.ordo.engine.EngineStatistics;
 import dev.ordo.pgwire.PgServerStatistics;
 import dev.ordo.storage.StoreStatistics;
-import dev.ordo.transaction.EngineStatistics;
 import dev.ordo.transport.TransportCounters;
 import org.jspecify.annotations.Nullable;
 

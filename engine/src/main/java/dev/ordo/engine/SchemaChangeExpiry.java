@@ -1,0 +1,65 @@
+package dev.ordo.engine;
+
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.SchemaChange;
+import dev.ordo.sql.ddl.SchemaChangeDriver;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.ValueContext;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.Connection;
+import dev.ordo.transaction.Transaction;
+import dev.ordo.transaction.client.SystemClient;
+import dev.ordo.transaction.client.TransactionOptions;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Periodically cancels the online schema changes whose session has died, and confirms verified indexes. Runs on the scheduler. */
+final class SchemaChangeExpiry {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SchemaChangeExpiry.class);
+    private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final SiteServices site;
+    private long nextCheckNanos;
+
+    SchemaChangeExpiry(SiteServices site) {
+        this.site = site;
+        this.nextCheckNanos = site.scheduler.getNanoTime() + INTERVAL_NANOS;
+    }
+
+    void tick(long nowNanos) {
+        if (nowNanos - nextCheckNanos < 0 || !site.lease.isCurrent()) {
+            return;
+        }
+        nextCheckNanos = nowNanos + INTERVAL_NANOS;
+        Catalog catalog = site.readLatest(ReadMode.BLOCKING, site.catalogStore::load);
+        if (!catalog.getObjects(SchemaChange.class).isEmpty()) {
+            startStatement(SchemaChangeDriver.CANCEL_EXPIRED_STATEMENT);
+        } else if (site.stateMachine.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION
+                && !site.sqlEngine.listVerifiedIndexes(catalog).isEmpty()) {
+            startStatement("SCHEMA CHANGE CONFIRM");
+        }
+    }
+
+    private void startStatement(String text) {
+        Transaction transaction =
+                new Connection(site, SystemClient.INSTANCE).beginTransaction(TransactionOptions.DEFAULT);
+        Futures.whenDone(transaction.awaitReady(), _ -> runStatement(text, transaction));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // After a failed commit, the next check tries again.
+    private static void runStatement(String text, Transaction transaction) {
+        try {
+            PreparedSql statement = transaction.prepare(text, List.of(), ReadMode.BLOCKING);
+            transaction.execute(statement, new Object[0], ReadMode.BLOCKING);
+            transaction.commit(ReadMode.BLOCKING);
+        } catch (SqlException e) {
+            LOGGER.info("could not run {}: {}", text, e.getMessage());
+        } finally {
+            transaction.rollback();
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package dev.ordo.engine.system;
+
+import dev.ordo.coordinator.Cluster;
+import dev.ordo.coordinator.Counters;
+import dev.ordo.coordinator.contention.HotRow;
+import dev.ordo.coordinator.contention.HotRows;
+import dev.ordo.engine.SiteServices;
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.SiteObjects;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.engine.KeyDescription;
+import dev.ordo.sql.type.Types;
+import dev.ordo.statemachine.ClusterRecord;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.SlotAdministration;
+import dev.ordo.transaction.activity.StatementTexts;
+import dev.ordo.transaction.statement.OriginContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The views {@code ordo_sites}, {@code ordo_hot_rows} and {@code ordo_statistics}: what the local site knows. */
+public final class SiteRelations {
+    private static final String SITES = "ordo_sites";
+    private static final String PREPARED_STATEMENTS = "pg_prepared_statements";
+    private static final String HOT_ROWS = "ordo_hot_rows";
+    private static final String STATISTICS = "ordo_statistics";
+
+    static final List<SiteObjects.Relation> SIGNATURES = List.of(
+            ActivityRelations.ACTIVITY_SIGNATURE,
+            ActivityRelations.STATEMENTS_SIGNATURE,
+            new SiteObjects.Relation(
+                    PREPARED_STATEMENTS,
+                    List.of(
+                            new ResultColumn("name", Types.TEXT),
+                            new ResultColumn("statement", Types.TEXT),
+                            new ResultColumn("parameter_types", Types.REGTYPE.arrayType()))),
+            new SiteObjects.Relation(
+                    SITES,
+                    List.of(
+                            new ResultColumn("site_id", Types.INT4),
+                            new ResultColumn("name", Types.TEXT),
+                            new ResultColumn("state", Types.TEXT),
+                            new ResultColumn("is_sequencer", Types.BOOL),
+                            new ResultColumn("is_local", Types.BOOL),
+                            new ResultColumn("applied_seqno", Types.INT8),
+                            new ResultColumn("lag", Types.INT8))),
+            new SiteObjects.Relation(
+                    HOT_ROWS,
+                    List.of(
+                            new ResultColumn("table_name", Types.TEXT),
+                            new ResultColumn("key", Types.TEXT),
+                            new ResultColumn("replays", Types.INT8),
+                            new ResultColumn("aborts", Types.INT8),
+                            new ResultColumn("early_aborts", Types.INT8),
+                            new ResultColumn("recent_replays", Types.INT8),
+                            new ResultColumn("recent_aborts", Types.INT8),
+                            new ResultColumn("statement", Types.TEXT),
+                            new ResultColumn("client", Types.TEXT))),
+            new SiteObjects.Relation(
+                    STATISTICS, List.of(new ResultColumn("name", Types.TEXT), new ResultColumn("value", Types.INT8))),
+            SlotAdministration.RELATION,
+            ReplicaAdministration.RELATION);
+
+    private SiteRelations() {}
+
+    public static List<@Nullable Object[]> readRows(String name, OriginContext context) {
+        SiteServices site = context.getConnection().site;
+        return switch (name) {
+            case PREPARED_STATEMENTS -> context.getConnection().client.listPreparedStatements();
+            case ActivityRelations.ACTIVITY -> new ActivityRelations(context.getConnection()).readSessions();
+            case ActivityRelations.STATEMENTS -> new ActivityRelations(context.getConnection()).readStatements();
+            case ReplicaAdministration.RELATION_NAME -> ReplicaAdministration.readRows(site);
+            case SlotAdministration.RELATION_NAME -> SlotAdministration.readRows(site);
+            case SITES -> readSites(site);
+            case HOT_ROWS -> readHotRows(site, context);
+            case STATISTICS -> readStatistics(site);
+            default -> throw new IllegalArgumentException("unknown site relation: name=" + name);
+        };
+    }
+
+    private static List<@Nullable Object[]> readSites(SiteServices site) {
+        List<Cluster.Site> members = site.cluster.getSites();
+        long[] appliedSeqnos = members.stream()
+                .mapToLong(member -> site.progress.getAppliedSeqno(member.id()))
+                .toArray();
+        long highestSeqno = Arrays.stream(appliedSeqnos).max().orElse(0);
+        List<@Nullable Object[]> rows = new ArrayList<>();
+        for (int index = 0; index < members.size(); index++) {
+            Cluster.Site member = members.get(index);
+            boolean isKnown = appliedSeqnos[index] > 0;
+            rows.add(new @Nullable Object[] {
+                (long) member.id(),
+                member.name(),
+                member.state(),
+                member.isSequencer(),
+                member.id() == site.config.siteId(),
+                isKnown ? appliedSeqnos[index] : null,
+                isKnown ? highestSeqno - appliedSeqnos[index] : null
+            });
+        }
+        return rows;
+    }
+
+    /** Keys are table data, so only an administrator sees them. */
+    private static List<@Nullable Object[]> readHotRows(SiteServices site, OriginContext context) {
+        Role role = site.readLatest(ReadMode.BLOCKING, site.catalogStore::load).findRole(context.getRoleName());
+        boolean showsKeys = role != null && role.isSuperuser();
+        List<@Nullable Object[]> rows = new ArrayList<>();
+        for (HotRows.Activity activity : site.hotRows.listActivities()) {
+            HotRows.Row row = activity.total();
+            KeyDescription key = site.describeKey(row.key());
+            HotRows.Contender contender = showsKeys ? row.contender() : null;
+            rows.add(new @Nullable Object[] {
+                key.tableName(),
+                showsKeys ? key.keyText() : null,
+                row.replayCount(),
+                row.abortCount(),
+                row.earlyAbortCount(),
+                activity.recent().replayCount(),
+                activity.recent().abortCount() + activity.recent().earlyAbortCount(),
+                contender == null || contender.statementText() == null
+                        ? null
+                        : StatementTexts.normalize(contender.statementText()),
+                contender == null ? null : contender.clientIdentity().replace('\0', ' ')
+            });
+        }
+        return rows;
+    }
+
+    public static List<HotRow> describeHotRows(SiteServices site, Stream<HotRows.Row> rows) {
+        return rows.map(row -> {
+                    KeyDescription key = site.describeKey(row.key());
+                    return new HotRow(
+                            key.tableName(), key.keyText(), row.replayCount(), row.abortCount(), row.earlyAbortCount());
+                })
+                .toList();
+    }
+
+    private static List<@Nullable Object[]> readStatistics(SiteServices site) {
+        ClusterRecord record;
+        try (Snapshot snapshot = site.store.acquireSnapshot()) {
+            record = ClusterRecord.read(snapshot, ReadMode.BLOCKING);
+        }
+        Counters counters = site.counters;
+        return List.<@Nullable Object[]>of(
+                createRow("certified", counters.certified.sum()),
+                createRow("replayed", counters.replayed.sum()),
+                createRow("aborted", counters.aborted.sum()),
+                createRow("early_aborts", counters.earlyAborts.sum()),
+                createRow("overload_refusals", counters.overloadRefusals.sum()),
+                createRow("cut_off_refusals", counters.cutOffRefusals.sum()),
+                createRow("unknown_outcomes", counters.unknownOutcomes.sum()),
+                createRow("attachment_waits", counters.attachmentWaits.sum()),
+                createRow("in_flight", site.admission.getInFlightCount()),
+                createRow("cluster_version", record.getClusterVersion()),
+                createRow("replay_enabled", record.isReplayEnabled() ? 1 : 0),
+                createRow("request_retention_seconds", record.getRequestRetentionSeconds()));
+    }
+
+    private static @Nullable Object[] createRow(String name, long value) {
+        return new Object[] {name, value};
+    }
+}

@@ -1,0 +1,125 @@
+package dev.ordo.session.block;
+
+import dev.ordo.session.context.SessionContext;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.system.ObjectNames;
+import dev.ordo.sql.type.DateOrder;
+import dev.ordo.sql.type.IntervalStyle;
+import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.ValueContext;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.Transaction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The context in which a session decodes parameters and encodes results. */
+public final class SessionValueContext implements ValueContext {
+    /** Numbers in parameters and COPY fields reserve no memory, so their size must be in proportion to the message. */
+    private static final int MAX_IMPLIED_DIGITS = 400;
+
+    private final SessionContext context;
+    private final TransactionBlock block;
+    private final boolean isForFile;
+
+    /** The value of {@code now()} for COPY data, which may span several transactions. */
+    private final long fileTimestamp;
+
+    SessionValueContext(SessionContext context, TransactionBlock block) {
+        this(context, block, false);
+    }
+
+    private SessionValueContext(SessionContext context, TransactionBlock block, boolean isForFile) {
+        this.context = context;
+        this.block = block;
+        this.isForFile = isForFile;
+        this.fileTimestamp = isForFile ? block.getTransaction().getTimestamp() : 0;
+    }
+
+    /** Returns the context for COPY data, which assumes no date order that the session has not set. */
+    public SessionValueContext createFileContext() {
+        return new SessionValueContext(context, block, true);
+    }
+
+    @Override
+    public DateOrder getDateOrder() {
+        return isForFile ? context.settings.getValues().getDateOrder() : context.getDateOrder();
+    }
+
+    @Override
+    public int getExtraFloatDigits() {
+        return context.settings.getValues().getExtraFloatDigits();
+    }
+
+    @Override
+    public IntervalStyle getIntervalStyle() {
+        return context.getIntervalStyle();
+    }
+
+    @Override
+    public SqlTimeZone getTimeZone() {
+        return context.getTimeZone();
+    }
+
+    @Override
+    public void reserveResult(long byteCount) {
+        ValueContext.super.reserveResult(byteCount);
+        context.memory.reserveValue(2 * byteCount);
+    }
+
+    @Override
+    public int getMaxImpliedDigits() {
+        return MAX_IMPLIED_DIGITS;
+    }
+
+    @Override
+    public long getTransactionTimestamp() {
+        return isForFile ? fileTimestamp : block.getTransaction().getTimestamp();
+    }
+
+    @Override
+    public long resolveObjectOid(SqlType type, String name) {
+        Transaction transaction = block.findWritingTransaction();
+        return transaction == null
+                ? getCommittedNames().resolveListedOid(type, name, _ -> false)
+                : lookUp(transaction, names -> names.resolveObjectOid(type, name));
+    }
+
+    @Override
+    public @Nullable String findObjectName(SqlType type, long oid) {
+        Transaction transaction = block.findWritingTransaction();
+        return transaction == null
+                ? getCommittedNames().findName(type, oid)
+                : this.<@Nullable String>lookUp(transaction, names -> names.findObjectName(type, oid));
+    }
+
+    /** Returns {@code type} with the enum labels of catalog, whatever it was prepared with. */
+    public static SqlType refreshLabels(SqlType type, Catalog catalog) {
+        if (type.scalarType().kind() != TypeKind.ENUM) {
+            return type;
+        }
+        SqlType current = catalog.findType(type.scalarType().oid());
+        if (current == null || current.kind() != TypeKind.ENUM) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_OBJECT, "type \"%s\" does not exist".formatted(type.displayName()));
+        }
+        return type.isArray() ? current.arrayType() : current;
+    }
+
+    private ObjectNames getCommittedNames() {
+        Catalog catalog = block.isReadingSnapshot() ? block.getCatalog() : context.engine.getCatalog();
+        return new ObjectNames(catalog, Catalog.expandSearchPath(context.getSearchPath(), context.getRoleName()));
+    }
+
+    /** It does not block in practice, because the transaction's statements have already loaded its catalog. */
+    private <T extends @Nullable Object> T lookUp(Transaction transaction, Function<ValueContext, T> lookup) {
+        return transaction.runOperation(
+                (keyspace, sqlContext) ->
+                        lookup.apply(context.engine.getSqlEngine().createValueContext(keyspace, sqlContext)),
+                false,
+                ReadMode.BLOCKING);
+    }
+}

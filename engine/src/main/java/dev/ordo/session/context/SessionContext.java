@@ -1,0 +1,343 @@
+package dev.ordo.session.context;
+
+import dev.ordo.engine.Engine;
+import dev.ordo.session.output.ResponseWriter;
+import dev.ordo.session.portal.SessionMemory;
+import dev.ordo.session.portal.SessionObjects;
+import dev.ordo.session.settings.SessionSettings;
+import dev.ordo.session.settings.Setting;
+import dev.ordo.session.settings.SettingValues;
+import dev.ordo.session.tracking.OutcomeListener;
+import dev.ordo.session.tracking.SlowStatementLog;
+import dev.ordo.session.tracking.StatementTracker;
+import dev.ordo.sql.catalog.AccessControl;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.ExportView;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.DateOrder;
+import dev.ordo.sql.type.IntervalStyle;
+import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.transaction.activity.SessionActivity;
+import dev.ordo.transaction.client.ClientContext;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A session's identity, settings, notices and interruptions. */
+public final class SessionContext implements ClientContext {
+    private static final String NO_ROLE = "none";
+
+    public final Engine engine;
+    public final ResponseWriter writer;
+    public final SessionSettings settings;
+    public final SessionObjects objects;
+
+    public final SessionActivity activity;
+    public final StatementTracker tracker;
+    public final SessionMemory memory;
+    public boolean isReplication;
+
+    private final String userName;
+    private final SessionRoles roles;
+
+    /** Set during {@link #runAsOwner}. */
+    private @Nullable String ownerName;
+
+    private SettingValues identityValues = SettingValues.DEFAULTS;
+    private String clientIdentity = "";
+
+    private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
+    private SettingValues lastReportedValues = SettingValues.DEFAULTS;
+    private boolean wasReady;
+
+    private volatile @Nullable SqlException cancellation;
+    private boolean hasDeadline;
+    private long deadlineNanos;
+
+    public SessionContext(
+            Engine engine,
+            ResponseWriter writer,
+            SessionActivity activity,
+            SlowStatementLog slowLog,
+            OutcomeListener outcomes) {
+        this.engine = engine;
+        this.writer = writer;
+        this.activity = activity;
+        this.userName = activity.identity.userName();
+        this.settings = new SessionSettings(userName);
+        this.tracker = new StatementTracker(activity, settings, engine.getStatementStatistics(), slowLog, outcomes);
+        this.memory = new SessionMemory(engine, activity);
+        this.objects = new SessionObjects(memory);
+        this.roles = new SessionRoles(engine.getCatalog().getRole(userName));
+    }
+
+    @Override
+    public String getUserName() {
+        return userName;
+    }
+
+    @Override
+    public String getRoleName() {
+        return ownerName != null ? ownerName : getSessionRoleName();
+    }
+
+    @Override
+    public String getEffectiveUserName() {
+        return ownerName != null ? ownerName : userName;
+    }
+
+    @Override
+    public <T extends @Nullable Object> T runAsOwner(String newOwnerName, Supplier<T> action) {
+        ownerName = newOwnerName;
+        try {
+            return action.get();
+        } finally {
+            ownerName = null;
+        }
+    }
+
+    private String getSessionRoleName() {
+        String roleName = settings.getValues().get(Setting.ROLE);
+        return roleName.equals(NO_ROLE) ? userName : roleName;
+    }
+
+    @Override
+    public void checkRole(Catalog catalog) {
+        roles.checkRole(catalog, getSessionRoleName());
+    }
+
+    @Override
+    public String getClientIdentity() {
+        SettingValues values = settings.getValues();
+        if (!values.equals(identityValues)) {
+            identityValues = values;
+            String clientId = values.get(Setting.CLIENT_ID);
+            String identity = clientId.isEmpty()
+                    ? String.join(
+                            "\0", userName, values.get(Setting.APPLICATION_NAME), activity.identity.clientAddress())
+                    : clientId;
+            clientIdentity = identity.equals(clientIdentity) ? clientIdentity : identity;
+        }
+        return clientIdentity;
+    }
+
+    @Override
+    public List<String> getSearchPath() {
+        return settings.getValues().getSearchPath();
+    }
+
+    @Override
+    public IntervalStyle getIntervalStyle() {
+        return settings.getValues().getIntervalStyle();
+    }
+
+    @Override
+    public DateOrder getDateOrder() {
+        return settings.getValues().getDateOrder() == DateOrder.DMY ? DateOrder.DMY : DateOrder.MDY;
+    }
+
+    @Override
+    public List<@Nullable Object[]> listPreparedStatements() {
+        return objects.listStatements();
+    }
+
+    @Override
+    public SqlTimeZone getTimeZone() {
+        return settings.getValues().getTimeZone();
+    }
+
+    @Override
+    public int getProcessId() {
+        return activity.identity.processId();
+    }
+
+    @Override
+    public void reportWait(SessionActivity.@Nullable WaitEvent event) {
+        activity.waitEvent = event;
+    }
+
+    @Override
+    public @Nullable String findSetting(String name) {
+        Setting setting = Setting.find(name);
+        return setting == null ? settings.findCustom(name) : getValue(setting);
+    }
+
+    public String getSetting(String name) {
+        String value = findSetting(name);
+        if (value == null) {
+            throw SessionSettings.createUnknownSettingError(name);
+        }
+        return value;
+    }
+
+    /** A site that is not ready reports itself as a read-only standby, which multi-host clients skip. */
+    public String getValue(Setting setting) {
+        return switch (setting) {
+            case SEQNO -> Long.toString(engine.getAppliedSeqno());
+            case DATE_STYLE -> "ISO, " + getDateOrder();
+            case IN_HOT_STANDBY -> formatBoolean(!engine.isReady());
+            case TRANSACTION_READ_ONLY -> formatBoolean(settings.isTransactionReadOnly() || !engine.isReady());
+            case IS_SUPERUSER -> {
+                Role role = engine.getCatalog().findRole(getSessionRoleName());
+                yield formatBoolean(role != null && role.isSuperuser());
+            }
+            default -> settings.getValues().get(setting);
+        };
+    }
+
+    @Override
+    public ExportView.@Nullable Client findExportClient() {
+        return isReplication ? ExportView.Client.SUBSCRIBER : settings.isDumping() ? ExportView.Client.PG_DUMP : null;
+    }
+
+    @Override
+    public Runnable saveSettings() {
+        SessionSettings.Checkpoint checkpoint = settings.createCheckpoint();
+        return () -> settings.restoreValues(checkpoint);
+    }
+
+    @Override
+    public Runnable saveSettingsForRetry() {
+        SessionSettings.Checkpoint checkpoint = settings.createCheckpoint();
+        return () -> settings.restore(checkpoint);
+    }
+
+    @Override
+    public String changeSetting(String name, @Nullable String value, boolean isLocal) {
+        set(name, value, isLocal);
+        return getSetting(name);
+    }
+
+    /** Sets a setting after checking the user's right to; a null {@code value} resets it. */
+    public void set(String name, @Nullable String value, boolean isLocal) {
+        Setting setting = Setting.find(name);
+        if (ownerName != null && (setting == Setting.ROLE || setting == Setting.SESSION_AUTHORIZATION)) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "cannot set parameter \"%s\" within security-definer function".formatted(setting.getDisplayName()));
+        }
+        if (setting == Setting.ROLE && value != null && !value.equals(NO_ROLE)) {
+            roles.authorizeRole(engine.getCatalog(), value);
+        }
+        checkPrivilege(name);
+        if (setting == Setting.SESSION_AUTHORIZATION) {
+            if (value != null && !value.equals(userName)) {
+                throw SqlException.unsupported("SET SESSION AUTHORIZATION to another user")
+                        .withHint("Use SET ROLE.");
+            }
+            settings.set(Setting.ROLE.getDisplayName(), NO_ROLE, isLocal);
+        }
+        settings.set(name, value, isLocal);
+    }
+
+    private void checkPrivilege(String settingName) {
+        if (Setting.find(settingName) == Setting.LOG_MIN_DURATION_STATEMENT) {
+            Catalog catalog = engine.getCatalog();
+            checkRole(catalog);
+            new AccessControl(catalog, catalog.getRole(getRoleName())).checkSuperuser("set " + settingName);
+        }
+    }
+
+    @Override
+    public void checkRoleSetting(String name, String value) {
+        checkPrivilege(name);
+        switch (Setting.find(name)) {
+            case REQUEST_ID, MIN_SEQNO, ROLE, SESSION_AUTHORIZATION, TRANSACTION_READ_ONLY ->
+                throw SqlException.unsupported("a role's default for " + name);
+            case null, default -> new SessionSettings(userName).set(name, value, false);
+        }
+    }
+
+    /** Writes ParameterStatus for each reported setting whose value the client does not know yet. */
+    public void reportChangedSettings() {
+        boolean isReady = engine.isReady();
+        if (settings.getValues().equals(lastReportedValues) && isReady == wasReady) {
+            return;
+        }
+        lastReportedValues = settings.getValues();
+        wasReady = isReady;
+        activity.applicationName = lastReportedValues.get(Setting.APPLICATION_NAME);
+        for (Setting setting : Setting.REPORTED) {
+            String value = setting == Setting.IN_HOT_STANDBY ? formatBoolean(!isReady) : getValue(setting);
+            if (!value.equals(reportedValues.put(setting, value))) {
+                writer.writeParameterStatus(setting.getDisplayName(), value);
+            }
+        }
+    }
+
+    @Override
+    public void sendNotice(String severity, SqlException notice) {
+        if (settings.getValues().allowsNotice(severity)) {
+            writer.writeNotice(severity, notice);
+        }
+    }
+
+    @Override
+    public void sendStaleWarning(SqlException warning) {
+        writer.writeNotice("WARNING", warning);
+    }
+
+    @Override
+    public long getLockTimeoutNanos() {
+        return settings.getValues().parseNanos(Setting.LOCK_TIMEOUT);
+    }
+
+    public void sendWarning(SqlState state, String message) {
+        sendNotice("WARNING", new SqlException(state, message));
+    }
+
+    /** Starts {@code statement_timeout}. */
+    public void beginStatement() {
+        long timeoutNanos = settings.getValues().getStatementTimeoutNanos();
+        hasDeadline = timeoutNanos > 0;
+        if (hasDeadline) {
+            deadlineNanos = System.nanoTime() + timeoutNanos;
+        }
+    }
+
+    /** Makes the deadline of the last statement apply again. */
+    public void resumeStatement() {
+        hasDeadline = settings.getValues().getStatementTimeoutNanos() > 0;
+    }
+
+    public void endStatement() {
+        hasDeadline = false;
+    }
+
+    /** Thread-safe. */
+    public void requestCancel(SqlException error) {
+        cancellation = error;
+    }
+
+    public void clearCancelRequest() {
+        if (cancellation != null) {
+            cancellation = null;
+        }
+    }
+
+    /** A termination unwinds the statement as 57014, which WHEN OTHERS does not catch. The client gets the real cause. */
+    public SqlException explainCancellation(SqlException error) {
+        SqlException cause = cancellation;
+        return cause != null && cause.state() != error.state() && error.state() == SqlState.QUERY_CANCELED
+                ? cause
+                : error;
+    }
+
+    @Override
+    public void checkInterrupted() {
+        if (cancellation != null) {
+            throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+        }
+        if (hasDeadline && System.nanoTime() - deadlineNanos > 0) {
+            throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+        }
+    }
+
+    private static String formatBoolean(boolean value) {
+        return value ? "on" : "off";
+    }
+}

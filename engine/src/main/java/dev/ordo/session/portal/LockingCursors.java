@@ -1,0 +1,77 @@
+package dev.ordo.session.portal;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.session.BoundQueries;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.LockingSources;
+import dev.ordo.sql.ast.Query;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.Transaction;
+import dev.ordo.transaction.record.QueryResult;
+import dev.ordo.transaction.statement.ReplayableCursor;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A cursor with a locking clause skips the rows that its transaction changes before they are fetched. */
+public final class LockingCursors {
+    private LockingCursors() {}
+
+    public static boolean hasLockingClause(PreparedSql statement) {
+        return statement.getStatement() instanceof Query query
+                && (query.locking().isEmpty() || query.body() instanceof Query.Select)
+                && (statement.readsLockingView() || new LockingSources(query).hasLockingClause())
+                && !BoundQueries.hasModification(query.with());
+    }
+
+    /** Starts the query of cursor. Its own locking clause adds the versions of the locked rows as a hidden last column. */
+    public static void openCursor(Portal cursor, Transaction transaction, ReadMode mode) {
+        PreparedSql query = requireNonNull(cursor.statement.sql());
+        PreparedSql declaration =
+                transaction.prepare("DECLARE portal CURSOR FOR " + query.getText(), query.getParameterTypes(), mode);
+        Query syntax = (Query) query.getStatement();
+        // A skipped row must not count toward a limit, and a function runs only when its row is fetched.
+        boolean isLazy = syntax.limit() != null
+                || syntax.offset() != null
+                || query.readsLockingView()
+                || new LockingSources(syntax).hasInnerLock();
+        ReplayableCursor replayable = cursor.replayableCursor;
+        Supplier<@Nullable QueryResult> execution =
+                () -> isLazy ? null : transaction.tryExecuteWithoutEffects(declaration, cursor.parameters, true, mode);
+        QueryResult eager =
+                replayable == null ? execution.get() : replayable.<@Nullable QueryResult>runWithoutReads(execution);
+        QueryResult result = eager != null
+                ? eager
+                : transaction.declareVolatileCursor(declaration, cursor.parameters, true, replayable, mode);
+        cursor.setResult(result);
+        if (!syntax.locking().isEmpty()) {
+            cursor.columns = result.getColumns().subList(0, result.getColumns().size() - 1);
+            // The plan of a lazy cursor compares the versions itself.
+            cursor.rowVersionCheck = eager != null ? transaction::hasRowVersions : _ -> true;
+        }
+        cursor.isStreaming = true;
+    }
+
+    /** Returns whether query has a locking clause, and may have rows left after maxRowCount. */
+    public static boolean mayExceedRowCount(PreparedSql query, long maxRowCount) {
+        return maxRowCount != Long.MAX_VALUE
+                && !query.isSingleRow()
+                && hasLockingClause(query)
+                && !(((Query) query.getStatement()).limit() instanceof Expression.IntegerLiteral(long limit)
+                        && limit <= maxRowCount);
+    }
+
+    /** Returns the next of rows whose versions pass rowVersionCheck, without them. */
+    static @Nullable Object @Nullable [] nextUnchangedRow(StatementResult rows, Predicate<Object> rowVersionCheck) {
+        for (@Nullable Object[] row = rows.nextRow(); row != null; row = rows.nextRow()) {
+            if (rowVersionCheck.test(requireNonNull(row[row.length - 1]))) {
+                return Arrays.copyOf(row, row.length - 1);
+            }
+        }
+        return null;
+    }
+}

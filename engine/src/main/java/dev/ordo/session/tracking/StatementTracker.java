@@ -1,0 +1,148 @@
+package dev.ordo.session.tracking;
+
+import dev.ordo.session.portal.PreparedStatement;
+import dev.ordo.session.settings.SessionSettings;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.transaction.activity.SessionActivity;
+import dev.ordo.transaction.activity.StatementStatistics;
+import dev.ordo.transaction.activity.StatementTexts;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reports one session's statements to {@code pg_stat_activity}, {@code pg_stat_statements} and the slow statement log. */
+public final class StatementTracker {
+    /** A transaction's outcome is counted for this many of its distinct statements. */
+    private static final int MAX_TRANSACTION_ENTRY_COUNT = 64;
+
+    public final TransactionMix transactionMix = new TransactionMix();
+
+    private final SessionActivity activity;
+    private final SessionSettings settings;
+    private final StatementStatistics statistics;
+    private final SlowStatementLog slowLog;
+    private final OutcomeListener outcomes;
+    private final List<StatementStatistics.Entry> transactionEntries = new ArrayList<>();
+
+    /** The transaction's last statement unless it is logged. An implicit commit counts toward its duration. */
+    private @Nullable String unloggedText;
+
+    private long commitStartNanos;
+
+    /** When the transaction's first statement of the current request began, or 0. */
+    private long requestStartNanos;
+
+    public StatementTracker(
+            SessionActivity activity,
+            SessionSettings settings,
+            StatementStatistics statistics,
+            SlowStatementLog slowLog,
+            OutcomeListener outcomes) {
+        this.outcomes = outcomes;
+        this.activity = activity;
+        this.settings = settings;
+        this.statistics = statistics;
+        this.slowLog = slowLog;
+    }
+
+    public StatementStatistics.Entry getEntry(PreparedSql sql) {
+        return statistics.getEntry(activity.identity.userOid(), sql);
+    }
+
+    public void beginStatement(PreparedStatement statement) {
+        long nowNanos = System.nanoTime();
+        activity.query = statement.sql() != null && StatementTexts.mayHoldPassword(statement.sql())
+                ? StatementTexts.normalize(statement.text())
+                : StatementTexts.truncate(statement.text());
+        activity.queryStartNanos = nowNanos;
+        if (requestStartNanos == 0) {
+            requestStartNanos = nowNanos;
+        }
+        activity.stateChangeNanos = nowNanos;
+        if (activity.transactionStartNanos == 0) {
+            activity.transactionStartNanos = nowNanos;
+            transactionEntries.clear();
+        }
+        unloggedText = null;
+    }
+
+    public void endStatement(PreparedStatement statement, long rowCount, boolean hasFailed) {
+        long durationNanos = recordEnd(statement.text());
+        if (statement.statistics() == null) {
+            return;
+        }
+        StatementStatistics.Entry entry = statistics.refreshEntry(statement.statistics());
+        entry.callCount.increment();
+        entry.rowCount.add(rowCount);
+        entry.executionNanos.add(durationNanos);
+        entry.maxExecutionNanos.accumulate(durationNanos);
+        if (hasFailed) {
+            entry.errorCount.increment();
+        }
+        if (transactionEntries.size() < MAX_TRANSACTION_ENTRY_COUNT && !transactionEntries.contains(entry)) {
+            transactionEntries.add(entry);
+        }
+    }
+
+    /** Starts the commit of a transaction that has written. */
+    public void beginCommit() {
+        commitStartNanos = System.nanoTime();
+    }
+
+    /** Does nothing without {@link #beginCommit}. */
+    public void endCommit(boolean isCommitted, boolean isReplayed) {
+        if (commitStartNanos == 0) {
+            return;
+        }
+        recordEnd(unloggedText);
+        outcomes.recordLatency(activity.stateChangeNanos - requestStartNanos);
+        if (isCommitted) {
+            outcomes.countCommit(isReplayed);
+        }
+        long durationNanos = activity.stateChangeNanos - commitStartNanos;
+        for (StatementStatistics.Entry entry : transactionEntries) {
+            entry.commitNanos.add(durationNanos);
+            if (isReplayed) {
+                entry.replayCount.increment();
+            }
+        }
+    }
+
+    /** A failed commit has ended its transaction by now, whose entries thus stay until the next one begins. */
+    public void countError(SqlException error) {
+        if (error.state() == SqlState.SERIALIZATION_FAILURE) {
+            outcomes.countAbort();
+            transactionEntries.forEach(entry -> entry.abortCount.increment());
+        }
+    }
+
+    public void endRequest(char transactionStatus) {
+        activity.transactionStatus = transactionStatus;
+        activity.isActive = false;
+        requestStartNanos = 0;
+    }
+
+    public void endTransaction() {
+        if (activity.transactionStartNanos != 0) {
+            transactionMix.recordTransaction(commitStartNanos != 0);
+        }
+        requestStartNanos = 0;
+        activity.transactionStartNanos = 0;
+        commitStartNanos = 0;
+        unloggedText = null;
+    }
+
+    /** Returns the time since the last statement began, and logs text if that is long. */
+    private long recordEnd(@Nullable String text) {
+        activity.stateChangeNanos = System.nanoTime();
+        long durationNanos = activity.stateChangeNanos - activity.queryStartNanos;
+        unloggedText = text;
+        if (text != null && durationNanos >= settings.getValues().getSlowStatementNanos()) {
+            slowLog.logStatement(activity.identity, text, durationNanos);
+            unloggedText = null;
+        }
+        return durationNanos;
+    }
+}

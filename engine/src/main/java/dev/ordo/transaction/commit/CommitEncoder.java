@@ -1,0 +1,237 @@
+package dev.ordo.transaction.commit;
+
+import com.google.common.collect.Comparators;
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.type.ValueContext;
+import dev.ordo.statemachine.BufferedResult;
+import dev.ordo.statemachine.CapturedValues;
+import dev.ordo.statemachine.EscrowCapture;
+import dev.ordo.statemachine.Invocation;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.Read;
+import dev.ordo.statemachine.StatementDefinition;
+import dev.ordo.statemachine.StatementDictionary;
+import dev.ordo.statemachine.Step;
+import dev.ordo.statemachine.TableWatches;
+import dev.ordo.statemachine.Write;
+import dev.ordo.transaction.PublishedWrites;
+import dev.ordo.transaction.record.CapturedStatement;
+import dev.ordo.transaction.record.RecordingTransaction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a recorded transaction into the steps or chunks of its messages. Thread-safe. */
+public final class CommitEncoder {
+    /** A statement enters the dictionary when this site has sent its text this often. */
+    private static final int DEFINE_USE_COUNT = 8;
+
+    private static final int MAX_COUNTED_DEFINITION_COUNT = 2048;
+
+    /** A statement with a larger text and parameters is certified but not replayed. */
+    private static final int MAX_INVOCATION_BYTES = 64 << 10;
+
+    /** The limit of all statements of a transaction together. */
+    private static final int MAX_TOTAL_INVOCATION_BYTES = 512 << 10;
+
+    /** Lease renewals wait behind a chunk, which takes a quarter of a second at 0.5 Mbit/s. */
+    static final int CHUNK_BYTES = 16 << 10;
+
+    private static final Comparator<Read> READ_ORDER = Comparator.<Read, byte[]>comparing(
+                    Read::key, Arrays::compareUnsigned)
+            .thenComparing(Read::kind)
+            .thenComparing((left, right) -> Arrays.compareUnsigned(left.end(), right.end()));
+
+    private final StatementDictionary dictionary;
+    private final Submitter submitter;
+    private final IntSupplier clusterVersion;
+    private final ConcurrentHashMap<StatementDefinition, Integer> inlineUseCounts = new ConcurrentHashMap<>();
+
+    CommitEncoder(StatementDictionary dictionary, Submitter submitter, IntSupplier clusterVersion) {
+        this.clusterVersion = clusterVersion;
+        this.dictionary = dictionary;
+        this.submitter = submitter;
+    }
+
+    /** Returns a step for each statement, with what replay needs. Without usesEscrow, replay must reproduce escrow values too. */
+    List<Step> createReplayableSteps(RecordingTransaction transaction, boolean usesEscrow) {
+        List<Read> reads = transaction.getReads();
+        List<RecordingTransaction.StepEnd> stepEnds = transaction.getSteps();
+        List<Step> steps = new ArrayList<>(stepEnds.size() + 1);
+        int readStart = 0;
+        int writeStart = 0;
+        int invocationBytes = 0;
+        for (RecordingTransaction.StepEnd end : stepEnds) {
+            boolean isReceived = steps.size() < transaction.getReceivedStepCount();
+            CapturedStatement captured = invocationBytes < MAX_TOTAL_INVOCATION_BYTES ? end.statement() : null;
+            Invocation invocation = captured == null
+                    ? null
+                    : createInvocation(
+                            captured,
+                            isReceived,
+                            end.hasUnrecordedReads(),
+                            usesEscrow
+                                    ? transaction.escrowReads.createCapture(steps.size(), captured.escrowRecorder())
+                                    : null);
+            if (invocation != null && invocation.getByteCount() > MAX_TOTAL_INVOCATION_BYTES) {
+                invocation = null;
+            }
+            invocationBytes += invocation == null ? 0 : invocation.getByteCount();
+            steps.add(new Step(
+                    invocation,
+                    dropRepeatedReads(reads.subList(readStart, end.readEnd())),
+                    transaction.getWrites(writeStart, end.writeEnd()),
+                    transaction.requestIdSteps.get(steps.size())
+                            && clusterVersion.getAsInt() >= ValueContext.CORRECTED_CLUSTER_VERSION));
+            readStart = end.readEnd();
+            writeStart = end.writeEnd();
+        }
+        return steps;
+    }
+
+    /** Returns the whole transaction as one step for plain certification, with its reads in key order. */
+    public static Step createPlainStep(RecordingTransaction transaction) {
+        List<Read> reads = transaction.listReadsExcept(transaction.memberScans.findExemptReads());
+        reads.removeIf(read -> read.kind() == Read.Kind.OWN_WRITE || read.kind() == Read.Kind.OWN_PRESENT);
+
+        reads.sort(READ_ORDER);
+        // A subscriber checks its unique indexes row by row, so it needs the writes in their original order.
+        boolean keepsWriteOrder = !transaction.hasStructuralWrites()
+                && !transaction
+                        .loadCommittedCatalog()
+                        .getObjects(Publication.class)
+                        .isEmpty();
+        return new Step(
+                null,
+                dropRepeatedReads(reads),
+                keepsWriteOrder ? transaction.getWrites(0, transaction.getWriteCount()) : listNetWrites(transaction));
+    }
+
+    /** Omits the deletions of storage that the transaction itself has allocated, of which no site has a row. */
+    private static List<Write> listNetWrites(RecordingTransaction transaction) {
+        List<Write> writes = new ArrayList<>(PublishedWrites.listWrites(transaction));
+        if (transaction.hasStructuralWrites()) {
+            int firstNewStorageId =
+                    transaction.loadCommittedCatalog().getVersion().nextStorageId();
+            writes.removeIf(
+                    write -> write.end() != null && TableWatches.getStorageId(write.key()) >= firstNewStorageId);
+        }
+        return writes;
+    }
+
+    /** Encodes reads and then writes as steps of bounded size. It empties both, so that the heap never holds a row twice. */
+    static List<byte[]> encodeChunks(Queue<Read> allReads, Queue<Write> allWrites) {
+        List<byte[]> chunks = new ArrayList<>();
+        addChunks(allReads, Read::getByteCount, reads -> new Step(null, reads, List.of()), chunks);
+        addChunks(allWrites, Write::getByteCount, writes -> new Step(null, List.of(), writes), chunks);
+        return chunks;
+    }
+
+    private static <T> void addChunks(
+            Queue<T> elements, ToIntFunction<T> sizer, Function<List<T>, Step> stepFactory, List<byte[]> chunks) {
+        while (!elements.isEmpty()) {
+            List<T> chunkElements = new ArrayList<>();
+            for (long byteCount = 0; byteCount < CHUNK_BYTES && !elements.isEmpty(); ) {
+                chunkElements.add(elements.remove());
+                byteCount += sizer.applyAsInt(chunkElements.getLast()) + 2L;
+            }
+            chunks.add(stepFactory.apply(chunkElements).encode());
+        }
+    }
+
+    /** Drops each read that equals an earlier one, unless it has the candidates for replay. */
+    private static List<Read> dropRepeatedReads(List<Read> reads) {
+        List<Read> distinct = new ArrayList<>(reads.size());
+        boolean isSorted = Comparators.isInOrder(reads, READ_ORDER);
+        Set<Read> earlierReads = new TreeSet<>(READ_ORDER);
+        for (Read read : reads) {
+            boolean isNew = isSorted
+                    ? distinct.isEmpty() || READ_ORDER.compare(distinct.getLast(), read) != 0
+                    : earlierReads.add(read);
+            if (isNew || read.candidateKeys() != null) {
+                distinct.add(read);
+            }
+        }
+        return distinct;
+    }
+
+    private @Nullable Invocation createInvocation(
+            CapturedStatement captured,
+            boolean isReceived,
+            boolean hasUnrecordedReads,
+            @Nullable EscrowCapture escrow) {
+        if (isReceived && captured.hasNotices()) {
+            return null; // The digest does not cover what the notices have shown.
+        }
+        PreparedSql statement = captured.statement();
+        StatementDefinition definition = captured.createDefinition();
+        if (definition.getByteCount() > MAX_INVOCATION_BYTES) {
+            return null;
+        }
+        byte[] parameters = Invocation.encodeParameters(statement, captured.parameters());
+        if (parameters.length > MAX_INVOCATION_BYTES) {
+            return null;
+        }
+        long definitionId = dictionary.findId(definition);
+        if (definitionId == 0) {
+            countInlineUse(definition);
+        }
+        BufferedResult result = captured.result().getBuffered();
+        return new Invocation(
+                definitionId,
+                definitionId == 0 ? definition : null,
+                parameters,
+                captured.capturedValues(),
+                isReceived
+                        ? Invocation.computeResultDigest(statement, result, escrow, clusterVersion.getAsInt())
+                        : null,
+                isReceived && !result.rows().isEmpty(),
+                hasUnrecordedReads,
+                escrow);
+    }
+
+    /** Returns the inputs that a condition without volatile functions can use, or null if they are too large. */
+    public static @Nullable Invocation createPredicateInvocation(CapturedStatement captured) {
+        long[] values = captured.capturedValues();
+        long[] stableValues = IntStream.range(0, values.length)
+                .filter(index -> values[index & ~1] == CapturedValues.STATEMENT_TIMESTAMP
+                        || values[index & ~1] == CapturedValues.SETTING)
+                .mapToLong(index -> values[index])
+                .toArray();
+        Invocation invocation = new Invocation(
+                0,
+                captured.createDefinition(),
+                Invocation.encodeParameters(captured.statement(), captured.parameters()),
+                stableValues,
+                null,
+                false,
+                false,
+                null);
+        return invocation.getByteCount() <= MAX_INVOCATION_BYTES ? invocation : null;
+    }
+
+    private void countInlineUse(StatementDefinition definition) {
+        if (definition.getByteCount() > StatementDictionary.MAX_DEFINITION_BYTES) {
+            return;
+        }
+        if (inlineUseCounts.size() >= MAX_COUNTED_DEFINITION_COUNT) {
+            inlineUseCounts.clear();
+        }
+        if (inlineUseCounts.merge(definition, 1, Integer::sum) == DEFINE_USE_COUNT) {
+            Futures.whenDone(submitter.submit(new Message.Define(definition)), _ -> inlineUseCounts.remove(definition));
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package dev.ordo.transaction.commit;
+
+import dev.ordo.engine.SiteServices;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.engine.KeyDescription;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.statemachine.BufferedResult;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.Outcome;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.activity.StatementTexts;
+import dev.ordo.transaction.record.CapturedStatement;
+import dev.ordo.transaction.record.RecordingTransaction;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Explains a transaction's conflict to its client: the statement, the column or the limit of replay, and the remedy. */
+public final class ConflictReport {
+    private static final String RETRY = "Retry the transaction.";
+
+    private final RecordingTransaction transaction;
+    private @Nullable IdentityHashMap<RecordingTransaction.StepEnd, String> textsByStep;
+    private boolean hasSavepoints;
+
+    public ConflictReport(RecordingTransaction transaction) {
+        this.transaction = transaction;
+    }
+
+    /** Notes the statement of the last step, which that step does not keep. */
+    public void addUnreplayableStatement(PreparedSql statement) {
+        if (!StatementTexts.mayHoldPassword(statement)) {
+            textsByStep = textsByStep != null ? textsByStep : new IdentityHashMap<>();
+            textsByStep.put(transaction.getSteps().getLast(), statement.getText());
+        }
+    }
+
+    public void recordSavepoint() {
+        hasSavepoints = true;
+    }
+
+    /** Returns the text of the statement at stepIndex or, if that is -1, of the first that read key. Null if unknown. */
+    @Nullable
+    String findStatementText(int stepIndex, byte[] key) {
+        RecordingTransaction.StepEnd step = findStep(stepIndex, key);
+        if (step != null && step.statement() != null) {
+            return step.statement().statement().getText();
+        }
+        return textsByStep == null ? null : textsByStep.get(step);
+    }
+
+    SqlException createError(SiteServices site, Message.Commit commit, Outcome.Conflict conflict, String roleName) {
+        SqlException cause = conflict.error();
+        // A client with a savepoint may expect to handle the violation inside the transaction, which a retry allows.
+        if (cause != null
+                && cause.state() == SqlState.UNIQUE_VIOLATION
+                && !hasSavepoints
+                && !hasReadEscrowColumn(commit)) {
+            return cause;
+        }
+        KeyDescription key = site.describeKey(conflict.key());
+        StringBuilder detail = new StringBuilder("The transaction is aborted because " + conflict.reason());
+        boolean isUnreplayable = conflict.reason().equals(Outcome.Conflict.NOT_REPLAYABLE);
+        detail.append(isUnreplayable ? ": " + transaction.describeReplayObstacle(conflict.key()) : "");
+        detail.append(cause == null ? "." : ": " + cause.getMessage() + ".");
+        String hint = RETRY;
+        RecordingTransaction.StepEnd step = findStep(conflict.stepIndex(), conflict.key());
+        if (isUnreplayable) {
+            hint += transaction.isReplayable()
+                    ? " If it keeps failing, access the contended rows in a statement that can be replayed."
+                    : " If it keeps failing, split it into smaller transactions.";
+        } else if (conflict.result() != null && step != null && step.statement() != null) {
+            ResultColumn column = findChangedColumn(step.statement(), conflict.result());
+            detail.append(
+                    column == null
+                            ? " Its row count has changed."
+                            : " Its column \"" + column.name() + "\" has changed.");
+            hint += column == null
+                    ? ""
+                    : suggestRemedy(site.readLatest(ReadMode.BLOCKING, site.catalogStore::load), column);
+        }
+        String text = findStatementText(conflict.stepIndex(), conflict.key());
+        if (text != null) {
+            detail.append(" Statement: ").append(StatementTexts.normalize(text));
+        }
+        return new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access due to a concurrent update of " + key.tableName()
+                                + (site.canSeeKey(roleName, key) ? " at " + key.keyText() : ""))
+                .withDetail(detail.toString())
+                .withHint(hint)
+                .withTable(key.tableName());
+    }
+
+    private static boolean hasReadEscrowColumn(Message.Commit commit) {
+        return commit.steps().stream()
+                .anyMatch(step -> step.invocation() != null && step.invocation().returnsEscrowColumn());
+    }
+
+    /** Without a stepIndex, it prefers a reader of key that cannot be replayed. */
+    private RecordingTransaction.@Nullable StepEnd findStep(int stepIndex, byte[] key) {
+        if (stepIndex >= 0) {
+            return transaction.getSteps().get(stepIndex);
+        }
+        RecordingTransaction.StepEnd found = null;
+        int readIndex = 0;
+        for (RecordingTransaction.StepEnd step : transaction.getSteps()) {
+            if ((found == null || (found.statement() != null && step.statement() == null))
+                    && transaction.hasRead(readIndex, step.readEnd(), key)) {
+                found = step;
+            }
+            readIndex = step.readEnd();
+        }
+        return found;
+    }
+
+    /** Returns null if the row counts differ. */
+    private @Nullable ResultColumn findChangedColumn(CapturedStatement captured, BufferedResult replayed) {
+        List<@Nullable Object[]> rows = captured.result().getBuffered().rows();
+        List<ResultColumn> columns = captured.statement().getColumns();
+        for (int rowIndex = 0; rows.size() == replayed.rows().size() && rowIndex < rows.size(); rowIndex++) {
+            for (int index = 0; index < columns.size(); index++) {
+                if (!Objects.deepEquals(
+                                rows.get(rowIndex)[index], replayed.rows().get(rowIndex)[index])
+                        && !transaction.escrowReads.hasRead(columns.get(index))) {
+                    return columns.get(index);
+                }
+            }
+        }
+        return null;
+    }
+
+    private static String suggestRemedy(Catalog catalog, ResultColumn changed) {
+        String remedy = " To avoid the conflict, do not fetch \"%s\" before the commit".formatted(changed.name());
+        TypeKind kind = changed.type().kind();
+        if ((kind == TypeKind.INTEGER || kind == TypeKind.NUMERIC)
+                && catalog.findObject(changed.tableOid()) instanceof Table table
+                && table.indexes().stream()
+                        .noneMatch(index ->
+                                index.isConstraint() && index.getColumnIds().contains(changed.columnId()))) {
+            for (Column column : table.columns()) {
+                if (column.id() == changed.columnId() && column.escrow() == null) {
+                    return remedy
+                            + ". Or, if it is a counter with a CHECK constraint: ALTER TABLE %s ALTER COLUMN %s SET (escrow = true)."
+                                    .formatted(Identifiers.quote(table.name()), Identifiers.quote(column.name()));
+                }
+            }
+        }
+        return remedy + ".";
+    }
+}

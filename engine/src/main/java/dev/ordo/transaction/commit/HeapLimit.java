@@ -1,0 +1,208 @@
+package dev.ordo.transaction.commit;
+
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.engine.SiteServices;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.ValueContext;
+import dev.ordo.statemachine.CapturedTables;
+import dev.ordo.statemachine.HeapSizeTable;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.SlotTable;
+import dev.ordo.statemachine.Write;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.record.RecordingTransaction;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps each transaction small enough for the site with the smallest heap, which holds all of its writes at once. */
+public final class HeapLimit {
+    private static final int HEAP_DIVISOR = 3;
+    private static final int SHARED_ENTRY_HEAP_DIVISOR = 8;
+    private static final int CATALOG_HEAP_DIVISOR = 6;
+
+    /** Lets an administrator change roles and privileges in a full catalog. */
+    private static final long MAX_ADMINISTRATIVE_GROWTH_BYTES = 2 << 10;
+
+    /** The commits that a site has in flight can share one entry, which is applied in one step. */
+    private static final int IN_FLIGHT_HEAP_DIVISOR = 2;
+
+    private static final long MIN_SPARE_BYTES = 80 << 20;
+
+    private static final long MAX_UNCHECKED_STREAM_BYTES = 32 << 10;
+
+    private final SiteServices site;
+    private boolean isDeclared;
+    private volatile long maxSharedEntryBytes;
+    private volatile @Nullable CapturedTables cachedTables;
+    private final AtomicLong inFlightByteCount = new AtomicLong();
+
+    /** The transactions in flight whose chunks are all sent, and whose commits may therefore share an entry. */
+    private final Map<RecordingTransaction, Long> submittedBytesByTransaction = new ConcurrentHashMap<>();
+
+    public HeapLimit(SiteServices site) {
+        this.site = site;
+    }
+
+    /** Declares this site's heap, once in each run. It runs on the scheduler. */
+    public void tick() {
+        if (!isDeclared
+                && site.lease.isCurrent()
+                && site.stateMachine.getClusterVersion() >= Message.DeclareHeap.MIN_CLUSTER_VERSION) {
+            isDeclared = true;
+            Futures.whenDone(
+                    site.submitter.submit(
+                            new Message.DeclareHeap(Runtime.getRuntime().maxMemory())),
+                    delivery -> isDeclared = delivery instanceof Submitter.Applied);
+        }
+    }
+
+    /**
+     * Raises 54000 if transaction is too large, and 53200 if it is too large beside the other commits in flight.
+     * Otherwise it counts as in flight until {@link #releaseCommit}. It may read the disk.
+     */
+    void checkTransactionSize(RecordingTransaction transaction, String roleName) {
+        releaseCommit(transaction);
+        Catalog oldCatalog = transaction.loadCommittedCatalog();
+        Catalog newCatalog = transaction.hasStructuralWrites() ? site.catalogStore.load(transaction) : oldCatalog;
+        long streamByteCount = estimateStreamBytes(transaction, oldCatalog, newCatalog);
+        if (!transaction.isLarge()
+                && !transaction.hasStructuralWrites()
+                && streamByteCount <= MAX_UNCHECKED_STREAM_BYTES) {
+            return;
+        }
+        HeapSizeTable.Heap heap;
+        try (Snapshot state = site.store.acquireSnapshot()) {
+            heap = HeapSizeTable.findSmallestHeap(state);
+        }
+        Role role = oldCatalog.findRole(roleName);
+        long uncheckedBytes = role != null && role.isSuperuser() ? MAX_ADMINISTRATIVE_GROWTH_BYTES : 0;
+        if (newCatalog.estimateHeapBytes() > oldCatalog.estimateHeapBytes() + uncheckedBytes) {
+            throwIfPresent(heap.findRefusal(
+                    "catalogBytes", newCatalog.estimateHeapBytes(), CATALOG_HEAP_DIVISOR, "Drop unused objects"));
+        }
+        SqlException refusal =
+                transaction.hasStructuralWrites() ? getTables(newCatalog).findDefinitionRefusal(heap) : null;
+        // Only from that version is a slot's creation checked again at its position, which may follow this commit.
+        if (refusal != null
+                && site.stateMachine.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION
+                && new CapturedTables(oldCatalog).findDefinitionRefusal(heap) == null) {
+            throw refusal;
+        }
+        if (refusal == null) {
+            refusal = tryAdmitCommit(transaction, streamByteCount, heap);
+        }
+        if (refusal != null && site.stateMachine.getCapturedTables() == null && requireNoSlot(transaction)) {
+            refusal = tryAdmitCommit(transaction, 0, heap);
+        }
+        throwIfPresent(refusal);
+    }
+
+    /** Returns false if a slot retains changes in transaction's snapshot. Otherwise a new slot now conflicts with it. */
+    public static boolean requireNoSlot(RecordingTransaction transaction) {
+        transaction.setReadMode(ReadMode.BLOCKING);
+        boolean hasSlot = SlotTable.hasRetainingSlot(transaction);
+        transaction.endStep(null, "it cannot commit beside a replication slot");
+        return !hasSlot;
+    }
+
+    /** Returns false while the commit of transaction and the submitted ones are too large to share an entry. It runs on the scheduler. */
+    boolean tryBeginSubmission(RecordingTransaction transaction) {
+        long submittedBytes = submittedBytesByTransaction.values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        if (submittedBytes > 0 && submittedBytes + transaction.inFlightByteCount > maxSharedEntryBytes) {
+            return false;
+        }
+        if (transaction.inFlightByteCount != 0) {
+            submittedBytesByTransaction.put(transaction, transaction.inFlightByteCount);
+        }
+        return true;
+    }
+
+    public void releaseCommit(RecordingTransaction transaction) {
+        if (transaction.inFlightByteCount != 0) {
+            inFlightByteCount.addAndGet(-transaction.inFlightByteCount);
+            transaction.inFlightByteCount = 0;
+            submittedBytesByTransaction.remove(transaction);
+        }
+    }
+
+    /** Counts transaction as in flight and returns null, or returns why it does not fit into heap. */
+    private @Nullable SqlException tryAdmitCommit(
+            RecordingTransaction transaction, long streamByteCount, HeapSizeTable.Heap heap) {
+        long byteCount = streamByteCount
+                + transaction.getWriteByteCount()
+                + transaction.getWriteCount() * HeapSizeTable.KEY_OVERHEAD_BYTES;
+        SqlException refusal = heap.findRefusal("writeSetBytes", byteCount, HEAP_DIVISOR, "Split the transaction");
+        if (refusal == null) {
+            refusal = findPeakRefusal(
+                    byteCount + transaction.estimatePaddingBytes(heap.byteCount()), transaction.getWriteCount(), heap);
+        }
+        if (refusal != null) {
+            return refusal;
+        }
+        transaction.inFlightByteCount = byteCount;
+        maxSharedEntryBytes = heap.byteCount() / SHARED_ENTRY_HEAP_DIVISOR;
+        long limitBytes = heap.byteCount() / IN_FLIGHT_HEAP_DIVISOR;
+        if (inFlightByteCount.addAndGet(byteCount) <= limitBytes) {
+            return null;
+        }
+        releaseCommit(transaction);
+        return new SqlException(
+                        SqlState.OUT_OF_MEMORY,
+                        "out of memory: the commits in flight exceed limitBytes=%d, half of the heap of site %d"
+                                .formatted(limitBytes, heap.siteId()))
+                .withHint("Retry the transaction, and run fewer large ones at once.");
+    }
+
+    /** Returns 54000 if the keyCount keys of a write set of byteCount would leave too little of a small heap. Otherwise null. */
+    private static @Nullable SqlException findPeakRefusal(long byteCount, int keyCount, HeapSizeTable.Heap heap) {
+        long peakBytes = byteCount + keyCount * HeapSizeTable.PEAK_KEY_OVERHEAD_BYTES;
+        long maxPeakBytes = Math.max(heap.byteCount() / 2, heap.byteCount() / 4 * 3 - MIN_SPARE_BYTES);
+        return peakBytes <= maxPeakBytes
+                ? null
+                : new SqlException(
+                                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                                "transaction aborted: keyCount=%d needs peakBytes=%d, but the heap of site %d allows maxPeakBytes=%d"
+                                        .formatted(keyCount, peakBytes, heap.siteId(), maxPeakBytes))
+                        .withHint("Split the transaction, or raise memory.budget at that site.");
+    }
+
+    /** Returns what transaction adds to the change stream, if a slot exists at its position in the order. */
+    private long estimateStreamBytes(RecordingTransaction transaction, Catalog oldCatalog, Catalog newCatalog) {
+        CapturedTables oldTables = getTables(oldCatalog);
+        CapturedTables newTables = getTables(newCatalog);
+        long byteCount = transaction.hasStructuralWrites() ? newTables.estimateRedefinitionBytes(oldTables) : 0;
+        for (Write write : transaction.droppedTableWrites) {
+            byteCount += oldTables.estimateBytes(write, transaction.getSnapshot());
+        }
+        if (!newTables.isEmpty()) {
+            for (Write write : transaction.getWrites(0, transaction.getWriteCount())) {
+                byteCount += newTables.estimateBytes(write, transaction.getSnapshot());
+            }
+        }
+        return byteCount;
+    }
+
+    private CapturedTables getTables(Catalog catalog) {
+        CapturedTables tables = cachedTables;
+        if (tables == null || !tables.isForCatalog(catalog)) {
+            tables = new CapturedTables(catalog);
+            cachedTables = tables;
+        }
+        return tables;
+    }
+
+    private static void throwIfPresent(@Nullable SqlException error) {
+        if (error != null) {
+            throw error;
+        }
+    }
+}

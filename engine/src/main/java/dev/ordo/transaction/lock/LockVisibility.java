@@ -1,0 +1,126 @@
+package dev.ordo.transaction.lock;
+
+import dev.ordo.engine.SiteServices;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.Read;
+import dev.ordo.statemachine.Step;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.readset.NamedObjects;
+import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.retry.StatementAbort;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/**
+ * Shows a transaction the writes of the previous holders of its advisory locks. Its snapshot moves past them if its results
+ * so far allow it. Until then, each read is compared with the state at the grant, and a difference aborts the statement.
+ */
+public final class LockVisibility {
+    public final NamedObjects namedObjects = new NamedObjects();
+
+    private final SiteServices site;
+
+    /** Whether the transaction has waited for a lock since its snapshot. */
+    private boolean hasWaited;
+
+    private boolean isCatchUpDue;
+    private boolean isCatchUpRequired;
+
+    public LockVisibility(SiteServices site) {
+        this.site = site;
+    }
+
+    /** Returns whether transaction has waited for a lock, and does not see its predecessor's writes. */
+    public boolean missesPredecessor(RecordingTransaction transaction) {
+        return hasWaited && transaction.getGrantSnapshot() != null;
+    }
+
+    /**
+     * Runs inside the statement that took lock.
+     *
+     * @param dependsOnCatalog whether that statement may use objects of the given catalog
+     */
+    public void handleGrant(
+            RecordingTransaction transaction,
+            AdvisoryLocks.Lock lock,
+            boolean isAfterWait,
+            Predicate<Catalog> dependsOnCatalog) {
+        hasWaited = isAfterWait || missesPredecessor(transaction);
+        long visibleSeqno = Objects.requireNonNullElse(transaction.getGrantSnapshot(), transaction.getSnapshot())
+                .getSeqno();
+        if (transaction.tryMoveSnapshot(ReadMode.BLOCKING)
+                || (!isAfterWait
+                        && site.stateMachine.getLocks().getReleaseSeqno(lock.id(), lock.isShared()) <= visibleSeqno)) {
+            return;
+        }
+        Snapshot latest = site.store.acquireSnapshot();
+        transaction.setGrantSnapshot(latest);
+        isCatchUpDue = true;
+        if (!Read.isCatalogUnchanged(latest, transaction.getSnapshotSeqno(), ReadMode.BLOCKING)) {
+            requireCatchUp();
+            if (dependsOnCatalog.test(transaction.loadCommittedCatalog()) || transaction.hasStructuralWrites()) {
+                throw StatementAbort.forOutdatedSnapshot();
+            }
+        }
+    }
+
+    /** Makes the next {@link #catchUp} fail unless the snapshot moves. */
+    public void requireCatchUp() {
+        isCatchUpDue = true;
+        isCatchUpRequired = true;
+    }
+
+    /**
+     * Runs between statements. Throws 40001 if the transaction must see past a lock, and cannot.
+     *
+     * @param reexecution tries to replace transaction by one on the latest snapshot
+     */
+    public void catchUp(RecordingTransaction transaction, ReadMode mode, BooleanSupplier reexecution) {
+        if (isCatchUpDue && transaction.getGrantSnapshot() != null) {
+            if (mode == ReadMode.NON_BLOCKING) {
+                throw WouldBlockException.INSTANCE;
+            }
+            isCatchUpRequired |= hasWaited;
+            if (!tryMoveSnapshot(transaction) && isCatchUpRequired && !reexecution.getAsBoolean()) {
+                throw StatementAbort.forOutdatedSnapshot().error;
+            }
+        }
+        isCatchUpDue = false;
+        isCatchUpRequired = false;
+    }
+
+    /** No plan is running, so a change of objects that the transaction has not used is no obstacle. */
+    private boolean tryMoveSnapshot(RecordingTransaction transaction) {
+        if (transaction.tryMoveSnapshot(ReadMode.BLOCKING)) {
+            return true;
+        }
+        if (!transaction.canMoveSnapshot()
+                || transaction.hasStreamingResults()
+                || transaction.catalogReads.dependsOnAllObjects()) {
+            return false;
+        }
+        Step whole = new Step(null, transaction.getReads(), transaction.getWrites(0, transaction.getWriteCount()));
+        // A write also depends on objects that name its table, such as foreign keys.
+        List<Read> reads = whole.writes().isEmpty()
+                ? whole.reads().stream()
+                        .filter(read -> !CatalogKeys.isVersionKey(read.key()))
+                        .toList()
+                : transaction
+                        .catalogReads
+                        .narrowSteps(List.of(whole))
+                        .getFirst()
+                        .reads();
+        return transaction.tryMoveSnapshot(
+                reads,
+                latest -> namedObjects.areUnchanged(
+                        transaction.loadCommittedCatalog(),
+                        site.catalogStore.load(new BufferedTransaction(latest, ReadMode.BLOCKING))),
+                ReadMode.BLOCKING);
+    }
+}

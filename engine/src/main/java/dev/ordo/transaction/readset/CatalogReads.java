@@ -1,0 +1,116 @@
+package dev.ordo.transaction.readset;
+
+import dev.ordo.engine.SiteServices;
+import dev.ordo.sql.catalog.CatalogDependencies;
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.statemachine.FormerRoleNames;
+import dev.ordo.statemachine.Read;
+import dev.ordo.statemachine.Step;
+import dev.ordo.statemachine.TableWatches;
+import dev.ordo.statemachine.Write;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.record.RecordingTransaction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** What a transaction has used of the catalog. With it, a step that cannot be replayed survives unrelated DDL. */
+public final class CatalogReads {
+    private static final int MIN_CLUSTER_VERSION = 3;
+
+    private final SiteServices site;
+    private final RecordingTransaction transaction;
+
+    /** The sequences, tables and row types that it has used. It may have read no key of them. */
+    private final Set<Integer> objectOids = new TreeSet<>();
+
+    private boolean dependsOnAllObjects;
+    private boolean isNarrowed;
+
+    public CatalogReads(SiteServices site, RecordingTransaction transaction) {
+        this.site = site;
+        this.transaction = transaction;
+    }
+
+    public void addSequence(int sequenceOid) {
+        objectOids.add(sequenceOid);
+    }
+
+    public void addRowTypes(List<Integer> relationOids) {
+        objectOids.addAll(relationOids);
+    }
+
+    public void addAllObjects() {
+        dependsOnAllObjects = true;
+    }
+
+    public boolean dependsOnAllObjects() {
+        return dependsOnAllObjects;
+    }
+
+    /** Returns whether the last {@link #narrowSteps} has replaced read. */
+    boolean isReplaced(Read read) {
+        return isNarrowed && CatalogKeys.isVersionKey(read.key());
+    }
+
+    /** Completes the writes of a transaction that has changed the catalog. */
+    public void invalidateDependents() {
+        transaction.setReadMode(ReadMode.BLOCKING);
+        transaction.setWriteForbidden(false);
+        FormerRoleNames.recordChanges(
+                transaction.loadCommittedCatalog(), site.catalogStore.load(transaction), transaction);
+        CatalogDependencies.invalidateDependents(
+                transaction.loadCommittedCatalog(),
+                site.catalogStore.load(transaction),
+                transaction.getNetWrites().stream().map(Write::key).toList(),
+                transaction);
+    }
+
+    /** Returns steps, in which those that cannot be replayed read the used objects instead of the catalog's version. */
+    public List<Step> narrowSteps(List<Step> steps) {
+        isNarrowed = false;
+        if (dependsOnAllObjects
+                || transaction.hasStructuralWrites()
+                || site.stateMachine.getClusterVersion() < MIN_CLUSTER_VERSION
+                || steps.stream().allMatch(step -> step.invocation() != null)) {
+            return steps;
+        }
+        Set<Integer> storageIds = new HashSet<>();
+        for (Step step : steps) {
+            if (step.invocation() == null) {
+                step.reads().forEach(read -> storageIds.add(TableWatches.getStorageId(read.key())));
+                step.writes().forEach(write -> storageIds.add(TableWatches.getStorageId(write.key())));
+            }
+        }
+        storageIds.remove(-1);
+        List<byte[]> keys = CatalogDependencies.listKeys(transaction.loadCommittedCatalog(), storageIds, objectOids);
+        if (keys == null) {
+            return steps;
+        }
+        List<Read> objectReads = new ArrayList<>();
+        for (byte[] key : keys) {
+            boolean isPresent = transaction.getSnapshot().get(key, ReadMode.BLOCKING) != null;
+            objectReads.add(Read.ofKey(isPresent ? Read.Kind.VALUE : Read.Kind.ABSENT, key));
+        }
+        objectReads.sort(Comparator.comparing(Read::key, Arrays::compareUnsigned));
+        isNarrowed = true;
+        List<Step> narrowed = new ArrayList<>();
+        for (Step step : steps) {
+            if (step.invocation() != null) {
+                narrowed.add(step);
+                continue;
+            }
+            List<Read> reads = new ArrayList<>(objectReads);
+            objectReads.clear();
+            step.reads().stream()
+                    .filter(read -> !CatalogKeys.isVersionKey(read.key()))
+                    .forEach(reads::add);
+            narrowed.add(new Step(null, reads, step.writes(), step.usesRequestId()));
+        }
+        return narrowed;
+    }
+}

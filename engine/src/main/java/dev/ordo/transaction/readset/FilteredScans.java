@@ -1,0 +1,246 @@
+package dev.ordo.transaction.readset;
+
+import dev.ordo.engine.SiteServices;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.RowFilter;
+import dev.ordo.statemachine.Invocation;
+import dev.ordo.statemachine.PredicatePlanning;
+import dev.ordo.statemachine.PredicateRead;
+import dev.ordo.statemachine.PredicateValidator;
+import dev.ordo.statemachine.Read;
+import dev.ordo.statemachine.Replayer;
+import dev.ordo.statemachine.TableWatches;
+import dev.ordo.transaction.commit.CommitEncoder;
+import dev.ordo.transaction.record.CapturedStatement;
+import dev.ordo.transaction.record.RecordingTransaction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps changes of the rows that a transaction's filtered scans have rejected from aborting it. Replay gets the matched keys
+ * as its candidates. A scan that replay cannot repeat becomes a {@link PredicateRead}.
+ */
+public final class FilteredScans {
+    private static final int MAX_SCAN_COUNT = 16;
+
+    /** A smaller scan rarely conflicts, so only a migration has its table watched for it. */
+    private static final int MIN_ROW_COUNT = 1000;
+
+    /** During a longer scan, more rows may change than replay can read. */
+    private static final int MAX_REPLAYED_ROW_COUNT = 500_000;
+
+    /** So many exact matches would make a transaction too large for replay. */
+    private static final int MAX_SINGLE_KEY_COUNT = 20_000;
+
+    /** A completed scan. readIndexes locates its range, and the rows that it read through an index, in the transaction's reads. */
+    private record Scan(Read range, int storageId, boolean isSecondary, Object definition, BitSet readIndexes) {}
+
+    private record ScanStep(Scan scan, int stepIndex, CapturedStatement statement) {}
+
+    private final SiteServices site;
+    private final RecordingTransaction transaction;
+    private final List<ScanStep> scanSteps = new ArrayList<>();
+    private final List<Scan> predicateScans = new ArrayList<>();
+    private @Nullable Scan currentScan;
+    private int matchedKeyCount;
+    private long statementCount;
+
+    public FilteredScans(SiteServices site, RecordingTransaction transaction) {
+        this.site = site;
+        this.transaction = transaction;
+    }
+
+    public void beginStatement() {
+        currentScan = null;
+        statementCount++;
+    }
+
+    public KeyValueCursor recordScan(KeyValueCursor entries, RowFilter filter) {
+        return new RecordingCursor(entries, filter);
+    }
+
+    /** Keeps the scan of statement, which has completed and is about to become a step, if the commit may need it. */
+    public void endStatement(PreparedSql statement, Supplier<CapturedStatement> inputs) {
+        Scan scan = currentScan;
+        if (scan != null
+                && (scan.range().rowCount() >= MIN_ROW_COUNT
+                        || transaction.hasStructuralWrites()
+                        || !statement.isReadOnly())
+                && scanSteps.size() < MAX_SCAN_COUNT
+                && SqlEngine.findDml(statement) != null) {
+            scanSteps.add(new ScanStep(scan, transaction.getStepCount(), inputs.get()));
+        }
+    }
+
+    public void rollbackToStep(int stepCount) {
+        scanSteps.removeIf(step -> step.stepIndex() >= stepCount);
+    }
+
+    /** Returns the ids of the tables whose change logs the predicate reads rely on. */
+    List<Integer> listStorageIds() {
+        return scanSteps.isEmpty()
+                ? List.of()
+                : scanSteps.stream()
+                        .filter(this::needsPredicate)
+                        .map(step -> step.scan().storageId())
+                        .toList();
+    }
+
+    private boolean needsPredicate(ScanStep step) {
+        long rowCount = step.scan().range().rowCount();
+        if (!transaction.isRecording() || (rowCount < MIN_ROW_COUNT && !transaction.hasStructuralWrites())) {
+            return false;
+        }
+        if (!transaction.isReplayable()) {
+            return true;
+        }
+        // The replay of an earlier step could write a row that satisfies the condition.
+        return (transaction.getSteps().get(step.stepIndex()).statement() == null
+                        || rowCount
+                                > (step.scan().isSecondary()
+                                        ? RangeValidation.MAX_SCANNED_ROW_COUNT
+                                        : MAX_REPLAYED_ROW_COUNT))
+                && transaction.getSteps().subList(0, step.stepIndex()).stream()
+                        .allMatch(earlier -> earlier.statement() == null
+                                || earlier.statement().statement().isReadOnly());
+    }
+
+    /** Replaces the reads of each scan whose matches are unchanged by those matches. It scans each range twice. */
+    public List<PredicateRead> createPredicateReads(long transactionTimestamp) {
+        if (scanSteps.isEmpty()) {
+            return List.of();
+        }
+        List<PredicateRead> predicates = new ArrayList<>();
+
+        List<ScanStep> selected =
+                scanSteps.stream().filter(this::needsPredicate).toList();
+        scanSteps.clear();
+        PredicatePlanning planning = transaction.memberScans.planMembers(transactionTimestamp);
+        for (ScanStep step : selected) {
+            Invocation invocation = CommitEncoder.createPredicateInvocation(step.statement());
+            PredicateValidator.Result result = invocation == null
+                    ? null
+                    : new PredicateValidator(
+                                    site.sqlEngine,
+                                    site.store,
+                                    transaction.getSnapshot(),
+                                    invocation,
+                                    transactionTimestamp,
+                                    site.stateMachine.getClusterVersion())
+                            .validateScan(
+                                    step.scan().range(),
+                                    step.scan().definition(),
+                                    transaction.isReplayable() ? MIN_ROW_COUNT : MAX_SINGLE_KEY_COUNT);
+            if (result != null && planning.tryPlanPredicate(result.predicate())) {
+                transaction.replaceReads(step.stepIndex(), step.scan().readIndexes(), result.matchedRanges());
+                predicates.add(result.predicate());
+                predicateScans.add(step.scan());
+            }
+        }
+        return predicates;
+    }
+
+    /** Returns whether read is of the kind that a predicate read has replaced, by its keys alone. */
+    boolean isReplaced(Read read) {
+        return predicateScans.stream()
+                .anyMatch(scan -> read.end() == null
+                        ? scan.isSecondary() && TableWatches.getStorageId(read.key()) == scan.storageId()
+                        : Arrays.equals(read.key(), scan.range().key())
+                                && Arrays.equals(read.end(), scan.range().end()));
+    }
+
+    private final class RecordingCursor implements KeyValueCursor {
+        private final KeyValueCursor entries;
+        private final RowFilter filter;
+        private final List<byte[]> matchedKeys = new ArrayList<>();
+        private final BitSet readIndexes = new BitSet();
+        private long matchCount;
+
+        /** The row of the current index entry, and the index that its read is expected at. */
+        private byte @Nullable [] rowKey;
+
+        private int rowReadIndex;
+
+        /** The cursor of a streaming result may outlive its statement. */
+        private final long statementNumber = statementCount;
+
+        RecordingCursor(KeyValueCursor entries, RowFilter filter) {
+            this.entries = entries;
+            this.filter = filter;
+        }
+
+        @Override
+        public boolean next() {
+            addRowRead();
+            if (entries.next()) {
+                if (filter.isSecondary() && transaction.isRecording()) {
+                    rowKey = filter.decodeRowKey(entries.getKey(), entries.getValue());
+                    rowReadIndex = transaction.getReads().size();
+                }
+                return true;
+            }
+            entries.close();
+            if (statementNumber == statementCount
+                    && transaction.isRecording()
+                    && transaction.getReads().getLast().rowCount() > matchCount) {
+                completeScan(transaction.getReads());
+            }
+            return false;
+        }
+
+        private void addRowRead() {
+            if (rowKey != null
+                    && transaction.isRecording()
+                    && rowReadIndex < transaction.getReads().size()
+                    && Arrays.equals(transaction.getReads().get(rowReadIndex).key(), rowKey)) {
+                readIndexes.set(rowReadIndex);
+            }
+            rowKey = null;
+        }
+
+        private void completeScan(List<Read> reads) {
+            Read range = reads.getLast();
+            if (!filter.isSecondary()
+                    && transaction.isReplayable()
+                    && matchedKeyCount + matchCount <= Replayer.MAX_ROW_COUNT) {
+                transaction.attachCandidates(matchedKeys);
+                matchedKeyCount += matchedKeys.size();
+            }
+            readIndexes.set(reads.size() - 1);
+            currentScan = new Scan(
+                    range,
+                    TableWatches.getStorageId(filter.getTablePrefix()),
+                    filter.isSecondary(),
+                    filter.getDefinition(),
+                    readIndexes);
+        }
+
+        @Override
+        public byte[] getKey() {
+            return entries.getKey();
+        }
+
+        @Override
+        public byte[] getValue() {
+            return entries.getValue();
+        }
+
+        @Override
+        public void markMatch() {
+            if (++matchCount <= Replayer.MAX_ROW_COUNT && !filter.isSecondary()) {
+                matchedKeys.add(entries.getKey());
+            }
+        }
+
+        @Override
+        public void close() {
+            entries.close();
+        }
+    }
+}

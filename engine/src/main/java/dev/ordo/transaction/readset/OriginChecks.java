@@ -1,0 +1,61 @@
+package dev.ordo.transaction.readset;
+
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.engine.NewMembers;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.IndexBuild;
+import dev.ordo.statemachine.Read;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.Connection;
+import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.statement.OriginContext;
+import java.util.List;
+
+/** Evaluates at the origin, on the rows that have changed, a migration's new checks that the apply thread cannot evaluate. */
+final class OriginChecks {
+    private final Connection connection;
+    private final RecordingTransaction transaction;
+
+    OriginChecks(Connection connection, RecordingTransaction transaction) {
+        this.connection = connection;
+        this.transaction = transaction;
+    }
+
+    /** Returns whether the rows at changedKeys, as they are in latest, satisfy the checks of table. */
+    boolean satisfiesChecks(Table table, List<byte[]> changedKeys, Snapshot latest) {
+        BufferedTransaction committed = new BufferedTransaction(transaction.getSnapshot(), ReadMode.BLOCKING);
+        OriginContext context = new OriginContext(connection);
+        try {
+            IndexBuild.addRows(
+                    new NewMembers(connection.site.sqlEngine, selectChecks(table), committed, context),
+                    changedKeys,
+                    latest);
+            return true;
+        } catch (SqlException _) {
+            return false;
+        } finally {
+            connection.site.memory.release(context.takeReservedByteCount());
+        }
+    }
+
+    /** Makes each change of table after latest a conflict, and the earlier ones too unless isValid. */
+    void certifyLaterChanges(Table table, boolean isValid, Snapshot latest) {
+        Read whole = Read.ofStorage(table.storageId());
+        transaction.addValidatedRange(
+                new Read(
+                        Read.Kind.WATCHED_RANGE,
+                        whole.key(),
+                        whole.end(),
+                        isValid ? 0 : Read.CHANGED,
+                        latest.getSeqno(),
+                        null),
+                "it adds a check that replay does not support");
+    }
+
+    static Table selectChecks(Table table) {
+        return table.withForeignKeys(List.of())
+                .withIndexes(table.indexes().stream().filter(table::isClustered).toList());
+    }
+}

@@ -1,0 +1,60 @@
+package dev.ordo.transaction.readset;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.Read;
+import dev.ordo.statemachine.Step;
+import dev.ordo.statemachine.TableWatches;
+import dev.ordo.transaction.record.RecordingTransaction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Verifies that a commit certifies each read of its transaction, or carries what replaces it. The optimizations omit reads by
+ * their indexes. This check compares keys, so that a wrong index aborts the transaction instead of losing an update.
+ */
+public final class ReadSetCheck {
+    private static final Comparator<Read> READ_ORDER = Comparator.<Read, byte[]>comparing(
+                    Read::key, Arrays::compareUnsigned)
+            .thenComparing(read -> read.kind() == Read.Kind.WATCHED_RANGE ? Read.Kind.RANGE : read.kind())
+            .thenComparing((left, right) -> Arrays.compareUnsigned(left.end(), right.end()));
+
+    private final RecordingTransaction transaction;
+    private final List<Read> recordedReads;
+
+    /** Call it before any read of transaction is omitted. It throws if the read set is incomplete. */
+    public ReadSetCheck(RecordingTransaction transaction) {
+        this.transaction = transaction;
+        this.recordedReads = new ArrayList<>(transaction.getReads());
+        if (transaction.getOpenCursorCount() > 0) {
+            throw createError("the range of an open cursor");
+        }
+    }
+
+    /** Throws XX000 if steps lack a read that nothing replaces. */
+    public void checkSteps(List<Step> steps) {
+        List<Read> sentReads = new ArrayList<>();
+        steps.forEach(step -> sentReads.addAll(step.reads()));
+        sentReads.sort(READ_ORDER);
+        Predicate<Read> isExempt = transaction.memberScans.createExemptionTest();
+        for (Read read : recordedReads) {
+            if ((read.isPointRead() || read.end() != null)
+                    && Collections.binarySearch(sentReads, read, READ_ORDER) < 0
+                    && !transaction.catalogReads.isReplaced(read)
+                    && !transaction.filteredScans.isReplaced(read)
+                    && !isExempt.test(read)) {
+                throw createError("a read of kind=%s, storageId=%d"
+                        .formatted(read.kind(), TableWatches.getStorageId(read.key())));
+            }
+        }
+    }
+
+    private static SqlException createError(String omission) {
+        return new SqlException(
+                SqlState.INTERNAL_ERROR, "transaction aborted: its commit would not certify " + omission);
+    }
+}

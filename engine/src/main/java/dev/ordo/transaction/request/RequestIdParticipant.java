@@ -1,0 +1,66 @@
+package dev.ordo.transaction.request;
+
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.FormerRoleNames;
+import dev.ordo.statemachine.RequestTable;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses a transaction's request id in each state that shows its outcome, before a retry can read its own earlier effects. */
+public final class RequestIdParticipant {
+    private record Subject(String requestId, String roleName, long snapshotSeqno) {}
+
+    private final Connection connection;
+    private @Nullable Subject checked;
+
+    public RequestIdParticipant(Connection connection) {
+        this.connection = connection;
+    }
+
+    /** Throws OD001 or OD002 if requestId has an outcome in snapshot. */
+    public void checkUnused(@Nullable String requestId, Snapshot snapshot, ReadMode mode) {
+        Subject subject =
+                requestId == null ? null : new Subject(requestId, connection.client.getRoleName(), snapshot.getSeqno());
+        SqlException refusal = subject == null || subject.equals(checked) ? null : findRefusal(subject, snapshot, mode);
+        if (refusal != null) {
+            throw refusal;
+        }
+        checked = subject;
+    }
+
+    /** Returns the error if the request id that was checked last has an outcome in snapshot, else null. It may block. */
+    public @Nullable SqlException findRefusal(Snapshot snapshot) {
+        return checked == null ? null : findRefusal(checked, snapshot, ReadMode.BLOCKING);
+    }
+
+    private @Nullable SqlException findRefusal(Subject subject, Snapshot snapshot, ReadMode mode) {
+        Catalog catalog = connection.site.catalogStore.load(new BufferedTransaction(snapshot, mode));
+        String userName = connection.client.getUserName();
+        List<Role> roles = new ArrayList<>();
+        List<FormerRoleNames.FormerName> names = new ArrayList<>();
+        for (String name :
+                userName.equals(subject.roleName()) ? List.of(userName) : List.of(userName, subject.roleName())) {
+            Role role = catalog.findRole(name);
+            if (role != null) {
+                roles.add(role);
+                names.addAll(FormerRoleNames.listNames(snapshot, role.oid(), mode));
+            }
+            names.add(new FormerRoleNames.FormerName(name, Long.MAX_VALUE));
+        }
+        for (FormerRoleNames.FormerName name : names) {
+            SqlException refusal = RequestTable.findRefusal(
+                    snapshot, RequestTable.createRequestKey(name.name(), subject.requestId()), name.lastSeqno(), mode);
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        return connection.site.orphanedRequests.findRefusal(snapshot, catalog, roles, subject.requestId(), mode);
+    }
+}

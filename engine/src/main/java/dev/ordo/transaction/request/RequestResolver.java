@@ -1,0 +1,175 @@
+package dev.ordo.transaction.request;
+
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.coordinator.consistency.Attachments;
+import dev.ordo.engine.SiteServices;
+import dev.ordo.sql.catalog.AccessControl;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.ClusterRecord;
+import dev.ordo.statemachine.FormerRoleNames;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.RequestTable;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.Connection;
+import dev.ordo.transaction.client.ClientContext;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Makes the outcome of a request id final. Like a commit, the answer "committed" waits until the client sees that
+ * transaction at all of its sites. The futures fail with 57P03 if this site is cut off.
+ */
+public final class RequestResolver {
+    private final SiteServices site;
+    private final ClientContext client;
+    private final Attachments.LocalClient requester;
+    private final long deadlineNanos;
+
+    /** The roles whose ids {@link #resolve} has examined. */
+    private List<Role> coveredRoles = List.of();
+
+    public RequestResolver(Connection connection) {
+        this.site = connection.site;
+        this.client = connection.client;
+        this.requester = connection.getLocalClient();
+        this.deadlineNanos = site.scheduler.getNanoTime() + site.timeouts.submissionNanos();
+    }
+
+    /** Completes when the site holds a lease. A view change or a jump of the wall clock interrupts one briefly. */
+    public CompletableFuture<?> awaitLease() {
+        return site.lease.awaitUsable(false, deadlineNanos).thenRun(() -> {
+            if (!site.lease.isCurrent()) {
+                throw Futures.createUnreachableError();
+            }
+        });
+    }
+
+    /**
+     * Yields whether requestId has committed, for the session's user or for a role that the current role can act as.
+     * Otherwise it bars the id for all of them. It may read the disk.
+     *
+     * @param maxAgeSeconds the caller's upper bound on the time since the id's first use
+     */
+    public CompletableFuture<Boolean> resolve(String requestId, long maxAgeSeconds) {
+        List<byte[]> requestKeys;
+        try (Snapshot snapshot = site.store.acquireSnapshot()) {
+            Catalog catalog = site.catalogStore.load(new BufferedTransaction(snapshot, ReadMode.BLOCKING));
+            coveredRoles = listCoveredRoles(catalog);
+            requestKeys = listRequestKeys(requestId);
+            List<FormerRoleNames.FormerName> formerNames = listFormerNames(snapshot, catalog);
+            ClusterRecord record = ClusterRecord.read(snapshot, ReadMode.BLOCKING);
+            if (requestKeys.stream().anyMatch(key -> RequestTable.isCommitted(snapshot, record, key, Long.MAX_VALUE))
+                    || formerNames.stream()
+                            .anyMatch(former -> RequestTable.isCommitted(
+                                    snapshot,
+                                    record,
+                                    RequestTable.createRequestKey(former.name(), requestId),
+                                    former.lastSeqno()))) {
+                return confirmCommit();
+            }
+            if (getCallerRole(catalog).isSuperuser()
+                    && site.orphanedRequests.findCommitSeqno(snapshot, catalog, requestId, ReadMode.BLOCKING)
+                            != Long.MAX_VALUE) {
+                return confirmCommit();
+            }
+            SqlException refusal =
+                    site.orphanedRequests.findRefusal(snapshot, catalog, coveredRoles, requestId, ReadMode.BLOCKING);
+            if (refusal != null) {
+                throw refusal;
+            }
+            long retainedSeconds = RequestTable.getRetainedSeconds(snapshot, record);
+            if (maxAgeSeconds >= retainedSeconds
+                    && Stream.concat(
+                                    requestKeys.stream(),
+                                    formerNames.stream()
+                                            .map(former -> RequestTable.createRequestKey(former.name(), requestId)))
+                            .anyMatch(key -> RequestTable.mayHaveExpired(snapshot, record, key))) {
+                throw new SqlException(
+                                SqlState.REQUEST_EXPIRED,
+                                "the outcome of this request id is not known: it may have committed over retentionSeconds=%d ago"
+                                        .formatted(retainedSeconds))
+                        .withHint("If the request is younger, pass its age: ordo_resolve_request(id, seconds).");
+            }
+        }
+        List<CompletableFuture<Submitter.Delivery>> deliveries = requestKeys.stream()
+                .map(key -> submitMessage(new Message.ResolveRequest(key)))
+                .toList();
+        return CompletableFuture.allOf(deliveries.toArray(CompletableFuture[]::new))
+                .thenCompose(_ -> {
+                    for (CompletableFuture<Submitter.Delivery> delivery : deliveries) {
+                        if (((Outcome.Answer) Futures.getOutcome(delivery.join())).value()) {
+                            return awaitVisibility(delivery.join());
+                        }
+                    }
+                    // After a long pause of this process, a row may have expired between the snapshot and the messages.
+                    if (site.scheduler.getNanoTime() - deadlineNanos > site.timeouts.submissionNanos()) {
+                        throw Futures.createUnreachableError();
+                    }
+                    return CompletableFuture.completedFuture(false);
+                });
+    }
+
+    /** Yields true once all sites of the client show a commit that this site has applied. It never blocks. */
+    public CompletableFuture<Boolean> confirmCommit() {
+        return submitMessage(new Message.Barrier()).thenCompose(this::awaitVisibility);
+    }
+
+    private CompletableFuture<Submitter.Delivery> submitMessage(Message message) {
+        return site.submitter.submit(message, deadlineNanos - site.scheduler.getNanoTime(), null);
+    }
+
+    private CompletableFuture<Boolean> awaitVisibility(Submitter.Delivery delivery) {
+        if (!(delivery instanceof Submitter.Applied applied)) {
+            throw Futures.createUnreachableError();
+        }
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        site.attachments.awaitVisibility(requester, applied.seqno(), deadlineNanos, isVisible -> {
+            if (isVisible) {
+                result.complete(true);
+            } else {
+                result.completeExceptionally(Futures.createUnreachableError());
+            }
+        });
+        return result;
+    }
+
+    /** Returns whether a resolution must be repeated, because roles have changed while it was in flight. It may block. */
+    public boolean haveRolesChanged() {
+        return !coveredRoles.equals(listCoveredRoles(site.readLatest(ReadMode.BLOCKING, site.catalogStore::load)));
+    }
+
+    private Role getCallerRole(Catalog catalog) {
+        return catalog.getRole(client.getRoleName());
+    }
+
+    private List<Role> listCoveredRoles(Catalog catalog) {
+        AccessControl access = new AccessControl(catalog, getCallerRole(catalog));
+        return catalog.getObjects(Role.class).stream()
+                .filter(role -> access.canActAs(role.oid()) || role.name().equals(client.getUserName()))
+                .toList();
+    }
+
+    private List<FormerRoleNames.FormerName> listFormerNames(Snapshot snapshot, Catalog catalog) {
+        return getCallerRole(catalog).isSuperuser()
+                ? FormerRoleNames.listAllNames(snapshot, ReadMode.BLOCKING)
+                : coveredRoles.stream()
+                        .flatMap(role -> FormerRoleNames.listNames(snapshot, role.oid(), ReadMode.BLOCKING).stream())
+                        .toList();
+    }
+
+    private List<byte[]> listRequestKeys(String requestId) {
+        Stream<String> roleNames = coveredRoles.stream().map(Role::name);
+        return Stream.concat(Stream.of(client.getUserName()), roleNames)
+                .distinct()
+                .map(name -> RequestTable.createRequestKey(name, requestId))
+                .toList();
+    }
+}

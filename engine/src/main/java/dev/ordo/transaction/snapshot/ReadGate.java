@@ -1,0 +1,231 @@
+package dev.ordo.transaction.snapshot;
+
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.coordinator.consistency.Attachments;
+import dev.ordo.engine.SiteServices;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.Message;
+import dev.ordo.transaction.Connection;
+import dev.ordo.transaction.client.ReadConsistency;
+import dev.ordo.transaction.client.TransactionOptions;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether the site may answer a transaction's next statement, and waits until it may. */
+public final class ReadGate {
+    private final Connection connection;
+    private final SiteServices site;
+
+    /** A strict transaction's barrier counts only if it was submitted in the current epoch. */
+    private final AtomicInteger barrierEpoch = new AtomicInteger();
+
+    private final AtomicInteger passedBarrierEpoch = new AtomicInteger(-1);
+
+    /** How long the transaction has waited here since its client's last answer. */
+    private volatile long waitedNanos;
+
+    /** The client as of the transaction's first statement, and its identity as of the last. Null before the first. */
+    private Attachments.@Nullable LocalClient firstClient;
+
+    private @Nullable String lastIdentity;
+
+    public ReadGate(Connection connection) {
+        this.connection = connection;
+        this.site = connection.site;
+    }
+
+    /** Returns a future that completes when {@link #checkOpen} passes, or when waiting for that is in vain. The lease can end before the caller resumes, so it calls again until the future is complete at once. */
+    public CompletableFuture<Void> awaitOpen(TransactionOptions options, boolean hasSnapshot) {
+        if (!isStateConfirmed() && waitedNanos < site.timeouts.submissionNanos()) {
+            return countWait(site.confirmation.awaitConfirmation(
+                    Long.MAX_VALUE, getAnswerStartNanos() + site.timeouts.submissionNanos()));
+        }
+        if ((site.lease.isUsable() && (hasSnapshot || isFreshEnough(options)))
+                || waitedNanos >= site.timeouts.submissionNanos()) {
+            return Futures.DONE;
+        }
+        long startNanos = getAnswerStartNanos();
+        long deadlineNanos = startNanos + site.timeouts.submissionNanos();
+        CompletableFuture<Void> leaseWait = site.lease.awaitUsable(mayAnswerStale(options), deadlineNanos);
+        if (leaseWait.isDone() && !site.lease.isCurrent()) {
+            return Futures.DONE;
+        }
+        return (hasSnapshot ? leaseWait : new FreshnessWait(options, deadlineNanos).start(leaseWait))
+                .thenRun(() -> waitedNanos = site.scheduler.getNanoTime() - startNanos);
+    }
+
+    /** Returns whether the site may answer now, without marking the answer stale. */
+    public boolean isOpen(TransactionOptions options, boolean hasSnapshot) {
+        return site.lease.isCurrent() && (hasSnapshot || isFreshEnough(options));
+    }
+
+    private boolean isStateConfirmed() {
+        return site.confirmation.isConfirmed(Long.MAX_VALUE);
+    }
+
+    /** Throws unless the site may answer now. Returns whether the answer must be marked stale. */
+    public boolean checkOpen(TransactionOptions options, boolean hasSnapshot, boolean isUpdate) {
+        if (!isStateConfirmed() && waitedNanos >= site.timeouts.submissionNanos()) {
+            throw createRefusal(isUpdate);
+        }
+        if (isOpen(options, hasSnapshot)) {
+            return false;
+        }
+        long seqno = site.store.getPublishedSeqno();
+        if (!hasSnapshot && seqno < options.minSeqno()) {
+            throw new SqlException(
+                            SqlState.CANNOT_CONNECT_NOW,
+                            "this site has applied seqno=%d, which is below ordo.min_seqno=%d"
+                                    .formatted(seqno, options.minSeqno()))
+                    .withHint("Use another site, or check the setting.");
+        }
+        if (!isUpdate && mayAnswerStale(options)) {
+            return true;
+        }
+        throw createRefusal(isUpdate);
+    }
+
+    /** Notes that the snapshot has the commits of the client's current identity. */
+    public void recordIdentity() {
+        firstClient = firstClient != null ? firstClient : connection.getLocalClient();
+        lastIdentity = connection.client.getClientIdentity();
+    }
+
+    /** Returns whether the client has changed its identity since {@link #recordIdentity}, so that the snapshot may lack its commits. */
+    public boolean hasNewIdentity() {
+        return lastIdentity != null && !lastIdentity.equals(connection.client.getClientIdentity());
+    }
+
+    public Attachments.LocalClient getFirstClient() {
+        return firstClient != null ? firstClient : connection.getLocalClient();
+    }
+
+    /** Throws if the snapshot, which cannot advance, must have the commits of a new identity. Only an explicit one demands that. */
+    public void refuseLateClientId(boolean hasReadRows) {
+        String clientId = connection.client.findSetting("ordo.client_id");
+        if (clientId != null && !clientId.isEmpty()) {
+            throw new SqlException(
+                            hasReadRows ? SqlState.ACTIVE_SQL_TRANSACTION : SqlState.SERIALIZATION_FAILURE,
+                            "the transaction's snapshot may lack commits of ordo.client_id=" + clientId)
+                    .withHint("Set ordo.client_id before the transaction's first query.");
+        }
+    }
+
+    /** Counts and returns the error of a site that is cut off or recovering. */
+    public SqlException createRefusal(boolean isUpdate) {
+        site.counters.cutOffRefusals.increment();
+        String reason = "site %d is not in contact with a majority, or is catching up".formatted(site.config.siteId());
+        return isUpdate
+                ? new SqlException(SqlState.READ_ONLY_SQL_TRANSACTION, "update not submitted: " + reason)
+                        .withHint("Use another site.")
+                : new SqlException(SqlState.CANNOT_CONNECT_NOW, "read refused: " + reason)
+                        .withHint("Use another site, or SET ordo.read_mode = 'stale'.");
+    }
+
+    /**
+     * Returns when the next wait starts to count: now, less the transaction's waits since its client's last answer. All of
+     * them together thus keep the bound, and the time that statements run is not part of it.
+     */
+    public long getAnswerStartNanos() {
+        return site.scheduler.getNanoTime() - waitedNanos;
+    }
+
+    /** Counts wait towards the bound on the next answer. */
+    public CompletableFuture<Void> countWait(CompletableFuture<Void> wait) {
+        long startNanos = getAnswerStartNanos();
+        return wait.thenRun(() -> waitedNanos = site.scheduler.getNanoTime() - startNanos);
+    }
+
+    /** Continues the request of aborted, which has taken durationNanos so far. */
+    public void continueRequest(ReadGate aborted, long durationNanos) {
+        waitedNanos = durationNanos;
+        if (aborted.hasPassedBarrier()) {
+            passedBarrierEpoch.set(barrierEpoch.get());
+        }
+    }
+
+    /** Makes the snapshot wait for a new barrier, because a later request of the client will take it. */
+    public void expireBarrier() {
+        barrierEpoch.incrementAndGet();
+    }
+
+    private boolean hasPassedBarrier() {
+        return passedBarrierEpoch.get() == barrierEpoch.get();
+    }
+
+    /** Notes that the client has had an answer. */
+    public void resetWait() {
+        if (waitedNanos != 0) {
+            waitedNanos = 0;
+        }
+    }
+
+    private boolean mayAnswerStale(TransactionOptions options) {
+        return options.consistency() == ReadConsistency.STALE && !site.lease.isRevoked();
+    }
+
+    private boolean isFreshEnough(TransactionOptions options) {
+        return connection.getLocalClient().touchIfAttached() && hasReachedSeqnos(options);
+    }
+
+    private boolean hasReachedSeqnos(TransactionOptions options) {
+        return (options.consistency() != ReadConsistency.STRICT || hasPassedBarrier())
+                && (options.minSeqno() == 0 || site.store.getPublishedSeqno() >= options.minSeqno());
+    }
+
+    /**
+     * The wait of a transaction's first statement. A view change may drop its messages, or deliver them when the lease has
+     * expired, so it repeats until all conditions hold at once.
+     */
+    private final class FreshnessWait {
+        private final TransactionOptions options;
+        private final long deadlineNanos;
+        private final Attachments.LocalClient client = connection.getLocalClient();
+        private final CompletableFuture<Void> result;
+        private CompletableFuture<Void> barrier = Futures.DONE;
+
+        FreshnessWait(TransactionOptions options, long deadlineNanos) {
+            this.options = options;
+            this.deadlineNanos = deadlineNanos;
+            this.result = Futures.createTimed(site.scheduler, deadlineNanos);
+        }
+
+        CompletableFuture<Void> start(CompletableFuture<Void> leaseWait) {
+            submitBarrier(); // It travels together with the renewal.
+            Futures.whenDone(leaseWait, _ -> handleLeaseWaitEnd());
+            return result;
+        }
+
+        private void handleLeaseWaitEnd() {
+            if (!site.lease.isCurrent()
+                    || site.scheduler.getNanoTime() - deadlineNanos >= 0
+                    || client.isRetired()
+                    || (client.touchIfAttached() && hasReachedSeqnos(options))) {
+                Futures.complete(result);
+                return;
+            }
+            submitBarrier();
+            CompletableFuture<Void> seqnoWait = site.store.getPublishedSeqno() < options.minSeqno()
+                    ? site.seqnoWaiters.awaitSeqno(options.minSeqno(), deadlineNanos)
+                    : Futures.DONE;
+            Futures.whenDone(
+                    CompletableFuture.allOf(site.attachments.attach(client), barrier, seqnoWait),
+                    _ -> Futures.whenDone(
+                            site.lease.awaitUsable(mayAnswerStale(options), deadlineNanos), _ -> handleLeaseWaitEnd()));
+        }
+
+        private void submitBarrier() {
+            if (options.consistency() == ReadConsistency.STRICT && barrier.isDone() && !hasPassedBarrier()) {
+                int epoch = barrierEpoch.get();
+                barrier = site.submitter.submit(new Message.Barrier()).thenAccept(delivery -> {
+                    if (delivery instanceof Submitter.Applied) {
+                        passedBarrierEpoch.accumulateAndGet(epoch, Math::max);
+                    }
+                });
+            }
+        }
+    }
+}

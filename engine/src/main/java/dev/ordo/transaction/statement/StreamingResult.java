@@ -1,0 +1,100 @@
+package dev.ordo.transaction.statement;
+
+import dev.ordo.memory.MemoryPool;
+import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.SnapshotExpiredException;
+import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.retry.StatementAbort;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a large result that have not been produced yet. */
+public final class StreamingResult implements StatementResult {
+    private final StatementResult source;
+    private final RecordingTransaction owner;
+    private final OriginContext context;
+    private final MemoryPool memory;
+    private final List<StreamingResult> openResults;
+
+    /** A query does not see what its transaction writes while its rows are being fetched. */
+    private final int visibleWriteCount;
+
+    private long reservedByteCount;
+    private boolean isTransactionEnded;
+
+    /** The result is in openResults until it is closed. */
+    StreamingResult(
+            StatementResult source,
+            RecordingTransaction owner,
+            OriginContext context,
+            MemoryPool memory,
+            List<StreamingResult> openResults) {
+        this.source = source;
+        this.owner = owner;
+        this.context = context;
+        this.memory = memory;
+        this.openResults = openResults;
+        this.visibleWriteCount = owner.getWriteCount();
+        takeReservation();
+        openResults.add(this);
+        owner.countStreamingResults(1);
+    }
+
+    @Override
+    public @Nullable Object @Nullable [] nextRow() {
+        if (isTransactionEnded) {
+            throw new SqlException(SqlState.INVALID_CURSOR_STATE, "the transaction of this result has ended");
+        }
+        owner.setReadMode(ReadMode.BLOCKING);
+        owner.setVisibleWriteCount(visibleWriteCount);
+        context.allowBlocking();
+        try {
+            return source.nextRow();
+        } catch (StatementAbort e) {
+            throw e.error;
+        } catch (SnapshotExpiredException e) {
+            throw StatementExecutor.createSnapshotExpiredError(e);
+        } finally {
+            owner.setVisibleWriteCount(Integer.MAX_VALUE);
+            takeReservation();
+        }
+    }
+
+    @Override
+    public long getRowCount() {
+        return source.getRowCount();
+    }
+
+    @Override
+    public String getCommandTag() {
+        return source.getCommandTag();
+    }
+
+    /** Closes the result because its transaction has ended. */
+    void invalidate() {
+        isTransactionEnded = true;
+        close();
+    }
+
+    @Override
+    public void close() {
+        source.close();
+        memory.release(reservedByteCount);
+        reservedByteCount = 0;
+        owner.recordResultReservation(this, 0);
+        if (openResults.remove(this)) {
+            owner.countStreamingResults(-1);
+        }
+    }
+
+    private void takeReservation() {
+        long byteCount = context.takeReservedByteCount();
+        if (byteCount != 0) {
+            reservedByteCount += byteCount;
+            owner.recordResultReservation(this, reservedByteCount);
+        }
+    }
+}

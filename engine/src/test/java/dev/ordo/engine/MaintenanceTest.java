@@ -1,0 +1,46 @@
+package dev.ordo.engine;
+
+import static dev.ordo.testkit.TestClient.catchError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
+import org.junit.jupiter.api.Test;
+
+/** What clients see while a site shuts down or is out of disk space. */
+class MaintenanceTest {
+    private final VirtualCluster cluster = new VirtualCluster(3);
+
+    @Test
+    void commitOfMovedClientDoesNotWaitForDrainedSite() {
+        cluster.connect(1, "seller").run("CREATE TABLE seats (id int)");
+        TestClient moved = cluster.connect(2, "seller");
+        moved.run("INSERT INTO seats VALUES (1)");
+        assertThat(cluster.getSite(2).engine.getStatistics().attachmentWaitCount())
+                .isOne();
+
+        cluster.getSite(1).engine.detachClients();
+        cluster.settle();
+        moved.run("INSERT INTO seats VALUES (2)");
+
+        assertThat(cluster.getSite(2).engine.getStatistics().attachmentWaitCount())
+                .isOne();
+    }
+
+    @Test
+    void diskShortagePermitsOnlyReadsAndDeletions() {
+        TestClient client = cluster.connect(1);
+        client.run("CREATE TABLE seats (id int)");
+        client.run("INSERT INTO seats VALUES (1), (2)");
+        cluster.getSite(1).diskShortage = "the disk is nearly full";
+
+        client.execute("INSERT INTO seats VALUES (3)");
+        client.execute("DELETE FROM seats WHERE id = 2");
+        assertThat(catchError(client::commit).code()).isEqualTo("53100");
+
+        client.run("DELETE FROM seats WHERE id = 1");
+        assertThat(client.run("SELECT id FROM seats")).containsExactly("2");
+        client.run("TRUNCATE seats");
+        client.run("DROP TABLE seats");
+    }
+}

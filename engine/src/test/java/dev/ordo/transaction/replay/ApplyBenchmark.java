@@ -1,0 +1,241 @@
+package dev.ordo.transaction.replay;
+
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.Payload;
+import dev.ordo.coordinator.Cluster;
+import dev.ordo.coordinator.Scheduler;
+import dev.ordo.engine.Engine;
+import dev.ordo.engine.EngineConfig;
+import dev.ordo.engine.EngineStatistics;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.statemachine.DecodedEntry;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.RocksStore;
+import dev.ordo.storage.StoreOptions;
+import dev.ordo.transaction.Connection;
+import dev.ordo.transaction.Transaction;
+import dev.ordo.transaction.client.SystemClient;
+import dev.ordo.transaction.client.TransactionOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Measures the time that each stage of the engine takes for a transaction, on one thread and a real store. Time is
+ * virtual: 100,000 transactions arrive a second, and each is applied 120 ms after its submission.
+ *
+ * <p>Arguments: an empty directory; {@code storm}, {@code uniform} or {@code function}; the number of rounds.
+ */
+final class ApplyBenchmark implements Cluster, Scheduler {
+    private static final long ARRIVAL_INTERVAL_NANOS = 10_000;
+    private static final long ORDER_DELAY_NANOS = 120_000_000;
+    private static final int ROUND_TRANSACTION_COUNT = 200_000;
+    private static final int ROW_COUNT = 500_000;
+    private static final int HOT_ROW_COUNT = 300;
+
+    /** Nine sites each send a batch a millisecond, so at this rate an entry holds about 11 transactions. */
+    private static final long BATCH_INTERVAL_NANOS = 111_000;
+
+    /** The apply thread publishes about once a millisecond when it is busy. */
+    private static final int ENTRIES_PER_PUBLICATION = 9;
+
+    private record Task(long timeNanos, long index, Runnable action) {}
+
+    private final PriorityQueue<Task> tasks =
+            new PriorityQueue<>(Comparator.comparingLong(Task::timeNanos).thenComparingLong(Task::index));
+    private final ArrayDeque<DecodedEntry> stableEntries = new ArrayDeque<>();
+    private final Map<String, PreparedSql> statements = new HashMap<>();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final RocksStore store;
+    private final Engine engine;
+    private final Connection connection;
+    private long nowNanos;
+    private long taskCount;
+    private long lastSeqno = 1;
+    private long decodeNanos;
+    private long applyNanos;
+    private long payloadBytes;
+
+    private ApplyBenchmark(RocksStore store) {
+        this.store = store;
+        Engine.createFoundingState(store, new Configuration(1, List.of(new Configuration.Site(1, true, ""))), "");
+        EngineConfig config = new EngineConfig(1, BATCH_INTERVAL_NANOS, true, false);
+        engine = new Engine(config, store, this, this, random.split(), List.of());
+        connection = engine.openConnection(new SystemClient("benchmark"));
+        engine.start();
+    }
+
+    static void main(String[] arguments) throws IOException {
+        try (RocksStore store = RocksStore.open(Path.of(arguments[0]), StoreOptions.createDefault(1L << 30))) {
+            ApplyBenchmark benchmark = new ApplyBenchmark(store);
+            benchmark.createTables();
+            for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
+                benchmark.runRound(arguments[1]);
+            }
+        }
+    }
+
+    private void createTables() {
+        runToCompletion("CREATE TABLE stock (id int PRIMARY KEY, trip int, class text, capacity int, sold int,"
+                + " CHECK (sold >= 0 AND sold <= capacity))");
+        runToCompletion("CREATE TABLE sales (id bigint PRIMARY KEY, customer bigint, stock int, details text,"
+                + " created timestamptz DEFAULT now())");
+        runToCompletion("CREATE INDEX ON sales (customer)");
+        runToCompletion("""
+                CREATE FUNCTION sell(stock_id int, sale bigint, buyer bigint, note text) RETURNS boolean AS $$
+                BEGIN
+                    UPDATE stock SET sold = sold + 1 WHERE id = stock_id AND sold < capacity;
+                    IF NOT FOUND THEN RETURN false; END IF;
+                    INSERT INTO sales VALUES (sale, buyer, stock_id, note);
+                    RETURN true;
+                END $$ LANGUAGE plpgsql""");
+        runToCompletion("INSERT INTO stock SELECT i, i / 3, 'first', 1000000000, 0 FROM generate_series(0, %d) i"
+                .formatted(ROW_COUNT));
+    }
+
+    private void runToCompletion(String sql) {
+        Transaction transaction = connection.beginTransaction(TransactionOptions.DEFAULT);
+        await(transaction.awaitReady());
+        execute(transaction, sql);
+        await(transaction.commit(ReadMode.BLOCKING));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The engine's counters report the outcomes.
+    private void runRound(String workload) {
+        List<String> notes =
+                IntStream.range(0, 1000).mapToObj(_ -> createNote()).toList();
+        decodeNanos = 0;
+        applyNanos = 0;
+        payloadBytes = 0;
+        long originNanos = 0;
+        EngineStatistics before = engine.getStatistics();
+        long roundStartNanos = System.nanoTime();
+        for (int index = 0; index < ROUND_TRANSACTION_COUNT; index++) {
+            long stockId = random.nextInt(workload.equals("uniform") ? ROW_COUNT : HOT_ROW_COUNT);
+            Object[] sale = {stockId, random.nextLong(), random.nextLong(1 << 24), notes.get(index % notes.size())};
+            long startNanos = System.nanoTime();
+            Transaction transaction = connection.beginTransaction(TransactionOptions.DEFAULT);
+            if (workload.equals("function")) {
+                execute(transaction, "SELECT sell($1, $2, $3, $4)", sale);
+            } else {
+                execute(transaction, "UPDATE stock SET sold = sold + 1 WHERE id = $1 AND sold < capacity", stockId);
+                execute(transaction, "INSERT INTO sales (stock, id, customer, details) VALUES ($1, $2, $3, $4)", sale);
+                transaction.markResultsReceived();
+            }
+            transaction.commit(ReadMode.BLOCKING);
+            originNanos += System.nanoTime() - startNanos;
+            advanceTime();
+        }
+        long otherNanos = System.nanoTime() - roundStartNanos - originNanos - decodeNanos - applyNanos;
+        EngineStatistics after = engine.getStatistics();
+        double scale = 1e-3 / ROUND_TRANSACTION_COUNT;
+        System.out.printf(
+                "us a transaction: origin=%.2f batch+reply=%.2f decode+prefetch=%.2f apply=%.2f; bytes=%d"
+                        + " certified=%d replayed=%d aborted=%d%n",
+                originNanos * scale,
+                otherNanos * scale,
+                decodeNanos * scale,
+                applyNanos * scale,
+                payloadBytes / ROUND_TRANSACTION_COUNT,
+                after.certifiedCount() - before.certifiedCount(),
+                after.replayedCount() - before.replayedCount(),
+                after.abortedCount() - before.abortedCount());
+    }
+
+    private String createNote() {
+        return random.ints(200, 'a', 'z' + 1)
+                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                .toString();
+    }
+
+    private void execute(Transaction transaction, String sql, Object... parameters) {
+        PreparedSql statement =
+                statements.computeIfAbsent(sql, _ -> transaction.prepare(sql, List.of(), ReadMode.BLOCKING));
+        transaction.execute(statement, parameters, ReadMode.BLOCKING);
+    }
+
+    private void await(CompletableFuture<?> future) {
+        while (!future.isDone()) {
+            advanceTime();
+        }
+        future.join();
+    }
+
+    private void advanceTime() {
+        nowNanos += ARRIVAL_INTERVAL_NANOS;
+        while (tasks.element().timeNanos() <= nowNanos) {
+            tasks.remove().action().run();
+        }
+    }
+
+    private void handleStableEntry(DecodedEntry entry, boolean isPublicationDue) {
+        stableEntries.add(entry);
+        if (!isPublicationDue) {
+            return;
+        }
+        long startNanos = System.nanoTime();
+        while (!stableEntries.isEmpty()) {
+            engine.applyEntry(stableEntries.remove());
+        }
+        engine.publish(0);
+        store.advanceDurableLogSeqno(entry.getSeqno());
+        applyNanos += System.nanoTime() - startNanos;
+    }
+
+    @Override
+    public void submit(byte[] payload) {
+        long seqno = ++lastSeqno;
+        long startNanos = System.nanoTime();
+        DecodedEntry entry = engine.decodeEntry(new Entry(seqno, 0, 0, new Payload(1, 0, seqno - 1, false, payload)));
+        engine.prefetch(entry);
+        decodeNanos += System.nanoTime() - startNanos;
+        payloadBytes += payload.length;
+        boolean isIdle = entry.getMessages().size() < 3;
+        schedule(() -> handleStableEntry(entry, isIdle || seqno % ENTRIES_PER_PUBLICATION == 0), ORDER_DELAY_NANOS);
+    }
+
+    @Override
+    public void endEpoch() {}
+
+    @Override
+    public void sendToPeer(int siteId, byte[] message) {}
+
+    @Override
+    public List<Site> getSites() {
+        return List.of(new Site(1, "benchmark", "active", true));
+    }
+
+    @Override
+    public boolean hasMajority() {
+        return true;
+    }
+
+    @Override
+    public void reportDivergence(long seqno) {
+        throw new AssertionError("a single site cannot diverge: seqno=" + seqno);
+    }
+
+    @Override
+    public long getNanoTime() {
+        return nowNanos;
+    }
+
+    @Override
+    public long getWallClockMicros() {
+        return 1_800_000_000_000_000L + nowNanos / 1000;
+    }
+
+    @Override
+    public void schedule(Runnable task, long delayNanos) {
+        tasks.add(new Task(nowNanos + delayNanos, taskCount++, task));
+    }
+}

@@ -1,0 +1,59 @@
+package dev.ordo.pgwire.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.ordo.pgwire.testkit.ServerFixture;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReexecutionTest extends ServerFixture {
+    @ParameterizedTest
+    @CsvSource({"other, C:COMMIT", "notes, E:40001"})
+    void catalogReaderSurvivesOnlyDdlThatKeepsItsResult(String tableName, String expected) throws IOException {
+        client.queryRows("BEGIN; SELECT relname FROM pg_class WHERE relname = 'notes'; UPDATE seats SET sold = 1");
+        otherClient.queryRows("CREATE TABLE %s (id int)".formatted(tableName));
+        assertThat(client.query("COMMIT")).contains(expected);
+    }
+
+    @Test
+    void keepsSequenceAndRandomValues() throws IOException {
+        client.queryRows("CREATE TABLE notes (id serial, token uuid DEFAULT gen_random_uuid())");
+        List<String> rows = client.queryRows(
+                "BEGIN; SELECT FROM pg_class WHERE relname = ''; INSERT INTO notes DEFAULT VALUES RETURNING *");
+        otherClient.queryRows("CREATE INDEX ON notes (token)");
+        assertThat(client.queryRows("COMMIT; SELECT * FROM notes WHERE id = lastval()"))
+                .isEqualTo(rows);
+    }
+
+    /** Flyway polls for its lock, migrates on another connection, and then commits its history row. */
+    @Test
+    void refusedLockStaysRefused() throws IOException {
+        String poll = "SELECT pg_try_advisory_xact_lock(7)";
+        otherClient.queryRows("SELECT pg_advisory_lock(7)");
+        assertThat(client.queryRows("BEGIN; " + poll)).containsExactly("f");
+        otherClient.queryRows("SELECT pg_advisory_unlock(7)");
+        await().atMost(Duration.ofMinutes(1)).until(() -> client.queryRows(poll), List.of("t")::equals);
+        client.queryRows("SELECT relname FROM pg_class WHERE relname = 'seats'");
+        otherClient.queryRows("CREATE TABLE notes (id int)");
+
+        assertThat(client.query("INSERT INTO seats VALUES (2, 0); COMMIT")).endsWith("C:COMMIT", "Z:I");
+    }
+
+    /** Under {@code group=true}, Flyway writes the history rows of all pending migrations in one transaction. */
+    @ParameterizedTest
+    @CsvSource({"CREATE TABLE notes (id int), C:COMMIT", "'INSERT INTO seats VALUES (400, 1)', E:40001"})
+    void catalogReaderWithManyStatementsSurvivesDdl(String statement, String expected) throws IOException {
+        client.queryRows("BEGIN; SELECT relname FROM pg_class WHERE relname = 'seats'");
+        for (int id = 2; id <= 500; id++) {
+            client.queryRows("INSERT INTO seats VALUES (%d, 0)".formatted(id));
+        }
+        otherClient.queryRows(statement);
+
+        assertThat(client.query("COMMIT")).contains(expected);
+    }
+}
