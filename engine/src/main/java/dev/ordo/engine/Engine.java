@@ -22,7 +22,7 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.statemachine.StateMachine;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
@@ -202,7 +202,7 @@ public final class Engine implements AutoCloseable {
 
     /** Returns the latest catalog, even at a cut-off site. After a change of the catalog it may read the disk. */
     public Catalog getCatalog() {
-        return site.readLatest(ReadMode.BLOCKING, site.catalogStore::load);
+        return site.readLatest(BlockingMode.BLOCKING, site.catalogStore::load);
     }
 
     public EngineStatistics getStatistics() {

@@ -7,7 +7,7 @@ import dev.ordo.sql.catalog.SchemaChange;
 import dev.ordo.sql.ddl.SchemaChangeDriver;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.ValueContext;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.client.SystemClient;
@@ -35,7 +35,7 @@ final class SchemaChangeExpiry {
             return;
         }
         nextCheckNanos = nowNanos + INTERVAL_NANOS;
-        Catalog catalog = site.readLatest(ReadMode.BLOCKING, site.catalogStore::load);
+        Catalog catalog = site.readLatest(BlockingMode.BLOCKING, site.catalogStore::load);
         if (!catalog.getObjects(SchemaChange.class).isEmpty()) {
             startStatement(SchemaChangeDriver.CANCEL_EXPIRED_STATEMENT);
         } else if (site.stateMachine.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION
@@ -53,9 +53,9 @@ final class SchemaChangeExpiry {
     @SuppressWarnings("FutureReturnValueIgnored") // After a failed commit, the next check tries again.
     private static void runStatement(String text, Transaction transaction) {
         try {
-            PreparedSql statement = transaction.prepare(text, List.of(), ReadMode.BLOCKING);
-            transaction.execute(statement, new Object[0], ReadMode.BLOCKING);
-            transaction.commit(ReadMode.BLOCKING);
+            PreparedSql statement = transaction.prepare(text, List.of(), BlockingMode.BLOCKING);
+            transaction.execute(statement, new Object[0], BlockingMode.BLOCKING);
+            transaction.commit(BlockingMode.BLOCKING);
         } catch (SqlException e) {
             LOGGER.info("could not run {}: {}", text, e.getMessage());
         } finally {

@@ -35,7 +35,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.StateMachine;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import dev.ordo.transaction.Connection;
@@ -161,7 +161,7 @@ public final class SiteServices {
     }
 
     /** Runs reader on the latest snapshot, without a lease check. Its writes are dropped. */
-    public <T extends @Nullable Object> T readLatest(ReadMode mode, Function<KeyValueTransaction, T> reader) {
+    public <T extends @Nullable Object> T readLatest(BlockingMode mode, Function<KeyValueTransaction, T> reader) {
         try (Snapshot snapshot = store.acquireSnapshot()) {
             if (snapshot.getSeqno() == 0) {
                 throw new SqlException(
@@ -187,12 +187,12 @@ public final class SiteServices {
             return new KeyDescription("pg_catalog", "(schema version)", 0);
         }
         OriginContext context = createSystemContext();
-        return readLatest(ReadMode.BLOCKING, transaction -> sqlEngine.describeKey(key, transaction, context));
+        return readLatest(BlockingMode.BLOCKING, transaction -> sqlEngine.describeKey(key, transaction, context));
     }
 
     /** Returns whether the role may see the key that description shows: a key is table data. */
     public boolean canSeeKey(String roleName, KeyDescription description) {
-        Catalog catalog = readLatest(ReadMode.BLOCKING, catalogStore::load);
+        Catalog catalog = readLatest(BlockingMode.BLOCKING, catalogStore::load);
         Role role = catalog.findRole(roleName);
         return role != null
                 && (catalog.findObject(description.tableOid()) instanceof Table table

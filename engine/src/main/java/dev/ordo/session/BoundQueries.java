@@ -12,7 +12,7 @@ import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.ast.WithClause;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.record.QueryResult;
 import java.util.ArrayList;
@@ -55,7 +55,7 @@ public final class BoundQueries {
 
     /** Opens the queries other than next, which is about to run. Call it again after each suspension. */
     @Nullable
-    Suspension openOtherQueries(Portal next, ReadMode mode) {
+    Suspension openOtherQueries(Portal next, BlockingMode mode) {
         portals.remove(next);
         SessionStatement command = next.statement.command();
         if (portals.isEmpty()
@@ -79,7 +79,7 @@ public final class BoundQueries {
     /** Returns null unless query is short and has no side effects. Unlike a lazy cursor, its result leaves the transaction replayable. */
     private @Nullable QueryResult tryShortExecution(PreparedSql query, Portal portal) {
         try {
-            QueryResult result = block.beginStatement().execute(query, portal.parameters, ReadMode.NON_BLOCKING);
+            QueryResult result = block.beginStatement().execute(query, portal.parameters, BlockingMode.NON_BLOCKING);
             block.markResultsReceived();
             return result;
         } catch (WouldBlockException _) {
@@ -87,7 +87,7 @@ public final class BoundQueries {
         }
     }
 
-    private void openQuery(Portal portal, ReadMode mode) {
+    private void openQuery(Portal portal, BlockingMode mode) {
         portal.allowsNewColumns = false;
         PreparedSql query = requireNonNull(portal.statement.sql());
         try {

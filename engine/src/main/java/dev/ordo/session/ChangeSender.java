@@ -25,8 +25,8 @@ import dev.ordo.statemachine.PublicationHistory;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StreamLog;
 import dev.ordo.statemachine.StreamRecord;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.transaction.ReplicationSlots;
@@ -196,12 +196,12 @@ public final class ChangeSender {
     }
 
     /** Sends the next changes, if there are any. */
-    Suspension sendChanges(ReadMode mode) {
+    Suspension sendChanges(BlockingMode mode) {
         context.checkInterrupted();
         boolean isExhausted = context.engine.getAppliedSeqno() == exhaustedSeqno;
         boolean lacksMemory = false;
         if (!isExhausted) {
-            if (mode == ReadMode.NON_BLOCKING) {
+            if (mode == BlockingMode.NON_BLOCKING) {
                 return Suspension.WORKER;
             }
             try {

@@ -22,7 +22,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.statement.ParameterLabels;
@@ -44,13 +44,13 @@ public final class ClientSession implements AutoCloseable {
     @FunctionalInterface
     private interface Operation {
         @Nullable
-        Suspension run(ReadMode mode);
+        Suspension run(BlockingMode mode);
     }
 
     /** Throws {@code error} once {@code condition} has completed, or else the error with which that failed. */
     private record DelayedError(SqlException error, CompletableFuture<?> condition) implements Operation {
         @Override
-        public Suspension run(ReadMode mode) {
+        public Suspension run(BlockingMode mode) {
             if (!condition.isDone()) {
                 return new Suspension.Completion(condition);
             }
@@ -202,7 +202,7 @@ public final class ClientSession implements AutoCloseable {
             Formats formats,
             byte[] @Nullable [] parameters,
             @Nullable Catalog catalog,
-            ReadMode mode) {
+            BlockingMode mode) {
         if (parameters.length != types.size() || !formats.covers(parameters.length)) {
             throw new SqlException(
                     SqlState.PROTOCOL_VIOLATION,
@@ -346,7 +346,7 @@ public final class ClientSession implements AutoCloseable {
         suspendedOperation = null;
         suspension = null;
         if (operation != null) {
-            run(operation, mayBlock ? ReadMode.BLOCKING : ReadMode.NON_BLOCKING);
+            run(operation, mayBlock ? BlockingMode.BLOCKING : BlockingMode.NON_BLOCKING);
         }
     }
 
@@ -481,10 +481,10 @@ public final class ClientSession implements AutoCloseable {
             context.clearCancelRequest();
         }
         endsRequest = operationEndsRequest;
-        run(operation, ReadMode.NON_BLOCKING);
+        run(operation, BlockingMode.NON_BLOCKING);
     }
 
-    private void run(Operation operation, ReadMode mode) {
+    private void run(Operation operation, BlockingMode mode) {
         context.reportWait(null);
         try {
             suspension = operation.run(mode);
@@ -523,7 +523,7 @@ public final class ClientSession implements AutoCloseable {
         }
     }
 
-    private @Nullable Suspension endRequest(ReadMode mode) {
+    private @Nullable Suspension endRequest(BlockingMode mode) {
         Suspension pending = block.getState() == TransactionBlock.State.IMPLICIT ? block.commit(mode) : null;
         if (pending == null) {
             pending = block.awaitLockRelease();

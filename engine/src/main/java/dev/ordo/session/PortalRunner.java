@@ -19,7 +19,7 @@ import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.activity.HeapEstimates;
@@ -59,7 +59,7 @@ final class PortalRunner {
 
     /** Writes up to {@code maxRowCount} rows of {@code portal}. Call it again after each suspension. */
     @Nullable
-    Suspension run(Portal portal, long maxRowCount, ReadMode mode) {
+    Suspension run(Portal portal, long maxRowCount, BlockingMode mode) {
         if (portal.statement.isEmpty()) {
             writer.writeEmptyQueryResponse();
             return null;
@@ -134,7 +134,7 @@ final class PortalRunner {
         context.beginStatement();
     }
 
-    private @Nullable Suspension start(Portal portal, long maxRowCount, ReadMode mode) {
+    private @Nullable Suspension start(Portal portal, long maxRowCount, BlockingMode mode) {
         SessionStatement command = portal.statement.command();
         if (command != null) {
             Suspension suspension = commands.execute(command, portal, mode);
@@ -161,7 +161,7 @@ final class PortalRunner {
         return suspension;
     }
 
-    private void executeSql(PreparedSql sql, Portal portal, long maxRowCount, ReadMode mode) {
+    private void executeSql(PreparedSql sql, Portal portal, long maxRowCount, BlockingMode mode) {
         boolean isFirstStatement = !block.getTransaction().hasSnapshot();
         boolean isDescribed = portal.descriptionStart >= 0;
         portal.allowsNewColumns &=
@@ -185,14 +185,14 @@ final class PortalRunner {
         }
     }
 
-    private void startResult(PreparedSql sql, Portal portal, long maxRowCount, ReadMode mode) {
+    private void startResult(PreparedSql sql, Portal portal, long maxRowCount, BlockingMode mode) {
         Transaction transaction = block.beginStatement();
         boolean endsTransaction = portal.isLastOfRequest && block.getState() == TransactionBlock.State.IMPLICIT;
         if (endsTransaction || !LockingCursors.mayExceedRowCount(sql, maxRowCount)) {
             portal.setResult(transaction.execute(sql, portal.parameters, portal.allowsNewColumns, mode));
             return;
         }
-        if (mode == ReadMode.NON_BLOCKING) {
+        if (mode == BlockingMode.NON_BLOCKING) {
             throw WouldBlockException.INSTANCE;
         }
         // Only a query that will be suspended needs row versions, whose plan cannot be replayed.
@@ -213,8 +213,8 @@ final class PortalRunner {
         }
     }
 
-    private @Nullable Suspension writeRows(Portal portal, long maxRowCount, ReadMode mode) {
-        if (portal.isStreaming && mode == ReadMode.NON_BLOCKING) {
+    private @Nullable Suspension writeRows(Portal portal, long maxRowCount, BlockingMode mode) {
+        if (portal.isStreaming && mode == BlockingMode.NON_BLOCKING) {
             return Suspension.WORKER;
         }
         StatementResult result = requireNonNull(portal.result);

@@ -13,7 +13,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.type.Lsns;
 import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.StreamLog;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.ReplicationSlots;
 import dev.ordo.transaction.SlotLease;
 import dev.ordo.transaction.snapshot.SharedSnapshot;
@@ -55,12 +55,12 @@ final class ReplicationCommands {
 
     /** Executes the command in text. Call it again after each suspension. */
     @Nullable
-    Suspension run(String text, ReadMode mode) {
+    Suspension run(String text, BlockingMode mode) {
         if (isComplete) {
             return null;
         } else if (sender != null && !sender.isEndRequested()) {
             return sender.sendChanges(mode);
-        } else if (mode == ReadMode.NON_BLOCKING) {
+        } else if (mode == BlockingMode.NON_BLOCKING) {
             return Suspension.WORKER;
         } else if (sender != null) {
             endStream().join();

@@ -13,7 +13,7 @@ import dev.ordo.session.output.Suspension;
 import dev.ordo.session.portal.Portal;
 import dev.ordo.session.portal.PreparedStatement;
 import dev.ordo.sql.PreparedSql;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,7 @@ final class SimpleQuery {
 
     /** Runs the remaining statements. Call it again after each suspension. */
     @Nullable
-    Suspension run(ReadMode mode) {
+    Suspension run(BlockingMode mode) {
         if (statements == null || statementIndex < statements.size()) {
             StatementPreparer.checkInlineLength(text.length(), mode);
         }
@@ -92,9 +92,9 @@ final class SimpleQuery {
                         for (ScriptStatement statement : script) {
                             context.checkInterrupted();
                             attempt.execute(
-                                    attempt.prepare(statement.text(), List.of(), ReadMode.BLOCKING),
+                                    attempt.prepare(statement.text(), List.of(), BlockingMode.BLOCKING),
                                     Portal.NO_PARAMETERS,
-                                    ReadMode.BLOCKING);
+                                    BlockingMode.BLOCKING);
                         }
                     } finally {
                         context.endStatement();
@@ -113,7 +113,7 @@ final class SimpleQuery {
                 }));
     }
 
-    private @Nullable Suspension runStatement(ScriptStatement parsed, boolean isLast, ReadMode mode) {
+    private @Nullable Suspension runStatement(ScriptStatement parsed, boolean isLast, BlockingMode mode) {
         if (portal == null) {
             Suspension suspension = preparer.awaitSite(parsed);
             if (suspension != null) {

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,7 +56,8 @@ public final class AdvisoryLockTable {
         this.writer = writer;
         byte[] start = SystemKeys.begin(SystemKeys.ADVISORY_LOCK).toByteArray();
         List<LockRequest> requests = new ArrayList<>();
-        try (Cursor rows = writer.scan(start, SystemKeys.getEnd(SystemKeys.ADVISORY_LOCK), false, ReadMode.BLOCKING)) {
+        try (Cursor rows =
+                writer.scan(start, SystemKeys.getEnd(SystemKeys.ADVISORY_LOCK), false, BlockingMode.BLOCKING)) {
             while (rows.next()) {
                 requests.add(LockRequest.decode(rows.getKey(), rows.getValue()));
             }

@@ -1,8 +1,8 @@
 package dev.ordo.statemachine;
 
 import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
@@ -20,7 +20,7 @@ public final class AttachmentTable {
     public static List<Attachment> readAll(StoreReader state) {
         byte[] prefix = SystemKeys.begin(SystemKeys.ATTACHMENT).toByteArray();
         List<Attachment> attachments = new ArrayList<>();
-        try (Cursor rows = state.scan(prefix, SystemKeys.getEnd(SystemKeys.ATTACHMENT), false, ReadMode.BLOCKING)) {
+        try (Cursor rows = state.scan(prefix, SystemKeys.getEnd(SystemKeys.ATTACHMENT), false, BlockingMode.BLOCKING)) {
             while (rows.next()) {
                 ByteReader in = new ByteReader(rows.getKey());
                 in.skip(prefix.length);
@@ -37,7 +37,7 @@ public final class AttachmentTable {
     /** Returns whether the attachment was removed. */
     static boolean detach(StoreWriter writer, int siteId, Message.Detach detach) {
         byte[] key = getKey(detach.clientIdentity(), siteId);
-        VersionedValue row = writer.get(key, ReadMode.BLOCKING);
+        VersionedValue row = writer.get(key, BlockingMode.BLOCKING);
         if (row == null || row.seqno() != detach.attachSeqno()) {
             return false;
         }

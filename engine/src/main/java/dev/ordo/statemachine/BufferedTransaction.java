@@ -2,8 +2,8 @@ package dev.ordo.statemachine;
 
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
@@ -20,9 +20,9 @@ public class BufferedTransaction implements KeyValueTransaction {
     private StoreReader state;
     private final WriteBuffer buffer = new WriteBuffer();
     private final ArrayList<MergeCursor> openCursors = new ArrayList<>();
-    private ReadMode readMode;
+    private BlockingMode readMode;
 
-    public BufferedTransaction(StoreReader state, ReadMode readMode) {
+    public BufferedTransaction(StoreReader state, BlockingMode readMode) {
         this.state = state;
         this.readMode = readMode;
     }
@@ -64,7 +64,7 @@ public class BufferedTransaction implements KeyValueTransaction {
     }
 
     /** Sets the mode of later reads. Open cursors keep theirs. */
-    public final void setReadMode(ReadMode readMode) {
+    public final void setReadMode(BlockingMode readMode) {
         this.readMode = readMode;
     }
 
@@ -73,7 +73,7 @@ public class BufferedTransaction implements KeyValueTransaction {
         buffer.setVisibleWriteCount(writeCount);
     }
 
-    public final ReadMode getReadMode() {
+    public final BlockingMode getReadMode() {
         return readMode;
     }
 

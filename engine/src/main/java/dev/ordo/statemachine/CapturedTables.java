@@ -9,8 +9,8 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.table.TableLayout;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import java.util.ArrayList;
@@ -42,7 +42,7 @@ public final class CapturedTables {
 
         /** Returns what the stream keeps of the row at key: null if there is none, and no bytes if its value is not needed. */
         byte @Nullable [] readOldValue(StoreReader state, byte[] key) {
-            VersionedValue row = state.get(key, ReadMode.BLOCKING);
+            VersionedValue row = state.get(key, BlockingMode.BLOCKING);
             return selectOldValue(row == null ? null : row.value());
         }
 
@@ -115,7 +115,7 @@ public final class CapturedTables {
     public void checkDefinitionSize(StoreReader state, HeapSizeTable.Heap heap) {
         long byteCount = 0;
         for (PublishedTable table : tablesByOid.values()) {
-            byteCount += table.encode(new BufferedTransaction(state, ReadMode.BLOCKING)).length;
+            byteCount += table.encode(new BufferedTransaction(state, BlockingMode.BLOCKING)).length;
             SqlException refusal = findDefinitionRefusal(byteCount, heap);
             if (refusal != null) {
                 throw refusal;
@@ -162,7 +162,8 @@ public final class CapturedTables {
     /** Returns about how many bytes write adds to the stream, if it is applied to state. */
     public long estimateBytes(Write write, StoreReader state) {
         Entry entry = findEntry(write);
-        VersionedValue oldRow = entry != null && entry.needsOldRow ? state.get(write.key(), ReadMode.BLOCKING) : null;
+        VersionedValue oldRow =
+                entry != null && entry.needsOldRow ? state.get(write.key(), BlockingMode.BLOCKING) : null;
         return entry == null ? 0 : write.getByteCount() + (oldRow == null ? 0L : oldRow.value().length);
     }
 
@@ -214,7 +215,8 @@ public final class CapturedTables {
                 if (tablesByOid.containsKey(key.tableOid()) && !allOids.contains(key.tableOid())) {
                     byte[] prefix = TableLayout.encodePrefix(
                             catalog.getTable(key.tableOid()).storageId());
-                    try (Cursor rows = state.scan(prefix, KeyCodec.getPrefixEnd(prefix), false, ReadMode.BLOCKING)) {
+                    try (Cursor rows =
+                            state.scan(prefix, KeyCodec.getPrefixEnd(prefix), false, BlockingMode.BLOCKING)) {
                         if (emptiedOids.contains(key.tableOid()) || !rows.next()) {
                             allOids.add(key.tableOid());
                         }

@@ -1,7 +1,7 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreWriter;
 import java.util.Arrays;
 import java.util.List;
@@ -30,7 +30,7 @@ final class Certifier {
         for (int i = 0; i < reads.size(); i++) {
             Read read = reads.get(i);
             if (read.kind() == Read.Kind.WATCHED_RANGE) {
-                changedKeys = changedKeys != null ? changedKeys : new ChangedKeys(state, ReadMode.BLOCKING);
+                changedKeys = changedKeys != null ? changedKeys : new ChangedKeys(state, BlockingMode.BLOCKING);
                 if (!changedKeys.isUnchanged(read)) {
                     return read;
                 }
@@ -38,7 +38,7 @@ final class Certifier {
             boolean mayHaveChanged = read.kind() == Read.Kind.RANGE
                     ? state.mayHaveChanged(read.key(), read.end(), snapshotSeqno)
                     : read.isPointRead() && state.mayHaveChanged(read.key(), snapshotSeqno);
-            if (mayHaveChanged && !read.isUnchanged(state, snapshotSeqno, ReadMode.BLOCKING)) {
+            if (mayHaveChanged && !read.isUnchanged(state, snapshotSeqno, BlockingMode.BLOCKING)) {
                 return read;
             }
         }
@@ -55,7 +55,7 @@ final class Certifier {
                 && reads.stream().allMatch(read -> read.kind() == Read.Kind.ABSENT)) {
             byte[] lastKey = reads.getLast().key();
             byte[] end = Arrays.copyOf(lastKey, lastKey.length + 1);
-            try (Cursor rows = state.scan(reads.getFirst().key(), end, false, ReadMode.BLOCKING)) {
+            try (Cursor rows = state.scan(reads.getFirst().key(), end, false, BlockingMode.BLOCKING)) {
                 if (!rows.next()) {
                     return null;
                 }

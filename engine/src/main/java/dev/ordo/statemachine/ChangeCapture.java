@@ -11,7 +11,7 @@ import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.ValueContext;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
 import java.util.ArrayList;
@@ -61,7 +61,7 @@ final class ChangeCapture {
         this.slots = SlotTable.read(writer);
         if (slots.findRetainedPosition().isPresent()) {
             slots.endPosition = StreamLog.readEndPosition(writer);
-            tables = new CapturedTables(catalogStore.load(new BufferedTransaction(writer, ReadMode.BLOCKING)));
+            tables = new CapturedTables(catalogStore.load(new BufferedTransaction(writer, BlockingMode.BLOCKING)));
         }
     }
 
@@ -266,7 +266,7 @@ final class ChangeCapture {
 
     private void replaceDefinition(int tableOid, byte @Nullable [] definition) {
         byte[] key = StreamLog.createTableKey(tableOid, StreamLog.CURRENT);
-        VersionedValue old = writer.get(key, ReadMode.BLOCKING);
+        VersionedValue old = writer.get(key, BlockingMode.BLOCKING);
         if (old != null) {
             if (Arrays.equals(old.value(), definition)) {
                 return;
@@ -293,11 +293,11 @@ final class ChangeCapture {
     }
 
     private Catalog loadCatalog() {
-        return catalogStore.load(new BufferedTransaction(writer, ReadMode.BLOCKING));
+        return catalogStore.load(new BufferedTransaction(writer, BlockingMode.BLOCKING));
     }
 
     private byte[] encodeTable(PublishedTable table) {
-        return table.encode(new BufferedTransaction(writer, ReadMode.BLOCKING));
+        return table.encode(new BufferedTransaction(writer, BlockingMode.BLOCKING));
     }
 
     private void appendRecord(StreamRecord streamRecord) {

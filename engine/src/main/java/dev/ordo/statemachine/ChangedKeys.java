@@ -1,6 +1,6 @@
 package dev.ordo.statemachine;
 
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,16 +22,16 @@ public final class ChangedKeys {
     private record LogSuffix(int storageId, long afterSeqno) {}
 
     private final StoreReader state;
-    private final ReadMode mode;
+    private final BlockingMode mode;
     private final int maxKeyCount;
     private final Map<LogSuffix, Optional<NavigableSet<byte[]>>> keysBySuffix = new HashMap<>();
     private int examinedKeyCount;
 
-    ChangedKeys(StoreReader state, ReadMode mode) {
+    ChangedKeys(StoreReader state, BlockingMode mode) {
         this(state, mode, MAX_KEY_COUNT);
     }
 
-    public ChangedKeys(StoreReader state, ReadMode mode, int maxKeyCount) {
+    public ChangedKeys(StoreReader state, BlockingMode mode, int maxKeyCount) {
         this.maxKeyCount = maxKeyCount;
         this.state = state;
         this.mode = mode;

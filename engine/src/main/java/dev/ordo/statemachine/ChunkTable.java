@@ -2,9 +2,9 @@ package dev.ordo.statemachine;
 
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.HeapPadding;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
 import java.util.ArrayList;
@@ -158,12 +158,13 @@ final class ChunkTable {
     long estimateBytes(int siteId, Message.Commit commit) {
         VersionedValue row = commit.chunkCount() == 0
                 ? null
-                : writer.get(getKey(siteId, commit.chunkGroupId(), (commit.chunkCount() - 1) / 2), ReadMode.BLOCKING);
+                : writer.get(
+                        getKey(siteId, commit.chunkGroupId(), (commit.chunkCount() - 1) / 2), BlockingMode.BLOCKING);
         return commit.chunkCount() * Math.max(MIN_TYPICAL_CHUNK_BYTES, row == null ? 0 : row.value().length);
     }
 
     boolean hasChunk(int siteId, Message.Commit commit, int index) {
-        return writer.get(getKey(siteId, commit.chunkGroupId(), index), ReadMode.BLOCKING) != null;
+        return writer.get(getKey(siteId, commit.chunkGroupId(), index), BlockingMode.BLOCKING) != null;
     }
 
     /** Reads one chunk. A transaction may be too large for the heap to hold both all chunks and their writes. */
@@ -172,7 +173,7 @@ final class ChunkTable {
         if (staged != null) {
             return staged.steps.get(index);
         }
-        VersionedValue row = writer.get(getKey(siteId, commit.chunkGroupId(), index), ReadMode.BLOCKING);
+        VersionedValue row = writer.get(getKey(siteId, commit.chunkGroupId(), index), BlockingMode.BLOCKING);
         return Step.decode(new ByteReader(Objects.requireNonNull(row).value()));
     }
 
@@ -201,7 +202,7 @@ final class ChunkTable {
 
     private List<byte[]> listKeys(byte[] start, byte[] end) {
         List<byte[]> keys = new ArrayList<>();
-        try (Cursor rows = writer.scan(start, end, false, ReadMode.BLOCKING)) {
+        try (Cursor rows = writer.scan(start, end, false, BlockingMode.BLOCKING)) {
             while (rows.next()) {
                 keys.add(rows.getKey());
             }

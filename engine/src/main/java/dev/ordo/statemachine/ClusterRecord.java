@@ -3,7 +3,7 @@ package dev.ordo.statemachine;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import java.util.Arrays;
@@ -40,7 +40,7 @@ public final class ClusterRecord {
     ClusterRecord() {}
 
     /** Reads the record of state, or the initial one if state is empty. */
-    public static ClusterRecord read(StoreReader state, ReadMode mode) {
+    public static ClusterRecord read(StoreReader state, BlockingMode mode) {
         VersionedValue row = state.get(SystemKeys.CLUSTER_RECORD, mode);
         if (row == null) {
             return new ClusterRecord();

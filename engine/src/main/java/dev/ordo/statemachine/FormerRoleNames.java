@@ -3,8 +3,8 @@ package dev.ordo.statemachine;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import java.nio.charset.StandardCharsets;
@@ -37,7 +37,7 @@ public final class FormerRoleNames {
     }
 
     /** Returns the former names of one role. */
-    public static List<FormerName> listNames(StoreReader state, int roleOid, ReadMode mode) {
+    public static List<FormerName> listNames(StoreReader state, int roleOid, BlockingMode mode) {
         List<FormerName> names = new ArrayList<>();
         while (true) {
             VersionedValue row = state.get(encodeKey(roleOid, names.size()), mode);
@@ -49,7 +49,7 @@ public final class FormerRoleNames {
     }
 
     /** Returns the former names of all roles, including dropped ones. */
-    public static List<FormerName> listAllNames(StoreReader state, ReadMode mode) {
+    public static List<FormerName> listAllNames(StoreReader state, BlockingMode mode) {
         List<FormerName> names = new ArrayList<>();
         byte[] start = SystemKeys.begin(SystemKeys.FORMER_ROLE_NAME).toByteArray();
         try (Cursor rows = state.scan(start, SystemKeys.getEnd(SystemKeys.FORMER_ROLE_NAME), false, mode)) {

@@ -5,7 +5,7 @@ import com.google.common.primitives.Longs;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
@@ -64,7 +64,7 @@ public final class HeapSizeTable {
 
     /** Returns {@link Long#MAX_VALUE} if the site has declared none. */
     public static long getHeapBytes(StoreReader state, int siteId) {
-        VersionedValue row = state.get(getKey(siteId), ReadMode.BLOCKING);
+        VersionedValue row = state.get(getKey(siteId), BlockingMode.BLOCKING);
         return row == null ? Long.MAX_VALUE : Longs.fromByteArray(row.value());
     }
 

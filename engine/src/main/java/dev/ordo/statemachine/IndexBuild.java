@@ -3,7 +3,7 @@ package dev.ordo.statemachine;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.engine.NewMembers;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import java.util.List;
@@ -19,7 +19,7 @@ public record IndexBuild(byte[] table, long validatedSeqno, List<byte[]> changed
     /** Adds the rows that state has at changedKeys to members. */
     public static void addRows(NewMembers members, List<byte[]> changedKeys, StoreReader state) {
         for (byte[] key : changedKeys) {
-            VersionedValue row = state.get(key, ReadMode.BLOCKING);
+            VersionedValue row = state.get(key, BlockingMode.BLOCKING);
             if (row != null) {
                 members.addRow(key, row.value());
             }

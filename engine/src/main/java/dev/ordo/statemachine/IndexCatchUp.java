@@ -10,7 +10,7 @@ import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.table.TableLayout;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import java.nio.ByteBuffer;
@@ -58,7 +58,7 @@ public final class IndexCatchUp {
         this.state = state;
         this.context = context;
         Set<ByteBuffer> parentKeys = new HashSet<>();
-        this.currentEntries = new BufferedTransaction(state, ReadMode.BLOCKING) {
+        this.currentEntries = new BufferedTransaction(state, BlockingMode.BLOCKING) {
             @Override
             protected void recordRead(Read.Kind kind, byte[] key) {
                 if (kind == Read.Kind.PRESENT && parentKeys.add(ByteBuffer.wrap(key))) {
@@ -73,7 +73,7 @@ public final class IndexCatchUp {
     Outcome computeEntries(Message.Commit commit, Stream<Write> sentWrites) {
         byte[] conflictKey = CatalogKeys.getVersionKey();
         Catalog catalog = sqlEngine.getCatalogStore().load(currentEntries);
-        ChangedKeys log = new ChangedKeys(state, ReadMode.BLOCKING);
+        ChangedKeys log = new ChangedKeys(state, BlockingMode.BLOCKING);
         try {
             for (IndexBuild build : commit.indexBuilds()) {
                 Table table = (Table) CatalogCodec.decode(build.table(), catalog);
@@ -121,7 +121,7 @@ public final class IndexCatchUp {
         }
         entryCount += (long) changed.keys().size() * Math.max(1, indexes.size());
         for (byte[] key : changed.keys()) {
-            VersionedValue row = state.get(key, ReadMode.BLOCKING);
+            VersionedValue row = state.get(key, BlockingMode.BLOCKING);
             byteCount += row == null ? 0 : row.value().length;
             if (entryCount > MAX_ENTRY_COUNT || byteCount + currentEntries.getWriteByteCount() > MAX_BYTE_COUNT) {
                 throw new ReplayContext.Abort(LIMIT_REASON);

@@ -5,7 +5,7 @@ import dev.ordo.sql.catalog.CatalogCodec;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.engine.NewMembers;
 import dev.ordo.sql.engine.SqlEngine;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.StoreReader;
@@ -46,7 +46,7 @@ public final class PredicatePlanning {
     }
 
     private NewMembers bindMembers(byte[] encodedTable) {
-        BufferedTransaction transaction = new BufferedTransaction(snapshot, ReadMode.BLOCKING);
+        BufferedTransaction transaction = new BufferedTransaction(snapshot, BlockingMode.BLOCKING);
         Catalog catalog = sqlEngine.getCatalogStore().load(transaction);
         return IndexCatchUp.bindMembers(
                 sqlEngine, catalog, (Table) CatalogCodec.decode(encodedTable, catalog), transaction, context);

@@ -8,7 +8,7 @@ import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.keyspace.RowFilter;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import java.util.Objects;
@@ -32,14 +32,14 @@ public record PredicateRead(Invocation invocation, long validatedSeqno) {
         try {
             RowFilter filter = bindFilter(sqlEngine, state, context);
             key = filter.getTablePrefix();
-            Set<byte[]> changedKeys = new ChangedKeys(state, ReadMode.BLOCKING)
+            Set<byte[]> changedKeys = new ChangedKeys(state, BlockingMode.BLOCKING)
                     .findKeys(Read.ofStorage(TableWatches.getStorageId(key)), validatedSeqno);
             if (changedKeys == null) {
                 return new Outcome.Conflict(key, ChangedKeys.LIMIT_REASON);
             }
             for (byte[] changedKey : changedKeys) {
                 key = changedKey;
-                VersionedValue row = state.get(key, ReadMode.BLOCKING);
+                VersionedValue row = state.get(key, BlockingMode.BLOCKING);
                 context.chargeCost(ROW_COST + (row == null ? 0 : row.value().length * BYTE_COST));
                 if (row != null && filter.acceptsRow(key, row.value())) {
                     return new Outcome.Conflict(
@@ -58,7 +58,7 @@ public record PredicateRead(Invocation invocation, long validatedSeqno) {
 
     /** Plans the statement as replay would. */
     RowFilter bindFilter(SqlEngine sqlEngine, StoreReader state, ReplayContext context) {
-        BufferedTransaction transaction = new BufferedTransaction(state, ReadMode.BLOCKING);
+        BufferedTransaction transaction = new BufferedTransaction(state, BlockingMode.BLOCKING);
         StatementDefinition.Fields fields =
                 Objects.requireNonNull(invocation.inlineDefinition()).getFields();
         context.beginStatement(fields, invocation.capturedValues());

@@ -4,8 +4,8 @@ import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.keyspace.RowFilter;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.VersionedValue;
@@ -83,12 +83,12 @@ public final class PredicateValidator {
         List<Read> matches = new ArrayList<>();
         RowFilter filter = bindFilter();
         boolean wasMatch = false;
-        try (Cursor entries = state.scan(range.key(), range.end(), false, ReadMode.BLOCKING)) {
+        try (Cursor entries = state.scan(range.key(), range.end(), false, BlockingMode.BLOCKING)) {
             for (long rowCount = 1; entries.next(); rowCount++) {
                 filter = rowCount % ROWS_PER_BINDING == 0 ? bindFilter() : filter;
                 byte[] key = filter.decodeRowKey(entries.getKey(), entries.getValue());
                 VersionedValue row = filter.isSecondary()
-                        ? Objects.requireNonNull(state.get(key, ReadMode.BLOCKING))
+                        ? Objects.requireNonNull(state.get(key, BlockingMode.BLOCKING))
                         : new VersionedValue(entries.getValue(), entries.getSeqno());
                 boolean isMatch = filter.acceptsRow(key, row.value());
                 if (isMatch) {

@@ -5,8 +5,8 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import java.util.HashMap;
@@ -29,7 +29,8 @@ public final class PublicationHistory {
                 Iterables.concat(oldCatalog.getObjects(Publication.class), newCatalog.getObjects(Publication.class))) {
             String oldName = getName(oldCatalog, publication.oid());
             byte[] key = createKey(publication.oid(), transactionStart);
-            if (!oldName.equals(getName(newCatalog, publication.oid())) && writer.get(key, ReadMode.BLOCKING) == null) {
+            if (!oldName.equals(getName(newCatalog, publication.oid()))
+                    && writer.get(key, BlockingMode.BLOCKING) == null) {
                 writer.put(
                         key,
                         new ByteWriter()
@@ -48,7 +49,7 @@ public final class PublicationHistory {
     public static List<String> resolveNames(
             StoreReader state, Catalog catalog, List<String> currentNames, long transactionStart) {
         Map<Integer, String> formerNamesByOid = new HashMap<>();
-        try (Cursor rows = state.scan(createKey(0, 0), StreamLog.createTableKey(1, 0), false, ReadMode.BLOCKING)) {
+        try (Cursor rows = state.scan(createKey(0, 0), StreamLog.createTableKey(1, 0), false, BlockingMode.BLOCKING)) {
             while (rows.next()) {
                 ByteReader in = new ByteReader(rows.getValue());
                 int oid = in.readInt();

@@ -6,8 +6,8 @@ import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.table.IndexLayout;
 import dev.ordo.sql.executor.table.TableLayout;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import java.util.Arrays;
@@ -74,7 +74,7 @@ public record Read(
     }
 
     /** Returns whether state has the catalog that the snapshot at snapshotSeqno had. */
-    public static boolean isCatalogUnchanged(StoreReader state, long snapshotSeqno, ReadMode mode) {
+    public static boolean isCatalogUnchanged(StoreReader state, long snapshotSeqno, BlockingMode mode) {
         return ofKey(Kind.VALUE, CatalogKeys.getVersionKey()).isUnchanged(state, snapshotSeqno, mode);
     }
 
@@ -112,7 +112,7 @@ public record Read(
      * Returns whether state gives this read the result that the snapshot at snapshotSeqno gave. A range is unchanged
      * exactly if it holds the same number of rows and none of them is newer than the snapshot.
      */
-    public boolean isUnchanged(StoreReader state, long snapshotSeqno, ReadMode mode) {
+    public boolean isUnchanged(StoreReader state, long snapshotSeqno, BlockingMode mode) {
         return switch (kind) {
             case VALUE -> {
                 VersionedValue row = state.get(key, mode);
@@ -126,7 +126,7 @@ public record Read(
         };
     }
 
-    private boolean isRangeUnchanged(StoreReader state, long snapshotSeqno, ReadMode mode) {
+    private boolean isRangeUnchanged(StoreReader state, long snapshotSeqno, BlockingMode mode) {
         long currentRowCount = 0;
         try (Cursor cursor = state.scan(key, end, false, mode)) {
             while (cursor.next()) {

@@ -3,7 +3,7 @@ package dev.ordo.statemachine;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.sql.type.ValueContext;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -41,7 +41,7 @@ final class ReplayTransaction extends BufferedTransaction {
     private long readByteCount;
     private boolean isEnded;
 
-    ReplayTransaction(StoreReader state, ReadMode mode, Message.Commit commit, ReplayContext context) {
+    ReplayTransaction(StoreReader state, BlockingMode mode, Message.Commit commit, ReplayContext context) {
         super(state, mode);
         this.commit = commit;
         this.context = context;

@@ -9,7 +9,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.ValueContext;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.StoreReader;
@@ -64,7 +64,7 @@ public final class Replayer {
      *
      * @param changedReads by step: its first read that has changed in state, or null. At least one is not null
      */
-    public Result replay(Message.Commit commit, @Nullable Read[] changedReads, StoreReader state, ReadMode mode) {
+    public Result replay(Message.Commit commit, @Nullable Read[] changedReads, StoreReader state, BlockingMode mode) {
         return replay(commit, changedReads, state, mode, new EntryBudget(1), _ -> {});
     }
 
@@ -75,7 +75,7 @@ public final class Replayer {
                 commit,
                 changedReads,
                 state,
-                ReadMode.BLOCKING,
+                BlockingMode.BLOCKING,
                 budget,
                 reason -> requireClusterVersion(SUBSET_CLUSTER_VERSION, reason));
     }
@@ -94,7 +94,7 @@ public final class Replayer {
             Message.Commit commit,
             @Nullable Read[] changedReads,
             StoreReader state,
-            ReadMode mode,
+            BlockingMode mode,
             EntryBudget budget,
             Consumer<String> denialListener) {
         budget.beginReplay();
@@ -144,8 +144,8 @@ public final class Replayer {
 
     /** The oracle: executes a certified transaction again, and throws unless its writes and results are the same. */
     void verify(Message.Commit commit, StoreReader state) {
-        Execution execution =
-                new Execution(commit, new BufferedTransaction(state, ReadMode.BLOCKING), createOracleContext(commit));
+        Execution execution = new Execution(
+                commit, new BufferedTransaction(state, BlockingMode.BLOCKING), createOracleContext(commit));
         for (Step step : commit.steps()) {
             Invocation invocation = step.invocation();
             StatementDefinition definition = invocation == null ? null : findDefinition(invocation);

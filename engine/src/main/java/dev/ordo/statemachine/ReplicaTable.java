@@ -3,8 +3,8 @@ package dev.ordo.statemachine;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
@@ -43,13 +43,13 @@ public final class ReplicaTable {
 
     /** Returns the row of replicaId, which is no member if it was never added. */
     public static Row readRow(StoreReader state, int replicaId) {
-        VersionedValue row = state.get(getKey(replicaId), ReadMode.BLOCKING);
+        VersionedValue row = state.get(getKey(replicaId), BlockingMode.BLOCKING);
         return row == null ? new Row(replicaId, false, false, 0, 0, 0) : decodeRow(row.value());
     }
 
     public static List<Row> readAll(StoreReader state) {
         List<Row> replicas = new ArrayList<>();
-        try (Cursor rows = state.scan(getKey(0), SystemKeys.getEnd(SystemKeys.REPLICA), false, ReadMode.BLOCKING)) {
+        try (Cursor rows = state.scan(getKey(0), SystemKeys.getEnd(SystemKeys.REPLICA), false, BlockingMode.BLOCKING)) {
             while (rows.next()) {
                 replicas.add(decodeRow(rows.getValue()));
             }

@@ -1,7 +1,7 @@
 package dev.ordo.statemachine;
 
 import com.google.common.hash.Hashing;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
@@ -23,12 +23,12 @@ final class RequestFilter {
 
     static void add(StoreWriter writer, byte[] requestKey) {
         byte[] key = getBlockKey(requestKey);
-        VersionedValue row = writer.get(key, ReadMode.BLOCKING);
+        VersionedValue row = writer.get(key, BlockingMode.BLOCKING);
         writer.put(key, setBits(row == null ? null : row.value(), requestKey));
     }
 
     static boolean mayContain(StoreReader state, byte[] requestKey) {
-        VersionedValue row = state.get(getBlockKey(requestKey), ReadMode.BLOCKING);
+        VersionedValue row = state.get(getBlockKey(requestKey), BlockingMode.BLOCKING);
         return row != null && Arrays.equals(row.value(), setBits(row.value(), requestKey));
     }
 

@@ -1,7 +1,7 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreReader;
 import java.util.ArrayList;
@@ -21,14 +21,14 @@ public record RequestFilterBatch(Message.@Nullable Commit commit, byte @Nullable
 
     /** Returns whether a backfill has started in state, and has not ended. */
     public static boolean isPending(StoreReader state) {
-        return state.get(SystemKeys.REQUEST_BACKFILL, ReadMode.BLOCKING) != null;
+        return state.get(SystemKeys.REQUEST_BACKFILL, BlockingMode.BLOCKING) != null;
     }
 
     /** Creates the step for the request rows from startKey on, or the first step if that is null. */
     public static RequestFilterBatch create(Snapshot state, byte @Nullable [] startKey) {
         byte[] prefix = SystemKeys.begin(SystemKeys.REQUEST).toByteArray();
         List<Read> reads = new ArrayList<>();
-        BufferedTransaction transaction = new BufferedTransaction(state, ReadMode.BLOCKING) {
+        BufferedTransaction transaction = new BufferedTransaction(state, BlockingMode.BLOCKING) {
             @Override
             protected void recordRead(Read.Kind kind, byte[] key) {
                 reads.add(Read.ofKey(kind, key));
@@ -39,7 +39,7 @@ public record RequestFilterBatch(Message.@Nullable Commit commit, byte @Nullable
                 startKey == null ? prefix : startKey,
                 SystemKeys.getEnd(SystemKeys.REQUEST),
                 false,
-                ReadMode.BLOCKING)) {
+                BlockingMode.BLOCKING)) {
             for (int rowCount = 0; nextKey == null && rows.next(); rowCount++) {
                 byte[] key = rows.getKey();
                 byte[] requestKey = RequestTable.findCommittedRequestKey(key, rows.getValue());

@@ -6,8 +6,8 @@ import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
@@ -44,13 +44,13 @@ public final class RequestTable {
 
     /** Returns the error for a transaction with requestKey if that id got a final outcome by lastSeqno, else null. */
     public static @Nullable SqlException findRefusal(
-            StoreReader state, byte[] requestKey, long lastSeqno, ReadMode mode) {
+            StoreReader state, byte[] requestKey, long lastSeqno, BlockingMode mode) {
         return findRefusal(state, ClusterRecord.read(state, mode), requestKey, lastSeqno, mode);
     }
 
     static @Nullable SqlException findRefusal(StoreReader state, ClusterRecord record, Message.Commit commit) {
         for (byte[] requestKey : getRequestKeys(commit)) {
-            SqlException refusal = findRefusal(state, record, requestKey, Long.MAX_VALUE, ReadMode.BLOCKING);
+            SqlException refusal = findRefusal(state, record, requestKey, Long.MAX_VALUE, BlockingMode.BLOCKING);
             if (refusal != null) {
                 return refusal;
             }
@@ -59,7 +59,7 @@ public final class RequestTable {
     }
 
     private static @Nullable SqlException findRefusal(
-            StoreReader state, ClusterRecord record, byte[] requestKey, long lastSeqno, ReadMode mode) {
+            StoreReader state, ClusterRecord record, byte[] requestKey, long lastSeqno, BlockingMode mode) {
         VersionedValue row = findRow(state, record, requestKey, mode);
         if (row == null || row.seqno() > lastSeqno) {
             return null;
@@ -76,20 +76,20 @@ public final class RequestTable {
 
     /** Returns whether state still has the row of a commit with requestKey, at lastSeqno or earlier. */
     public static boolean isCommitted(StoreReader state, ClusterRecord record, byte[] requestKey, long lastSeqno) {
-        VersionedValue row = findRow(state, record, requestKey, ReadMode.BLOCKING);
+        VersionedValue row = findRow(state, record, requestKey, BlockingMode.BLOCKING);
         return row != null && row.seqno() <= lastSeqno && row.value()[0] == COMMITTED[0];
     }
 
     /** Returns whether requestKey may have committed so long ago that its row is gone. */
     public static boolean mayHaveExpired(StoreReader state, ClusterRecord record, byte[] requestKey) {
         return record.requestGeneration >= 2
-                && findRow(state, record, requestKey, ReadMode.BLOCKING) == null
+                && findRow(state, record, requestKey, BlockingMode.BLOCKING) == null
                 && RequestFilter.mayContain(state, requestKey);
     }
 
     /** Returns the age up to which every commit has its row. It trails a retention that was raised lately. */
     public static long getRetainedSeconds(StoreReader state, ClusterRecord record) {
-        VersionedValue horizon = state.get(getHorizonKey(record), ReadMode.BLOCKING);
+        VersionedValue horizon = state.get(getHorizonKey(record), BlockingMode.BLOCKING);
         long retainedMillis =
                 record.getOrderedTimeMillis() - (horizon == null ? 0 : Longs.fromByteArray(horizon.value()));
         return Math.min(record.requestRetentionSeconds, TimeUnit.MILLISECONDS.toSeconds(retainedMillis));
@@ -117,7 +117,7 @@ public final class RequestTable {
 
     /** Returns whether the request has committed, and bars it otherwise. */
     static boolean resolve(StoreWriter writer, ClusterRecord record, byte[] requestKey) {
-        VersionedValue row = findRow(writer, record, requestKey, ReadMode.BLOCKING);
+        VersionedValue row = findRow(writer, record, requestKey, BlockingMode.BLOCKING);
         if (row == null) {
             writer.put(getKey(record.requestGeneration, requestKey), ABORTED);
         }
@@ -152,14 +152,14 @@ public final class RequestTable {
     }
 
     private static @Nullable VersionedValue findRow(
-            StoreReader state, ClusterRecord record, byte[] requestKey, ReadMode mode) {
+            StoreReader state, ClusterRecord record, byte[] requestKey, BlockingMode mode) {
         int generation = record.requestGeneration;
         VersionedValue row = state.get(getKey(generation, requestKey), mode);
         return row != null || generation == 0 ? row : state.get(getKey(generation - 1, requestKey), mode);
     }
 
     /** Returns the user names under which state has rows. It takes one seek for each. */
-    public static Set<String> listUserNames(StoreReader state, ReadMode mode) {
+    public static Set<String> listUserNames(StoreReader state, BlockingMode mode) {
         Set<String> names = new TreeSet<>();
         int lastGeneration = ClusterRecord.read(state, mode).requestGeneration;
         for (int generation = Math.max(0, lastGeneration - 1); generation <= lastGeneration; generation++) {
@@ -180,7 +180,7 @@ public final class RequestTable {
     }
 
     /** Returns the seqno at which requestKey has committed, or 0 if state has no such row. */
-    public static long findCommitSeqno(StoreReader state, byte[] requestKey, ReadMode mode) {
+    public static long findCommitSeqno(StoreReader state, byte[] requestKey, BlockingMode mode) {
         VersionedValue row = findRow(state, ClusterRecord.read(state, mode), requestKey, mode);
         return row != null && row.value()[0] == COMMITTED[0] ? row.seqno() : 0;
     }

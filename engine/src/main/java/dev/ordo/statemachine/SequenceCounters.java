@@ -5,7 +5,7 @@ import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,7 @@ final class SequenceCounters {
     }
 
     Outcome reserveValues(Message.ReserveSequence reserve) {
-        BufferedTransaction transaction = new BufferedTransaction(writer, ReadMode.BLOCKING);
+        BufferedTransaction transaction = new BufferedTransaction(writer, BlockingMode.BLOCKING);
         Sequence sequence = findSequence(transaction, reserve.sequenceOid(), reserve.generation());
         if (sequence == null) {
             return new Outcome.Failed(new SqlException(
@@ -38,7 +38,7 @@ final class SequenceCounters {
     }
 
     void skipValues(Message.SkipSequenceValues skip) {
-        BufferedTransaction transaction = new BufferedTransaction(writer, ReadMode.BLOCKING);
+        BufferedTransaction transaction = new BufferedTransaction(writer, BlockingMode.BLOCKING);
         Sequence sequence = findSequence(transaction, skip.sequenceOid(), skip.generation());
         if (sequence != null
                 && sequence.isInRange(skip.lastValue())
@@ -49,7 +49,7 @@ final class SequenceCounters {
     }
 
     void returnValues(Message.ReturnSequenceValues unused) {
-        BufferedTransaction transaction = new BufferedTransaction(writer, ReadMode.BLOCKING);
+        BufferedTransaction transaction = new BufferedTransaction(writer, BlockingMode.BLOCKING);
         Sequence sequence = findSequence(transaction, unused.sequenceOid(), unused.generation());
         if (sequence != null
                 && SequenceStore.readCounter(transaction, sequence)

@@ -6,7 +6,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.Lsns;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
@@ -110,7 +110,7 @@ public final class SlotTable {
     private SlotTable() {}
 
     public static SlotTable read(StoreReader state) {
-        VersionedValue row = state.get(SystemKeys.SLOT_TABLE, ReadMode.BLOCKING);
+        VersionedValue row = state.get(SystemKeys.SLOT_TABLE, BlockingMode.BLOCKING);
         return decode(row == null ? null : row.value());
     }
 

@@ -8,7 +8,7 @@ import dev.ordo.broadcast.entry.Rejoin;
 import dev.ordo.broadcast.entry.View;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.engine.SqlEngine;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
@@ -56,7 +56,7 @@ public final class StateMachine {
         this.writer = store.getWriter();
         this.sequences = new SequenceCounters(writer, catalogStore);
         this.storedOrderState = readOrderState(writer);
-        this.record = ClusterRecord.read(writer, ReadMode.BLOCKING);
+        this.record = ClusterRecord.read(writer, BlockingMode.BLOCKING);
         this.dictionary = new StatementDictionary(writer);
         this.replayer = new Replayer(sqlEngine, dictionary, record::getClusterVersion);
         this.locks = new AdvisoryLockTable(writer);
@@ -78,7 +78,7 @@ public final class StateMachine {
             throw new IllegalStateException("the store is not empty: seqno=" + store.getPublishedSeqno());
         }
         StoreWriter writer = store.getWriter();
-        BufferedTransaction transaction = new BufferedTransaction(writer, ReadMode.BLOCKING);
+        BufferedTransaction transaction = new BufferedTransaction(writer, BlockingMode.BLOCKING);
         CatalogStore.bootstrap(transaction, FIRST_USER_NAME, passwordVerifier);
         writer.beginEntry(1);
         transaction.getNetWrites().forEach(write -> write.applyTo(writer));
@@ -100,7 +100,7 @@ public final class StateMachine {
         }
         SlotTable.dropRestoredSlots(writer, restoreTime);
         // The new cluster has no site and no entry of an earlier release.
-        ClusterRecord record = ClusterRecord.read(writer, ReadMode.BLOCKING);
+        ClusterRecord record = ClusterRecord.read(writer, BlockingMode.BLOCKING);
         record.raiseVersion(ClusterRecord.SUPPORTED_VERSION);
         writer.put(SystemKeys.CLUSTER_RECORD, record.encode());
         writer.put(
@@ -111,7 +111,7 @@ public final class StateMachine {
 
     /** Returns the broadcast's state at the seqno of state, or null if state is empty. */
     public static @Nullable OrderState readOrderState(StoreReader state) {
-        VersionedValue row = state.get(SystemKeys.ORDER_STATE, ReadMode.BLOCKING);
+        VersionedValue row = state.get(SystemKeys.ORDER_STATE, BlockingMode.BLOCKING);
         return row == null ? null : OrderState.decode(row.value());
     }
 

@@ -2,8 +2,8 @@ package dev.ordo.statemachine;
 
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,7 +34,7 @@ public final class StatementDictionary {
 
     StatementDictionary(StoreReader state) {
         byte[] start = SystemKeys.begin(SystemKeys.DEFINITION).toByteArray();
-        try (Cursor rows = state.scan(start, SystemKeys.getEnd(SystemKeys.DEFINITION), false, ReadMode.BLOCKING)) {
+        try (Cursor rows = state.scan(start, SystemKeys.getEnd(SystemKeys.DEFINITION), false, BlockingMode.BLOCKING)) {
             while (rows.next()) {
                 ByteReader in = new ByteReader(rows.getValue());
                 install(new Slot(in.readVarLong(), new StatementDefinition(in.readSizedBytes())));

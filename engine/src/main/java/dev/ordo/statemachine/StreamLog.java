@@ -6,8 +6,8 @@ import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
@@ -47,14 +47,14 @@ public final class StreamLog {
 
     /** Opens a cursor over the parts that end after position. */
     public static Cursor scanParts(StoreReader state, long position) {
-        return state.scan(createPartKey(position + 1), createPartKey(Long.MAX_VALUE), false, ReadMode.BLOCKING);
+        return state.scan(createPartKey(position + 1), createPartKey(Long.MAX_VALUE), false, BlockingMode.BLOCKING);
     }
 
     /** Returns the position after the last transaction of state. */
     public static long readEndPosition(StoreReader state) {
         long position = SlotTable.read(state).endPosition;
         try (Cursor parts =
-                state.scan(createPartKey(position), createPartKey(Long.MAX_VALUE), true, ReadMode.BLOCKING)) {
+                state.scan(createPartKey(position), createPartKey(Long.MAX_VALUE), true, BlockingMode.BLOCKING)) {
             return parts.next() ? decodePosition(parts.getKey()) : position;
         }
     }
@@ -93,7 +93,7 @@ public final class StreamLog {
                 createTableKey(tableOid, transactionStart + 1),
                 createTableKey(tableOid + 1, 0),
                 false,
-                ReadMode.BLOCKING)) {
+                BlockingMode.BLOCKING)) {
             Preconditions.checkState(rows.next(), "the stream has no definition of tableOid=%s", tableOid);
             return PublishedTable.decode(rows.getValue());
         }
@@ -108,7 +108,7 @@ public final class StreamLog {
         if (key == null || table.isClustered(key)) {
             return false;
         }
-        VersionedValue previous = state.get(createTableKey(table.oid(), transactionStart), ReadMode.BLOCKING);
+        VersionedValue previous = state.get(createTableKey(table.oid(), transactionStart), BlockingMode.BLOCKING);
         Index previousKey = previous == null
                 ? null
                 : PublishedTable.decode(previous.value()).table().findPrimaryKey();
@@ -134,7 +134,7 @@ public final class StreamLog {
         writer.deleteRange(createPartKey(0), createPartKey(position + 1));
         List<byte[]> outdatedKeys = new ArrayList<>();
         try (Cursor rows = writer.scan(
-                createTableKey(0, 0), SystemKeys.getEnd(SystemKeys.STREAM_TABLE), false, ReadMode.BLOCKING)) {
+                createTableKey(0, 0), SystemKeys.getEnd(SystemKeys.STREAM_TABLE), false, BlockingMode.BLOCKING)) {
             while (rows.next()) {
                 if (decodePosition(rows.getKey()) <= position) {
                     outdatedKeys.add(rows.getKey());

@@ -3,8 +3,8 @@ package dev.ordo.statemachine;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.executor.table.TableLayout;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
@@ -56,7 +56,8 @@ public final class TableWatches {
     TableWatches(StoreWriter writer) {
         this.writer = writer;
         byte[] prefix = SystemKeys.begin(SystemKeys.TABLE_WATCH).toByteArray();
-        try (Cursor rows = writer.scan(prefix, SystemKeys.getEnd(SystemKeys.TABLE_WATCH), false, ReadMode.BLOCKING)) {
+        try (Cursor rows =
+                writer.scan(prefix, SystemKeys.getEnd(SystemKeys.TABLE_WATCH), false, BlockingMode.BLOCKING)) {
             while (rows.next()) {
                 ByteReader key = new ByteReader(rows.getKey());
                 key.skip(prefix.length);
@@ -72,15 +73,15 @@ public final class TableWatches {
 
     /** Returns whether a commit has to send a {@link Message.WatchTable} before it relies on the log of storageId. */
     public static boolean needsRequest(StoreReader state, int storageId) {
-        Watch watch = readWatch(state, storageId, ReadMode.BLOCKING);
+        Watch watch = readWatch(state, storageId, BlockingMode.BLOCKING);
         return watch == null
                 || watch.needsRenewal(
-                        ClusterRecord.read(state, ReadMode.BLOCKING).getOrderedTimeMillis());
+                        ClusterRecord.read(state, BlockingMode.BLOCKING).getOrderedTimeMillis());
     }
 
     /** Returns the keys of storageId that were written after afterSeqno, or null if they are unknown or exceed maxKeyCount. */
     static @Nullable List<byte[]> readLog(
-            StoreReader state, int storageId, long afterSeqno, int maxKeyCount, ReadMode mode) {
+            StoreReader state, int storageId, long afterSeqno, int maxKeyCount, BlockingMode mode) {
         Watch watch = readWatch(state, storageId, mode);
         if (watch == null || watch.startSeqno() > afterSeqno) {
             return null;
@@ -163,7 +164,7 @@ public final class TableWatches {
     private void deleteLog(int storageId, long lastSeqno) {
         byte[] start = beginLogKey(storageId, 0).toByteArray();
         byte[] end = beginLogKey(storageId, lastSeqno + 1).toByteArray();
-        try (Cursor rows = writer.scan(start, end, false, ReadMode.BLOCKING)) {
+        try (Cursor rows = writer.scan(start, end, false, BlockingMode.BLOCKING)) {
             if (!rows.next()) {
                 return; // Each range deletion slows reads slightly.
             }
@@ -171,7 +172,7 @@ public final class TableWatches {
         writer.deleteRange(start, end);
     }
 
-    private static @Nullable Watch readWatch(StoreReader state, int storageId, ReadMode mode) {
+    private static @Nullable Watch readWatch(StoreReader state, int storageId, BlockingMode mode) {
         VersionedValue row = state.get(createWatchKey(storageId), mode);
         return row == null ? null : Watch.decode(row.value());
     }

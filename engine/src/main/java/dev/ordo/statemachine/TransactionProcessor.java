@@ -4,7 +4,7 @@ import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreWriter;
 import java.util.List;
 import java.util.Objects;
@@ -100,7 +100,7 @@ final class TransactionProcessor {
 
     /** Returns null, or the outcome of commit if a changed row matches its predicates or violates its new constraints. */
     private @Nullable Outcome examineChangedRows(int originSiteId, Message.Commit commit) {
-        if (!Read.isCatalogUnchanged(writer, commit.snapshotSeqno(), ReadMode.BLOCKING)) {
+        if (!Read.isCatalogUnchanged(writer, commit.snapshotSeqno(), BlockingMode.BLOCKING)) {
             return new Outcome.Conflict(CatalogKeys.getVersionKey(), Outcome.Conflict.NOT_REPLAYABLE);
         }
         budget.beginReplay();

@@ -9,7 +9,7 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.commit.HeapLimit;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
@@ -142,7 +142,7 @@ final class AlteredPublications {
         if (write.value() == null) {
             return Publication.Operation.DELETE;
         }
-        return (existed == null ? transaction.getSnapshot().get(write.key(), ReadMode.BLOCKING) != null : existed)
+        return (existed == null ? transaction.getSnapshot().get(write.key(), BlockingMode.BLOCKING) != null : existed)
                 ? Publication.Operation.UPDATE
                 : Publication.Operation.INSERT;
     }

@@ -5,7 +5,7 @@ import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.statemachine.Write;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.statement.OriginContext;
@@ -58,7 +58,7 @@ final class AlteredRows {
                 deletions.add(write);
                 continue;
             }
-            VersionedValue oldRow = transaction.getSnapshot().get(write.key(), ReadMode.BLOCKING);
+            VersionedValue oldRow = transaction.getSnapshot().get(write.key(), BlockingMode.BLOCKING);
             if (oldRow == null) {
                 insertions.add(write);
             } else {

@@ -5,7 +5,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.RecordingTransaction;
 
 /** Reconstructs the intermediate catalogs of a transaction from its writes. */
@@ -15,7 +15,7 @@ final class CatalogHistory {
 
     CatalogHistory(SiteServices site, RecordingTransaction transaction) {
         this.site = site;
-        this.state = new BufferedTransaction(transaction.getSnapshot(), ReadMode.BLOCKING);
+        this.state = new BufferedTransaction(transaction.getSnapshot(), BlockingMode.BLOCKING);
     }
 
     /** Call it with each write of the transaction, in their order. */

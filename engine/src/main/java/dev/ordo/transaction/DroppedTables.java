@@ -15,7 +15,7 @@ import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.CapturedRewrites.Marker;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.commit.HeapLimit;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
@@ -209,7 +209,7 @@ final class DroppedTables {
             table.insertedKeys.remove(write.key());
             table.deletedKeys.add(write.key());
         } else if (table.deletedKeys.contains(write.key())
-                || transaction.getSnapshot().get(write.key(), ReadMode.BLOCKING) == null) {
+                || transaction.getSnapshot().get(write.key(), BlockingMode.BLOCKING) == null) {
             table.insertedKeys.add(write.key());
         }
     }

@@ -20,7 +20,7 @@ import dev.ordo.statemachine.CapturedRewrites.Marker;
 import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.commit.HeapLimit;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.statement.OriginContext;
@@ -67,7 +67,7 @@ public final class PublishedWrites {
     /** Marks the rewritten tables, and names the unaltered ones as those whose writes keep their order. Throws 0A000 if a consumer could not follow. */
     public void prepareWrites() {
         try {
-            transaction.setReadMode(ReadMode.BLOCKING);
+            transaction.setReadMode(BlockingMode.BLOCKING);
             new AlteredPublications(site, transaction, oldCatalog, newCatalog).checkWrites();
             transaction.droppedTableWrites =
                     new DroppedTables(site, transaction, oldCatalog, newCatalog, clusterVersion).listWrites();
@@ -234,7 +234,7 @@ public final class PublishedWrites {
     }
 
     private boolean wasEmpty(Table oldTable) {
-        return isEmpty(new BufferedTransaction(transaction.getSnapshot(), ReadMode.BLOCKING), oldTable);
+        return isEmpty(new BufferedTransaction(transaction.getSnapshot(), BlockingMode.BLOCKING), oldTable);
     }
 
     static boolean isEmpty(KeyValueTransaction state, Table table) {

@@ -16,7 +16,7 @@ import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.transaction.commit.HeapLimit;
 import dev.ordo.transaction.record.RecordingTransaction;
@@ -393,7 +393,7 @@ final class RedefinedTables {
             if (!mayBeMisapplied()) {
                 return;
             }
-            VersionedValue oldRow = transaction.getSnapshot().get(write.key(), ReadMode.BLOCKING);
+            VersionedValue oldRow = transaction.getSnapshot().get(write.key(), BlockingMode.BLOCKING);
             Publication.Operation operation = write.value() == null
                     ? Publication.Operation.DELETE
                     : oldRow == null ? Publication.Operation.INSERT : Publication.Operation.UPDATE;

@@ -13,7 +13,7 @@ import dev.ordo.statemachine.CapturedRewrites.Marker;
 import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.commit.HeapLimit;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayDeque;
@@ -86,7 +86,7 @@ final class ReferencingTables {
                         : List.of();
         Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
         try (KeyValueCursor rows = PublishedWrites.scanRows(
-                new BufferedTransaction(transaction.getSnapshot(), ReadMode.BLOCKING), table)) {
+                new BufferedTransaction(transaction.getSnapshot(), BlockingMode.BLOCKING), table)) {
             while (keys.size() <= writes.size() && rows.next()) {
                 keys.add(rows.getKey());
             }

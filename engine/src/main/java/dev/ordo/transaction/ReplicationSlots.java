@@ -16,7 +16,7 @@ import dev.ordo.statemachine.HeapSizeTable;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StreamLog;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.snapshot.SharedSnapshot;
@@ -55,7 +55,7 @@ public final class ReplicationSlots {
     public SharedSnapshot acquireSnapshot() {
         Snapshot snapshot = site.store.acquireSnapshot();
         try {
-            site.confirmation.requireConfirmed(snapshot.getSeqno(), ReadMode.BLOCKING);
+            site.confirmation.requireConfirmed(snapshot.getSeqno(), BlockingMode.BLOCKING);
         } catch (SqlException e) {
             snapshot.close();
             throw e;
@@ -64,7 +64,7 @@ public final class ReplicationSlots {
     }
 
     public Catalog loadCatalog(Snapshot snapshot) {
-        return site.catalogStore.load(new BufferedTransaction(snapshot, ReadMode.BLOCKING));
+        return site.catalogStore.load(new BufferedTransaction(snapshot, BlockingMode.BLOCKING));
     }
 
     /** Drops the slots of {@link StateMachine#getUnsafeSlotNames}. It runs on the scheduler. */
@@ -202,8 +202,8 @@ public final class ReplicationSlots {
                 }
                 boolean isRenewed =
                         changeNanos - startNanos > TimeUnit.MILLISECONDS.toNanos(SlotLease.RENEWAL_INTERVAL_MILLIS);
-                if (!slot.isActive(
-                                ClusterRecord.read(snapshot, ReadMode.BLOCKING).getOrderedTimeMillis())
+                if (!slot.isActive(ClusterRecord.read(snapshot, BlockingMode.BLOCKING)
+                                .getOrderedTimeMillis())
                         || (!waitsForConsumer && (isRenewed || slot.isTemporary()))
                         || !site.lease.isCurrent()) {
                     return slot;
@@ -215,7 +215,7 @@ public final class ReplicationSlots {
     }
 
     void applyMessage(Message message) {
-        checkPrivilege(site.readLatest(ReadMode.BLOCKING, site.catalogStore::load));
+        checkPrivilege(site.readLatest(BlockingMode.BLOCKING, site.catalogStore::load));
         if (site.stateMachine.getClusterVersion() < Publication.MIN_CLUSTER_VERSION) {
             throw SqlException.unsupported(
                     "a replication slot below cluster version " + Publication.MIN_CLUSTER_VERSION);

@@ -8,7 +8,7 @@ import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StateMachine;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import java.util.Objects;
 
@@ -24,7 +24,8 @@ final class ReusedPositions {
 
     /** Returns whether positions after the end of the stream of state may have been those of lost commits. */
     static boolean arePossible(StoreReader state) {
-        return ClusterRecord.read(state, ReadMode.BLOCKING).getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION
+        return ClusterRecord.read(state, BlockingMode.BLOCKING).getClusterVersion()
+                        < ValueContext.CORRECTED_CLUSTER_VERSION
                 && Entry.getGeneration(Objects.requireNonNull(StateMachine.readOrderState(state))
                                 .getView())
                         > 0;

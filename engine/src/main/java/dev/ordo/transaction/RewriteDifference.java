@@ -18,7 +18,7 @@ import dev.ordo.statemachine.CapturedRewrites.Marker;
 import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.statement.OriginContext;
 import java.util.ArrayList;
@@ -58,7 +58,7 @@ final class RewriteDifference {
             Table table,
             List<Publication> publications) {
         this.transaction = transaction;
-        this.committedState = new BufferedTransaction(transaction.getSnapshot(), ReadMode.BLOCKING);
+        this.committedState = new BufferedTransaction(transaction.getSnapshot(), BlockingMode.BLOCKING);
         this.oldTable = oldTable;
         this.table = table;
         this.publications = publications;

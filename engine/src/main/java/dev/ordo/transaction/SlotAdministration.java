@@ -13,7 +13,7 @@ import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StreamLog;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,7 +111,7 @@ public final class SlotAdministration {
         try (Snapshot snapshot = site.store.acquireSnapshot()) {
             SlotTable table = SlotTable.read(snapshot);
             long endPosition = StreamLog.readEndPosition(snapshot);
-            long nowMillis = ClusterRecord.read(snapshot, ReadMode.BLOCKING).getOrderedTimeMillis();
+            long nowMillis = ClusterRecord.read(snapshot, BlockingMode.BLOCKING).getOrderedTimeMillis();
             for (SlotTable.Slot slot : table.getSlots()) {
                 rows.add(new @Nullable Object[] {
                     slot.name(),

@@ -2,7 +2,7 @@ package dev.ordo.transaction;
 
 import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.sql.PreparedSql;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.QueryResult;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -69,7 +69,7 @@ public final class StatementRetry {
         attempt.continueRequest(aborted, isSchemaChange ? 0 : elapsedNanos);
         boolean isUsable = false;
         try {
-            latestResult = attempt.execute(statement, parameters, allowsNewColumns, ReadMode.BLOCKING);
+            latestResult = attempt.execute(statement, parameters, allowsNewColumns, BlockingMode.BLOCKING);
             isUsable = latestResult.isBuffered();
             return isUsable ? attempt : null;
         } finally {

@@ -19,7 +19,7 @@ import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
 import dev.ordo.statemachine.BufferedTransaction;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.statement.OriginContext;
 import java.math.BigDecimal;
@@ -61,7 +61,7 @@ final class SubscriberConstraints {
         this.table = table;
         SqlEngine engine = context.getConnection().site.sqlEngine;
         oldConstraints = new RowConstraints(
-                engine, oldTable, new BufferedTransaction(transaction.getSnapshot(), ReadMode.BLOCKING), context);
+                engine, oldTable, new BufferedTransaction(transaction.getSnapshot(), BlockingMode.BLOCKING), context);
         newConstraints = new RowConstraints(engine, table, transaction, context);
         List<Integer> oldColumnIds = oldTable.columns().stream().map(Column::id).toList();
         for (Column column : table.columns()) {

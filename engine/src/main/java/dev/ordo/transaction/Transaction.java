@@ -16,7 +16,7 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.RequestTable;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StoreReader;
@@ -45,8 +45,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A transaction at its origin: it runs on a local snapshot, and records what certification and replay need.
  *
- * <p>A method that is called with {@link ReadMode#NON_BLOCKING} throws {@link WouldBlockException} if it needs the disk,
- * a wait or much time. It then has had no effect: call it again on a worker, with {@link ReadMode#BLOCKING}. A statement
+ * <p>A method that is called with {@link BlockingMode#NON_BLOCKING} throws {@link WouldBlockException} if it needs the disk,
+ * a wait or much time. It then has had no effect: call it again on a worker, with {@link BlockingMode#BLOCKING}. A statement
  * that fails with {@link SqlException} leaves no writes. Futures may complete on the scheduler's thread, so their
  * callbacks must not block.
  */
@@ -141,7 +141,7 @@ public final class Transaction {
         snapshotNanos = site.scheduler.getNanoTime();
         advance = new SnapshotAdvance(site, snapshotNanos);
         snapshot.addHolder();
-        startRecording(snapshot, snapshot, ReadMode.BLOCKING).pinSnapshot();
+        startRecording(snapshot, snapshot, BlockingMode.BLOCKING).pinSnapshot();
     }
 
     /** Returns whether the transaction has written anything. */
@@ -207,7 +207,7 @@ public final class Transaction {
     }
 
     /** Moves the snapshot as the next statement would after the grant of a lock, which may change {@link #findCatalog}. */
-    public void refreshCatalog(ReadMode mode) {
+    public void refreshCatalog(BlockingMode mode) {
         if (recording != null) {
             catchUpWithLocks(mode);
         }
@@ -219,7 +219,7 @@ public final class Transaction {
         if (current == null) {
             return null;
         }
-        current.setReadMode(ReadMode.BLOCKING); // The last statement has loaded this version.
+        current.setReadMode(BlockingMode.BLOCKING); // The last statement has loaded this version.
         try {
             return site.catalogStore.load(ForwardingTransaction.withUnrecordedReads(current));
         } catch (SnapshotExpiredException e) {
@@ -228,7 +228,7 @@ public final class Transaction {
     }
 
     /** Prepares a statement against the catalog that this transaction sees. Only an error after a savepoint fixes the snapshot. */
-    public PreparedSql prepare(String text, List<? extends @Nullable SqlType> declaredTypes, ReadMode mode) {
+    public PreparedSql prepare(String text, List<? extends @Nullable SqlType> declaredTypes, BlockingMode mode) {
         Operation<PreparedSql> operation = (transaction, sqlContext) ->
                 site.sqlEngine.prepareForClient(text, declaredTypes, transaction, sqlContext);
         RecordingTransaction current = recording == null ? null : catchUpWithLocks(mode);
@@ -266,14 +266,14 @@ public final class Transaction {
      * Executes a statement. Its result counts as held, and may be replaced by replay, until {@link
      * #markResultsReceived}. The caller must not modify parameters afterwards.
      */
-    public QueryResult execute(PreparedSql statement, @Nullable Object[] parameters, ReadMode mode) {
+    public QueryResult execute(PreparedSql statement, @Nullable Object[] parameters, BlockingMode mode) {
         return execute(statement, parameters, false, mode);
     }
 
     /** With allowsNewColumns, {@link QueryResult#getColumns} may differ in any way from the columns of prepared. */
     public QueryResult execute(
-            PreparedSql prepared, @Nullable Object[] parameters, boolean allowsNewColumns, ReadMode mode) {
-        if (mode == ReadMode.NON_BLOCKING && (prepared.isDdl() || site.longStatements.contains(prepared))) {
+            PreparedSql prepared, @Nullable Object[] parameters, boolean allowsNewColumns, BlockingMode mode) {
+        if (mode == BlockingMode.NON_BLOCKING && (prepared.isDdl() || site.longStatements.contains(prepared))) {
             throw WouldBlockException.INSTANCE;
         }
         QueryResult result;
@@ -307,12 +307,12 @@ public final class Transaction {
 
     /** As {@link #execute}, but returns null and leaves no trace if query may write, or would act outside the transaction. */
     public @Nullable QueryResult tryExecuteWithoutEffects(
-            PreparedSql query, @Nullable Object[] parameters, boolean allowsNewColumns, ReadMode mode) {
+            PreparedSql query, @Nullable Object[] parameters, boolean allowsNewColumns, BlockingMode mode) {
         context.setEffectsForbidden(true);
         try {
             return query.isReadOnly() ? execute(query, parameters, allowsNewColumns, mode) : null;
         } catch (WouldBlockException e) {
-            if (mode == ReadMode.NON_BLOCKING) {
+            if (mode == BlockingMode.NON_BLOCKING) {
                 throw e;
             }
             return null;
@@ -327,7 +327,7 @@ public final class Transaction {
             @Nullable Object[] parameters,
             boolean allowsNewColumns,
             boolean isUpdate,
-            ReadMode mode) {
+            BlockingMode mode) {
         RecordingTransaction current = admitStatement(isUpdate, mode);
         QueryResult result = executor.<@Nullable QueryResult>runGuarded(current, mode, () -> {
             PlannedExecution planned = executor.planStatement(prepared, allowsNewColumns, current);
@@ -363,7 +363,7 @@ public final class Transaction {
 
     /** Opens a query on the transaction's present state. Unlike {@link #execute}, it computes no row yet. */
     public QueryResult declareVolatileCursor(
-            PreparedSql query, @Nullable Object[] parameters, boolean allowsNewColumns, ReadMode mode) {
+            PreparedSql query, @Nullable Object[] parameters, boolean allowsNewColumns, BlockingMode mode) {
         return declareVolatileCursor(query, parameters, allowsNewColumns, null, mode);
     }
 
@@ -378,7 +378,7 @@ public final class Transaction {
             @Nullable Object[] parameters,
             boolean allowsNewColumns,
             @Nullable ReplayableCursor replayable,
-            ReadMode mode) {
+            BlockingMode mode) {
         QueryResult result = executor.declareVolatileCursor(
                 query, parameters, allowsNewColumns, replayable, admitStatement(!query.isReadOnly(), mode), mode);
         if (!result.getStatement().isReadOnly()) {
@@ -387,7 +387,7 @@ public final class Transaction {
         return result;
     }
 
-    private RecordingTransaction admitStatement(boolean isUpdate, ReadMode mode) {
+    private RecordingTransaction admitStatement(boolean isUpdate, BlockingMode mode) {
         RecordingTransaction current = enterStatement(isUpdate, mode);
         if (isUpdate && !options.isReadOnly() && current.getWriteCount() == 0) {
             site.admission.checkFirstWrite();
@@ -404,7 +404,7 @@ public final class Transaction {
         return replacement != null;
     }
 
-    private RecordingTransaction catchUpWithLocks(ReadMode mode) {
+    private RecordingTransaction catchUpWithLocks(BlockingMode mode) {
         try {
             context.lockVisibility.catchUp(Objects.requireNonNull(recording), mode, this::tryReexecute);
         } catch (SnapshotExpiredException e) {
@@ -418,7 +418,7 @@ public final class Transaction {
      * Runs an operation such as COPY, a step of an index build or SET CONSTRAINTS. It is certified and never replayed.
      * An object that it returns, such as a {@code RowInserter}, may be used only inside later operations.
      */
-    public <T extends @Nullable Object> T runOperation(Operation<T> operation, boolean isUpdate, ReadMode mode) {
+    public <T extends @Nullable Object> T runOperation(Operation<T> operation, boolean isUpdate, BlockingMode mode) {
         RecordingTransaction current = enterStatement(isUpdate, mode);
         retry = null;
         T result = executor.runGuarded(current, mode, () -> operation.run(current, context));
@@ -435,7 +435,7 @@ public final class Transaction {
         return runOperation(
                 (keyspace, _) -> context.continueStatement(statement, () -> operation.run(keyspace, context)),
                 true,
-                ReadMode.BLOCKING);
+                BlockingMode.BLOCKING);
     }
 
     /** Throws unless the site may send more rows of an earlier result. It marks them if they are stale. */
@@ -479,7 +479,7 @@ public final class Transaction {
         RecordingTransaction current = recording;
         return current == null
                 || !hasWrites()
-                || executor.runGuarded(current, ReadMode.BLOCKING, () -> RowVersions.areCurrent(versions, current));
+                || executor.runGuarded(current, BlockingMode.BLOCKING, () -> RowVersions.areCurrent(versions, current));
     }
 
     /** Returns the effect of SET CONSTRAINTS so far. */
@@ -538,13 +538,13 @@ public final class Transaction {
      * Call it before {@link #commit}, until the future is complete at once. It has the tables watched in which the
      * transaction has read large ranges. The future never fails.
      */
-    public CompletableFuture<Void> prepareCommit(ReadMode mode) {
+    public CompletableFuture<Void> prepareCommit(BlockingMode mode) {
         finishExecution(mode);
         RecordingTransaction current = recording;
         if (current == null || finishFailure != null || !needsOrder() || !RangeValidation.isNeeded(site, current)) {
             return Futures.DONE;
         }
-        if (mode == ReadMode.NON_BLOCKING) {
+        if (mode == BlockingMode.NON_BLOCKING) {
             throw WouldBlockException.INSTANCE;
         }
         if (hasRequestedWatches || !site.lease.isCurrent()) {
@@ -564,7 +564,7 @@ public final class Transaction {
      * the commit, or that of the snapshot if nothing was written, and is already complete in that case. It fails with
      * a {@link SqlException}, or with another exception if nothing was submitted. After success, see {@link QueryResult#getReplayedResult} for the held results.
      */
-    public CompletableFuture<Long> commit(ReadMode mode) {
+    public CompletableFuture<Long> commit(BlockingMode mode) {
         finishExecution(mode);
         if (finishFailure != null) {
             rollback();
@@ -579,7 +579,8 @@ public final class Transaction {
         List<Runnable> creationUndos;
         CompletableFuture<Long> outcome;
         try {
-            if (mode == ReadMode.NON_BLOCKING && (current.isLarge() || PublishedWrites.mayReadTables(site, current))) {
+            if (mode == BlockingMode.NON_BLOCKING
+                    && (current.isLarge() || PublishedWrites.mayReadTables(site, current))) {
                 throw WouldBlockException.INSTANCE;
             }
             skips = current.privateSequences.listRollbackSkips();
@@ -642,7 +643,7 @@ public final class Transaction {
         firstAbortNanos = Objects.requireNonNullElse(firstAbortNanos, nowNanos);
         if (nowNanos - firstAbortNanos > MAX_REPETITION_NANOS
                 || !site.lease.isCurrent()
-                || !executor.needsReexecution(aborted, ReadMode.BLOCKING)) {
+                || !executor.needsReexecution(aborted, BlockingMode.BLOCKING)) {
             return false;
         }
         try {
@@ -661,13 +662,13 @@ public final class Transaction {
     }
 
     /** Does the reads that are left at COMMIT, so that the read set is complete. A second call does nothing more. */
-    private void finishExecution(ReadMode mode) {
+    private void finishExecution(BlockingMode mode) {
         if (recording == null || isExecutionFinished || !needsOrder()) {
             return;
         }
         try {
             if (hasWrites() && executor.needsReexecution(recording, mode)) {
-                if (mode == ReadMode.NON_BLOCKING) {
+                if (mode == BlockingMode.NON_BLOCKING) {
                     throw WouldBlockException.INSTANCE;
                 }
                 tryReexecute();
@@ -681,7 +682,7 @@ public final class Transaction {
                 current.disableReplay("it has not used its request id, without which replay must not write");
             }
             if (context.hasDeferredChecks()) {
-                if (mode == ReadMode.NON_BLOCKING && current.isLarge()) {
+                if (mode == BlockingMode.NON_BLOCKING && current.isLarge()) {
                     throw WouldBlockException.INSTANCE;
                 }
                 executor.runGuarded(current, mode, () -> checkDeferredConstraints(current));
@@ -750,7 +751,7 @@ public final class Transaction {
         return hasRunUpdate() ? options.requestId() : null;
     }
 
-    private void checkRequestUnused(RecordingTransaction current, ReadMode mode) {
+    private void checkRequestUnused(RecordingTransaction current, BlockingMode mode) {
         if (!options.isReadOnly()) {
             context.requestIdCheck.checkUnused(options.requestId(), current.getSnapshot(), mode);
         }
@@ -762,7 +763,7 @@ public final class Transaction {
     }
 
     /** Checks that the site may answer, and takes the snapshot if this is the first statement. */
-    private RecordingTransaction enterStatement(boolean isUpdate, ReadMode mode) {
+    private RecordingTransaction enterStatement(boolean isUpdate, BlockingMode mode) {
         try {
             return refreshSnapshot(isUpdate, mode);
         } catch (SnapshotExpiredException e) {
@@ -770,7 +771,7 @@ public final class Transaction {
         }
     }
 
-    private RecordingTransaction refreshSnapshot(boolean isUpdate, ReadMode mode) {
+    private RecordingTransaction refreshSnapshot(boolean isUpdate, BlockingMode mode) {
         if (isEnded) {
             throw new IllegalStateException("the transaction has ended");
         }
@@ -812,7 +813,7 @@ public final class Transaction {
         return current;
     }
 
-    private void advanceSnapshot(RecordingTransaction current, ReadMode mode) {
+    private void advanceSnapshot(RecordingTransaction current, BlockingMode mode) {
         if (!executor.hasStreamingResults() && Objects.requireNonNull(advance).tryAdvance(current, mode)) {
             snapshotSeqno = current.getSnapshotSeqno();
             checkRequestUnused(current, mode);
@@ -823,7 +824,7 @@ public final class Transaction {
         return site.lease.hasHeldLease() || options.minSeqno() == UnconfirmedSnapshot.ANY_SEQNO;
     }
 
-    private RecordingTransaction takeSnapshot(ReadMode mode) {
+    private RecordingTransaction takeSnapshot(BlockingMode mode) {
         boolean isConfirmed = isStateConfirmed();
         Snapshot snapshot = site.store.acquireSnapshot();
 
@@ -831,7 +832,7 @@ public final class Transaction {
         return startRecording(snapshot, isConfirmed ? snapshot : new UnconfirmedSnapshot(snapshot), mode);
     }
 
-    private RecordingTransaction startRecording(Snapshot snapshot, StoreReader reader, ReadMode mode) {
+    private RecordingTransaction startRecording(Snapshot snapshot, StoreReader reader, BlockingMode mode) {
         // The end of an earlier savepoint may end the read-only mode.
         recording = new RecordingTransaction(
                 site, connection.client, snapshot, reader, mode, options.isReadOnly() && !hasSavepoints);
@@ -849,7 +850,7 @@ public final class Transaction {
                 || !Objects.requireNonNull(advance).isPossible(current)) {
             return result;
         }
-        ReadMode mode = current.getReadMode();
+        BlockingMode mode = current.getReadMode();
         current.undoStatement();
         context.undoStatement();
         current.beginStatement(mode);

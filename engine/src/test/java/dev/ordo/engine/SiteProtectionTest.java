@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ordo.memory.MemoryPool;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.MemoryBudgets;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
@@ -101,10 +101,11 @@ class SiteProtectionTest {
                 .beginTransaction(TransactionOptions.DEFAULT);
         cluster.await(transaction.awaitReady());
         String text = "DO $$ BEGIN RAISE NOTICE 'slow'; " + INCREMENT + "; END $$";
-        transaction.execute(transaction.prepare(text, List.of(), ReadMode.BLOCKING), new Object[0], ReadMode.BLOCKING);
+        transaction.execute(
+                transaction.prepare(text, List.of(), BlockingMode.BLOCKING), new Object[0], BlockingMode.BLOCKING);
         otherClient.run(INCREMENT);
 
-        assertThat(catchError(() -> cluster.await(transaction.commit(ReadMode.BLOCKING)))
+        assertThat(catchError(() -> cluster.await(transaction.commit(BlockingMode.BLOCKING)))
                         .detail())
                 .contains("cannot be replayed");
     }
@@ -137,7 +138,7 @@ class SiteProtectionTest {
                             return true;
                         },
                         false,
-                        ReadMode.BLOCKING);
+                        BlockingMode.BLOCKING);
         client.execute("INSERT INTO children VALUES ('b')");
         client.execute("INSERT INTO counters VALUES ('b', 0)");
         client.commit();

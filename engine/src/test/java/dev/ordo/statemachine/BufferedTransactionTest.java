@@ -3,8 +3,8 @@ package dev.ordo.statemachine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.MemoryStore;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreWriter;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ class BufferedTransactionTest {
             SplittableRandom random = new SplittableRandom(seed);
             MemoryStore store = new MemoryStore();
             NavigableMap<Integer, Integer> expected = loadRows(store, random);
-            BufferedTransaction transaction = new BufferedTransaction(store.getWriter(), ReadMode.BLOCKING);
+            BufferedTransaction transaction = new BufferedTransaction(store.getWriter(), BlockingMode.BLOCKING);
             List<NavigableMap<Integer, Integer>> expectedBySavepoint = new ArrayList<>();
             for (int value = 1; value < 40; value++) {
                 int key = random.nextInt(KEY_COUNT);
@@ -95,7 +95,7 @@ class BufferedTransactionTest {
 
             store.getWriter().beginEntry(2);
             transaction.getNetWrites().forEach(write -> write.applyTo(store.getWriter()));
-            assertThat(scan(new BufferedTransaction(store.getWriter(), ReadMode.BLOCKING), 0, 99, false, 99))
+            assertThat(scan(new BufferedTransaction(store.getWriter(), BlockingMode.BLOCKING), 0, 99, false, 99))
                     .as("seed=%d", seed)
                     .isEqualTo(scan(expected, 0, 99, false, 99));
         }
@@ -114,7 +114,7 @@ class BufferedTransactionTest {
             List<Read> reads = new ArrayList<>();
             List<String> firstResult;
             try (Snapshot snapshot = store.acquireSnapshot()) {
-                BufferedTransaction transaction = new BufferedTransaction(snapshot, ReadMode.BLOCKING) {
+                BufferedTransaction transaction = new BufferedTransaction(snapshot, BlockingMode.BLOCKING) {
                     @Override
                     protected void recordRange(byte[] rangeStart, byte[] rangeEnd, long rowCount) {
                         reads.add(new Read(Read.Kind.RANGE, rangeStart, rangeEnd, rowCount));
@@ -128,7 +128,7 @@ class BufferedTransactionTest {
             writer.delete(toBytes(random.nextInt(KEY_COUNT)));
 
             List<String> secondResult =
-                    scan(new BufferedTransaction(writer, ReadMode.BLOCKING), start, end, reverse, limit);
+                    scan(new BufferedTransaction(writer, BlockingMode.BLOCKING), start, end, reverse, limit);
             assertThat(new Certifier(writer).findChangedRead(reads, 1) == null)
                     .as("seed=%d", seed)
                     .isEqualTo(secondResult.equals(firstResult));

@@ -8,7 +8,7 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.Transaction;
@@ -106,14 +106,14 @@ public final class TestClient extends SystemClient {
         Object[] values = Arrays.stream(parameters)
                 .map(value -> value instanceof Integer number ? (Object) number.longValue() : value)
                 .toArray();
-        PreparedSql statement = transaction.prepare(sql, List.of(), ReadMode.BLOCKING);
+        PreparedSql statement = transaction.prepare(sql, List.of(), BlockingMode.BLOCKING);
         try {
-            return transaction.execute(statement, values, ReadMode.NON_BLOCKING);
+            return transaction.execute(statement, values, BlockingMode.NON_BLOCKING);
         } catch (WouldBlockException _) {
             if (!statement.isDdl()) {
                 cluster.settle(); // A reservation of sequence values arrives, for which this thread cannot block.
             }
-            return transaction.execute(statement, values, ReadMode.BLOCKING);
+            return transaction.execute(statement, values, BlockingMode.BLOCKING);
         }
     }
 
@@ -131,8 +131,8 @@ public final class TestClient extends SystemClient {
     /** Runs a query that waits for one ordered message on another thread, while this one runs the cluster. */
     public List<String> queryOnWorker(String query) throws Exception {
         cluster.await(getTransaction().awaitReady());
-        PreparedSql statement = transaction.prepare(query, List.of(), ReadMode.BLOCKING);
-        return readRows(runOnWorker(() -> transaction.execute(statement, new Object[0], ReadMode.BLOCKING)));
+        PreparedSql statement = transaction.prepare(query, List.of(), BlockingMode.BLOCKING);
+        return readRows(runOnWorker(() -> transaction.execute(statement, new Object[0], BlockingMode.BLOCKING)));
     }
 
     public <T> T runOnWorker(Callable<T> action) throws Exception {
@@ -154,8 +154,8 @@ public final class TestClient extends SystemClient {
     public CompletableFuture<Long> startCommit() {
         Transaction committing = getTransaction();
         transaction = null;
-        cluster.await(committing.prepareCommit(ReadMode.BLOCKING));
-        return committing.commit(ReadMode.BLOCKING);
+        cluster.await(committing.prepareCommit(BlockingMode.BLOCKING));
+        return committing.commit(BlockingMode.BLOCKING);
     }
 
     public long commit() {

@@ -15,9 +15,9 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.statemachine.ReplicaHeader;
 import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.FrozenLog;
 import java.time.Duration;
@@ -85,7 +85,7 @@ public final class VirtualCluster {
         Engine.createFoundingState(original, configuration, "verifier");
         MemoryStore store = new MemoryStore();
         store.getWriter().beginEntry(1);
-        try (Cursor rows = original.getWriter().scan(new byte[0], null, false, ReadMode.BLOCKING)) {
+        try (Cursor rows = original.getWriter().scan(new byte[0], null, false, BlockingMode.BLOCKING)) {
             while (rows.next()) {
                 store.getWriter()
                         .put(
@@ -255,7 +255,7 @@ public final class VirtualCluster {
         public List<String> dumpRows(long seqno) {
             List<String> rows = new ArrayList<>();
             try (Snapshot snapshot = store.copyAt(seqno).acquireSnapshot();
-                    Cursor cursor = snapshot.scan(new byte[0], null, false, ReadMode.BLOCKING)) {
+                    Cursor cursor = snapshot.scan(new byte[0], null, false, BlockingMode.BLOCKING)) {
                 while (cursor.next()) {
                     HexFormat hex = HexFormat.of();
                     rows.add(hex.formatHex(cursor.getKey()) + "=" + hex.formatHex(cursor.getValue()) + "@"

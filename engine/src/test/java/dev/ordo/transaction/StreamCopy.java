@@ -12,8 +12,8 @@ import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.StreamLog;
 import dev.ordo.statemachine.StreamRecord;
 import dev.ordo.statemachine.TableWatches;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -94,11 +94,11 @@ public final class StreamCopy {
     private Map<Integer, Map<ByteBuffer, ByteBuffer>> readTables(Snapshot snapshot) {
         Map<Integer, Map<ByteBuffer, ByteBuffer>> tables = new HashMap<>();
         for (Table table : catalogStore
-                .load(new BufferedTransaction(snapshot, ReadMode.BLOCKING))
+                .load(new BufferedTransaction(snapshot, BlockingMode.BLOCKING))
                 .getObjects(Table.class)) {
             Map<ByteBuffer, ByteBuffer> rows = new HashMap<>();
             byte[] prefix = TableLayout.encodePrefix(table.storageId());
-            try (Cursor cursor = snapshot.scan(prefix, KeyCodec.getPrefixEnd(prefix), false, ReadMode.BLOCKING)) {
+            try (Cursor cursor = snapshot.scan(prefix, KeyCodec.getPrefixEnd(prefix), false, BlockingMode.BLOCKING)) {
                 while (cursor.next()) {
                     rows.put(ByteBuffer.wrap(cursor.getKey()), ByteBuffer.wrap(cursor.getValue()));
                 }

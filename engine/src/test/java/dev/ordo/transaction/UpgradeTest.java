@@ -9,8 +9,8 @@ import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.MemoryStore;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import java.time.Duration;
@@ -111,7 +111,8 @@ class UpgradeTest {
         MemoryStore restored = store.copyAt(store.getPublishedSeqno());
         Engine.refoundState(
                 restored, Engine.readOrderState(restored.getWriter()).getConfiguration());
-        assertThat(ClusterRecord.read(restored.getWriter(), ReadMode.BLOCKING).getClusterVersion())
+        assertThat(ClusterRecord.read(restored.getWriter(), BlockingMode.BLOCKING)
+                        .getClusterVersion())
                 .isEqualTo(SUPPORTED_VERSION);
     }
 

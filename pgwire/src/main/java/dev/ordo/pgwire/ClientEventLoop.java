@@ -1,6 +1,6 @@
 package dev.ordo.pgwire;
 
-import dev.ordo.storage.ThreadPriority;
+import dev.ordo.storage.platform.ThreadPriority;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;

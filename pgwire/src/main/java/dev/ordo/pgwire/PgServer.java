@@ -2,7 +2,7 @@ package dev.ordo.pgwire;
 
 import com.google.common.collect.Iterables;
 import dev.ordo.session.ClientSessionFactory;
-import dev.ordo.storage.ThreadPriority;
+import dev.ordo.storage.platform.ThreadPriority;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

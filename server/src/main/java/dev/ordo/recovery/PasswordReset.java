@@ -12,7 +12,7 @@ import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.parser.Identifiers;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.client.SystemClient;
@@ -164,8 +164,10 @@ public final class PasswordReset {
             try {
                 transaction.awaitReady().get();
                 transaction.execute(
-                        transaction.prepare(sql, List.of(), ReadMode.BLOCKING), new Object[0], ReadMode.BLOCKING);
-                transaction.commit(ReadMode.BLOCKING).get();
+                        transaction.prepare(sql, List.of(), BlockingMode.BLOCKING),
+                        new Object[0],
+                        BlockingMode.BLOCKING);
+                transaction.commit(BlockingMode.BLOCKING).get();
             } finally {
                 transaction.rollback();
             }

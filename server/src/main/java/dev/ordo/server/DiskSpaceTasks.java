@@ -2,8 +2,8 @@ package dev.ordo.server;
 
 import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.log.SegmentedLog;
-import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.StorageException;
+import dev.ordo.storage.persistent.RocksStore;
 import java.io.File;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;

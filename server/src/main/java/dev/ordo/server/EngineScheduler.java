@@ -1,7 +1,7 @@
 package dev.ordo.server;
 
 import dev.ordo.coordinator.Scheduler;
-import dev.ordo.storage.ThreadPriority;
+import dev.ordo.storage.platform.ThreadPriority;
 
 /** Runs the engine's batches on the protocol thread, which sends them, and its other tasks on the timer thread. */
 record EngineScheduler(SystemScheduler timer, ProtocolThread protocolThread) implements Scheduler {

@@ -6,7 +6,7 @@ import dev.ordo.server.status.SiteStatus;
 import dev.ordo.server.status.StatusJson;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.engine.SqlEngine;
-import dev.ordo.storage.StoreFiles;
+import dev.ordo.storage.persistent.StoreFiles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -11,7 +11,7 @@ import dev.ordo.coordinator.Timeouts;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
-import dev.ordo.storage.ThreadPriority;
+import dev.ordo.storage.platform.ThreadPriority;
 import dev.ordo.transport.ConnectionClass;
 import dev.ordo.transport.Transport;
 import java.io.IOException;

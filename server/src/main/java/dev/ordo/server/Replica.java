@@ -32,7 +32,7 @@ import dev.ordo.server.status.SiteMetrics;
 import dev.ordo.server.status.SiteState;
 import dev.ordo.server.status.SiteStatus;
 import dev.ordo.session.ClientSessionFactory;
-import dev.ordo.storage.RocksStore;
+import dev.ordo.storage.persistent.RocksStore;
 import dev.ordo.transport.BulkChannel;
 import dev.ordo.transport.Transport;
 import io.netty.channel.EventLoopGroup;

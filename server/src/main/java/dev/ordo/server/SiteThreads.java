@@ -2,7 +2,7 @@ package dev.ordo.server;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.ordo.storage.ThreadPriority;
+import dev.ordo.storage.platform.ThreadPriority;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;

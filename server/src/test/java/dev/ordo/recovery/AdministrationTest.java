@@ -30,10 +30,10 @@ import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
-import dev.ordo.storage.BulkLoader;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
-import dev.ordo.storage.StoreFiles;
+import dev.ordo.storage.persistent.BulkLoader;
+import dev.ordo.storage.persistent.StoreFiles;
 import dev.ordo.transport.Transport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -197,7 +197,7 @@ class AdministrationTest {
                 "INSERT INTO bookings VALUES (1, 'out' || 'dated')");
         sites.stopSite(1);
         BulkLoader.Row row = StoreFiles.readStore(getDirectories(1).getStore(), store -> {
-            try (Cursor rows = store.scan(new byte[] {1}, null, false, ReadMode.BLOCKING)) {
+            try (Cursor rows = store.scan(new byte[] {1}, null, false, BlockingMode.BLOCKING)) {
                 while (rows.next()) {
                     if (new String(rows.getValue(), StandardCharsets.ISO_8859_1).contains("outdated")) {
                         return new BulkLoader.Row(rows.getKey(), rows.getValue());
@@ -246,7 +246,7 @@ class AdministrationTest {
             sites.stopSite(siteId);
             assertThat(getDirectories(siteId).isQuarantined()).isFalse();
             if (StoreFiles.readStore(
-                    getDirectories(siteId).getStore(), store -> store.get(wrongKey, ReadMode.BLOCKING) != null)) {
+                    getDirectories(siteId).getStore(), store -> store.get(wrongKey, BlockingMode.BLOCKING) != null)) {
                 wrongSiteIds.add(siteId);
             }
         }
@@ -541,7 +541,7 @@ class AdministrationTest {
         byte[] key = {0, 'V'};
         byte[] clusterRecord = StoreFiles.readStore(
                 getDirectories(siteId).getStore(),
-                store -> store.get(key, ReadMode.BLOCKING).value());
+                store -> store.get(key, BlockingMode.BLOCKING).value());
         clusterRecord[2] ^= (byte) siteId;
         ingestRow(siteId, key, clusterRecord);
     }

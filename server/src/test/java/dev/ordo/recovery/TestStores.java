@@ -2,12 +2,12 @@ package dev.ordo.recovery;
 
 import com.google.common.primitives.Longs;
 import dev.ordo.recovery.verification.StateChecksum;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
-import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreOptions;
+import dev.ordo.storage.persistent.RocksStore;
 import java.nio.file.Path;
 import java.util.Random;
 
@@ -46,7 +46,7 @@ public final class TestStores {
 
     public static StateChecksum computeChecksum(Store store) {
         try (Snapshot snapshot = store.acquireSnapshot();
-                Cursor cursor = snapshot.scan(new byte[0], null, false, ReadMode.BLOCKING)) {
+                Cursor cursor = snapshot.scan(new byte[0], null, false, BlockingMode.BLOCKING)) {
             return StateChecksum.compute(cursor, _ -> {});
         }
     }

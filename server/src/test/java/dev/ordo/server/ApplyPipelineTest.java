@@ -22,9 +22,9 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Step;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;
-import dev.ordo.storage.ReadMode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
@@ -83,7 +83,7 @@ class ApplyPipelineTest {
         MemoryStore foundingStore = store;
         store = new MemoryStore();
         store.getWriter().beginEntry(1);
-        try (Cursor rows = foundingStore.getWriter().scan(new byte[0], null, false, ReadMode.BLOCKING)) {
+        try (Cursor rows = foundingStore.getWriter().scan(new byte[0], null, false, BlockingMode.BLOCKING)) {
             while (rows.next()) {
                 byte[] value = rows.getValue().clone();
                 if (Arrays.equals(rows.getKey(), CLUSTER_RECORD_KEY)) {

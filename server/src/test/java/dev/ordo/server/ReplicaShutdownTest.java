@@ -2,8 +2,8 @@ package dev.ordo.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.storage.RocksStore;
-import dev.ordo.storage.StoreFiles;
+import dev.ordo.storage.persistent.RocksStore;
+import dev.ordo.storage.persistent.StoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

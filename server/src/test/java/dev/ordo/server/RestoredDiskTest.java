@@ -11,7 +11,7 @@ import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
 import dev.ordo.recovery.startup.LogRecovery;
 import dev.ordo.server.config.DataDirectory;
-import dev.ordo.storage.StoreFiles;
+import dev.ordo.storage.persistent.StoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

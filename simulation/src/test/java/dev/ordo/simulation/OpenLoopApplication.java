@@ -7,7 +7,7 @@ import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.engine.EngineConfig;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.Types;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.client.ReadConsistency;
@@ -170,10 +170,10 @@ final class OpenLoopApplication implements Application {
                 .thenCompose(_ -> {
                     transaction.execute(
                             transaction.prepare(
-                                    text, Collections.nCopies(parameters.length, Types.BYTEA), ReadMode.BLOCKING),
+                                    text, Collections.nCopies(parameters.length, Types.BYTEA), BlockingMode.BLOCKING),
                             List.of(parameters).toArray(),
-                            ReadMode.BLOCKING);
-                    return transaction.commit(ReadMode.BLOCKING);
+                            BlockingMode.BLOCKING);
+                    return transaction.commit(BlockingMode.BLOCKING);
                 })
                 .whenComplete((_, failure) -> {
                     pendingCount--;

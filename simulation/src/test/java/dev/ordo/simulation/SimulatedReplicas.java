@@ -10,8 +10,8 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.statemachine.SlotTable;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.MemoryStore;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.StreamCopy;
 import dev.ordo.transaction.Transaction;
@@ -131,10 +131,11 @@ final class SimulatedReplicas {
     private void createPublication(Transaction transaction) {
         try {
             transaction.execute(
-                    transaction.prepare("CREATE PUBLICATION everything FOR ALL TABLES", List.of(), ReadMode.BLOCKING),
+                    transaction.prepare(
+                            "CREATE PUBLICATION everything FOR ALL TABLES", List.of(), BlockingMode.BLOCKING),
                     new Object[0],
-                    ReadMode.BLOCKING);
-            var _ = transaction.commit(ReadMode.BLOCKING);
+                    BlockingMode.BLOCKING);
+            var _ = transaction.commit(BlockingMode.BLOCKING);
         } catch (SqlException error) {
             loop.trace("publicationRefused", error.code());
             transaction.rollback();

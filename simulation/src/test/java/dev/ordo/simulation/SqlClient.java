@@ -9,7 +9,7 @@ import dev.ordo.simulation.TableModel.Statement;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.client.ReadConsistency;
 import dev.ordo.transaction.client.SystemClient;
@@ -270,7 +270,7 @@ final class SqlClient {
             if (results.size() < attempt.operations.size()) {
                 await(transaction.awaitReady(), _ -> executeNextOperation());
             } else {
-                await(transaction.commit(ReadMode.BLOCKING), this::handleCommit);
+                await(transaction.commit(BlockingMode.BLOCKING), this::handleCommit);
             }
         }
 
@@ -320,12 +320,12 @@ final class SqlClient {
             if (usesEscrow) {
                 execute(TableModel.ESCROW_DECLARATION, List.of(), new Object[0]);
             }
-            await(transaction.commit(ReadMode.BLOCKING), _ -> end(End.ABORTED));
+            await(transaction.commit(BlockingMode.BLOCKING), _ -> end(End.ABORTED));
         }
 
         private QueryResult execute(String text, List<SqlType> types, Object[] parameters) {
             return transaction.execute(
-                    transaction.prepare(text, types, ReadMode.BLOCKING), parameters, ReadMode.BLOCKING);
+                    transaction.prepare(text, types, BlockingMode.BLOCKING), parameters, BlockingMode.BLOCKING);
         }
 
         private void abort(End end) {

@@ -13,7 +13,7 @@ public final class BlockReads {
         return CURRENT.get().byteCount;
     }
 
-    static void recordRead(long sizeBytes) {
+    public static void recordRead(long sizeBytes) {
         CURRENT.get().byteCount += sizeBytes;
     }
 }

@@ -8,7 +8,7 @@ public interface Cursor extends AutoCloseable {
     /**
      * Advances to the next row and returns false at the end of the range.
      *
-     * @throws WouldBlockException in {@link ReadMode#NON_BLOCKING}; the cursor can then only be closed
+     * @throws WouldBlockException in {@link BlockingMode#NON_BLOCKING}; the cursor can then only be closed
      */
     boolean next();
 

@@ -9,7 +9,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Comparison and hashing of keys. */
-final class Keys {
+public final class Keys {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final ValueLayout.OfLong STORED_WORD =
             ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
@@ -18,7 +18,7 @@ final class Keys {
     private Keys() {}
 
     /** Returns the 8 bytes at {@code offset}, big-endian and padded with zeros. */
-    static long readWord(byte[] key, int offset) {
+    public static long readWord(byte[] key, int offset) {
         int remaining = key.length - offset;
         if (remaining >= Long.BYTES) {
             return (long) LONG.get(key, offset);
@@ -34,14 +34,14 @@ final class Keys {
     }
 
     /** Compares two keys by their first two words. A result of 0 leaves the order open. */
-    static int compareWords(long firstWord, long secondWord, long otherFirstWord, long otherSecondWord) {
+    public static int compareWords(long firstWord, long secondWord, long otherFirstWord, long otherSecondWord) {
         return firstWord != otherFirstWord
                 ? Long.compareUnsigned(firstWord, otherFirstWord)
                 : Long.compareUnsigned(secondWord, otherSecondWord);
     }
 
     /** Compares the key at {@code offset} in {@code memory}, which extends 7 bytes beyond it, with {@code key}. */
-    static int compareStored(MemorySegment memory, long offset, int length, byte[] key, int equalLength) {
+    public static int compareStored(MemorySegment memory, long offset, int length, byte[] key, int equalLength) {
         for (int index = equalLength; index < length; index += Long.BYTES) {
             int order = Long.compareUnsigned(readWord(memory, offset + index, length - index), readWord(key, index));
             if (order != 0) {
@@ -57,12 +57,12 @@ final class Keys {
     }
 
     /** Clears all but the first {@code length} bytes of {@code word}. */
-    static long truncateWord(long word, int length) {
+    public static long truncateWord(long word, int length) {
         return length >= Long.BYTES ? word : word & ~(-1L >>> (length * Byte.SIZE));
     }
 
     /** Returns a hash whose 64 bits are all usable. */
-    static long computeHash(byte[] key) {
+    public static long computeHash(byte[] key) {
         long hash = key.length;
         for (int offset = 0; offset < key.length; offset += Long.BYTES) {
             hash = mix(hash ^ readWord(key, offset));
@@ -70,17 +70,17 @@ final class Keys {
         return mix(hash);
     }
 
-    static long mix(long value) {
+    public static long mix(long value) {
         return (value * MULTIPLIER) ^ Math.unsignedMultiplyHigh(value, MULTIPLIER);
     }
 
     /** Returns the least key above {@code key}. */
-    static byte[] getSuccessor(byte[] key) {
+    public static byte[] getSuccessor(byte[] key) {
         return Arrays.copyOf(key, key.length + 1);
     }
 
     /** Returns whether {@code key} is below the exclusive bound {@code to}, where null is unbounded. */
-    static boolean isBelow(byte[] key, byte @Nullable [] to) {
+    public static boolean isBelow(byte[] key, byte @Nullable [] to) {
         return to == null || Arrays.compareUnsigned(key, to) < 0;
     }
 }

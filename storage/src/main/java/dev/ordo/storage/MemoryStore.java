@@ -33,7 +33,7 @@ public final class MemoryStore implements Store {
                     "seqno=%d is outside [%d, %d]".formatted(seqno, initialSeqno, publishedSeqno));
         }
         MemoryStore copy = new MemoryStore();
-        try (Cursor cursor = new MemorySnapshot(seqno).scan(new byte[0], null, false, ReadMode.BLOCKING)) {
+        try (Cursor cursor = new MemorySnapshot(seqno).scan(new byte[0], null, false, BlockingMode.BLOCKING)) {
             while (cursor.next()) {
                 copy.rows.put(cursor.getKey(), new Version(cursor.getSeqno(), cursor.getValue(), null));
             }
@@ -108,12 +108,12 @@ public final class MemoryStore implements Store {
         }
 
         @Override
-        public @Nullable VersionedValue get(byte[] key, ReadMode mode) {
+        public @Nullable VersionedValue get(byte[] key, BlockingMode mode) {
             return findVisible(rows.get(key), seqno);
         }
 
         @Override
-        public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, ReadMode mode) {
+        public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode) {
             NavigableMap<byte[], Version> range = getRange(from, to);
             return new MemoryCursor(
                     (reverse ? range.descendingMap() : range).entrySet().iterator(), seqno);

@@ -27,7 +27,7 @@ public final class StorageException extends RuntimeException {
         return hasCause(status -> status.getCode() == Status.Code.Corruption);
     }
 
-    static StorageException createReadError(Path file, long offset, String problem) {
+    public static StorageException createReadError(Path file, long offset, String problem) {
         return new StorageException(
                 "cannot read file=%s at offset=%d".formatted(file, offset),
                 new RocksDBException(problem, new Status(Status.Code.IOError, Status.SubCode.None, "While pread")));
@@ -41,7 +41,7 @@ public final class StorageException extends RuntimeException {
                         || status.getState().contains("While reading")));
     }
 
-    boolean isDiskFull() {
+    public boolean isDiskFull() {
         return hasCause(status -> status.getSubCode() == Status.SubCode.NoSpace);
     }
 

@@ -3,7 +3,7 @@ package dev.ordo.storage;
 import java.time.Duration;
 
 /**
- * The local settings of a {@link RocksStore}. None of them affects a result.
+ * The local settings of a {@link dev.ordo.storage.persistent.RocksStore}. None of them affects a result.
  *
  * @param blockCacheBytes the native cache of uncompressed blocks
  * @param rangeCacheBytes the native cache of whole key ranges
@@ -46,7 +46,7 @@ public record StoreOptions(
      * Returns these options for a store of {@code tableFileBytes}. If the range cache can hold only a small part of it,
      * most of that memory is left to the page cache, which holds rows compressed.
      */
-    StoreOptions adaptToStoreSize(long tableFileBytes) {
+    public StoreOptions adaptToStoreSize(long tableFileBytes) {
         return new StoreOptions(
                 blockCacheBytes,
                 tableFileBytes > rangeCacheBytes

@@ -1,7 +1,7 @@
 package dev.ordo.storage;
 
 /**
- * A {@link RocksStore}'s gauges and counters.
+ * A {@link dev.ordo.storage.persistent.RocksStore}'s gauges and counters.
  *
  * @param overlayBytes the heap used by rows that are not yet in RocksDB
  * @param diskBytes the size of the live table files

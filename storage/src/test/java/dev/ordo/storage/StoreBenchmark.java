@@ -1,5 +1,6 @@
 package dev.ordo.storage;
 
+import dev.ordo.storage.persistent.RocksStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -30,7 +31,7 @@ final class StoreBenchmark {
     private static final int QUEUE_LENGTH = 800_000;
 
     private interface Read {
-        void run(Snapshot snapshot, ReadMode mode);
+        void run(Snapshot snapshot, BlockingMode mode);
     }
 
     /** A read that runs once in {@code roundInterval} rounds. */
@@ -209,10 +210,10 @@ final class StoreBenchmark {
                 long startNanos = System.nanoTime();
                 try (Snapshot snapshot = store.acquireSnapshot()) {
                     try {
-                        reads.get(index).read().run(snapshot, ReadMode.NON_BLOCKING);
+                        reads.get(index).read().run(snapshot, BlockingMode.NON_BLOCKING);
                     } catch (WouldBlockException _) {
                         wouldBlockCounts[index]++;
-                        reads.get(index).read().run(snapshot, ReadMode.BLOCKING);
+                        reads.get(index).read().run(snapshot, BlockingMode.BLOCKING);
                     }
                 }
                 nanos[index] += System.nanoTime() - startNanos;
@@ -226,7 +227,7 @@ final class StoreBenchmark {
         }
     }
 
-    private static void scanRows(Snapshot snapshot, byte[] from, byte[] to, ReadMode mode) {
+    private static void scanRows(Snapshot snapshot, byte[] from, byte[] to, BlockingMode mode) {
         try (Cursor cursor = snapshot.scan(from, to, false, mode)) {
             while (cursor.next()) {
                 cursor.getValue();

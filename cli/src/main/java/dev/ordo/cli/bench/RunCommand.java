@@ -7,7 +7,7 @@ import dev.ordo.bench.Report;
 import dev.ordo.bench.RunResult;
 import dev.ordo.bench.RunSettings;
 import dev.ordo.bench.Workload;
-import dev.ordo.storage.ThreadPriority;
+import dev.ordo.storage.platform.ThreadPriority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import dev.ordo.coordinator.Scheduler;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -39,12 +39,12 @@ public final class SequenceBlocks {
     }
 
     /** Returns the next value of a committed sequence. Without a reserved value, it blocks if mode allows that. */
-    public long nextValue(Sequence sequence, ReadMode mode) {
+    public long nextValue(Sequence sequence, BlockingMode mode) {
         return nextValue(sequence, MAX_BLOCK_SIZE, mode);
     }
 
     /** The same, but it reserves no block of over blockSizeLimit values. */
-    public long nextValue(Sequence sequence, int blockSizeLimit, ReadMode mode) {
+    public long nextValue(Sequence sequence, int blockSizeLimit, BlockingMode mode) {
         Supply supply = suppliesByOid.get(sequence.oid());
         if (supply == null || supply.sequence.generation() < sequence.generation()) {
             supply = suppliesByOid.merge(
@@ -63,7 +63,7 @@ public final class SequenceBlocks {
                 }
                 reservation = supply.reserveBlock(blockSizeLimit);
             }
-            if (mode == ReadMode.NON_BLOCKING) {
+            if (mode == BlockingMode.NON_BLOCKING) {
                 throw WouldBlockException.INSTANCE;
             }
             Futures.getOutcome(reservation.join());

@@ -12,7 +12,7 @@ import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.statemachine.StateMachine;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import java.util.concurrent.CompletableFuture;
@@ -83,7 +83,7 @@ public final class LeaseKeeper {
         this.lastMajorityNanos = startNanos;
         try (Snapshot snapshot = store.acquireSnapshot()) {
             storedOrderedTimeMillis =
-                    ClusterRecord.read(snapshot, ReadMode.BLOCKING).getOrderedTimeMillis();
+                    ClusterRecord.read(snapshot, BlockingMode.BLOCKING).getOrderedTimeMillis();
         }
     }
 

@@ -6,8 +6,8 @@ import dev.ordo.statemachine.Outcome;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.Step;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
@@ -58,7 +58,7 @@ public final class ConflictPredictor {
             }
             Outcome outcome = stateMachine
                     .getReplayer()
-                    .replay(commit, changedReads, state, ReadMode.NON_BLOCKING)
+                    .replay(commit, changedReads, state, BlockingMode.NON_BLOCKING)
                     .outcome();
             // An error may show pending values, or stem from a pending row without its index entries.
             return outcome instanceof Outcome.Conflict conflict && conflict.error() == null ? conflict : null;
@@ -69,7 +69,7 @@ public final class ConflictPredictor {
 
     private static @Nullable Read findChangedRead(Step step, StoreReader state, long snapshotSeqno) {
         for (Read read : step.reads()) {
-            if (read.isPointRead() && !read.isUnchanged(state, snapshotSeqno, ReadMode.NON_BLOCKING)) {
+            if (read.isPointRead() && !read.isUnchanged(state, snapshotSeqno, BlockingMode.NON_BLOCKING)) {
                 return read;
             }
         }
@@ -85,13 +85,13 @@ public final class ConflictPredictor {
         }
 
         @Override
-        public @Nullable VersionedValue get(byte[] key, ReadMode mode) {
+        public @Nullable VersionedValue get(byte[] key, BlockingMode mode) {
             VersionedValue row = latest.get(key, mode);
             return row == null ? null : intents.predictRow(key, row);
         }
 
         @Override
-        public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, ReadMode mode) {
+        public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode) {
             return latest.scan(from, to, reverse, mode);
         }
     }

@@ -9,7 +9,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.Hashes;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.activity.StatementStatistics;
@@ -69,7 +69,7 @@ final class ActivityRelations {
 
     ActivityRelations(Connection connection) {
         site = connection.site;
-        Catalog catalog = site.readLatest(ReadMode.BLOCKING, site.catalogStore::load);
+        Catalog catalog = site.readLatest(BlockingMode.BLOCKING, site.catalogStore::load);
         connection.client.checkRole(catalog);
         isAdministrator = catalog.getRole(connection.client.getRoleName()).isSuperuser();
         userOid = catalog.getRole(connection.client.getEffectiveUserName()).oid();

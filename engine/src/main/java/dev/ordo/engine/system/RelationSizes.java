@@ -8,8 +8,8 @@ import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.table.TableLayout;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ record RelationSizes(SiteServices site) {
     /** Returns null if there is no relation with oid. */
     @Nullable
     Long estimateRelation(int oid, boolean includesRelation, boolean includesIndexes) {
-        Catalog catalog = site.readLatest(ReadMode.BLOCKING, site.catalogStore::load);
+        Catalog catalog = site.readLatest(BlockingMode.BLOCKING, site.catalogStore::load);
         if (catalog.findIndex(oid) instanceof TableIndex(Table table, Index index)) {
             return includesRelation ? estimateIndex(table, index) : 0;
         }
@@ -54,7 +54,7 @@ record RelationSizes(SiteServices site) {
     private long estimateRange(byte[] from, byte[] to) {
         long byteCount = 0;
         try (Snapshot snapshot = site.store.acquireSnapshot();
-                Cursor rows = snapshot.scan(from, to, false, ReadMode.BLOCKING)) {
+                Cursor rows = snapshot.scan(from, to, false, BlockingMode.BLOCKING)) {
             while (byteCount < MAX_SCANNED_BYTES && rows.next()) {
                 byteCount += (long) rows.getKey().length + rows.getValue().length;
             }

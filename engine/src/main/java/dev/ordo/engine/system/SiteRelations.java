@@ -11,7 +11,7 @@ import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.engine.KeyDescription;
 import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.ClusterRecord;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.SlotAdministration;
 import dev.ordo.transaction.activity.StatementTexts;
@@ -107,7 +107,8 @@ public final class SiteRelations {
 
     /** Keys are table data, so only an administrator sees them. */
     private static List<@Nullable Object[]> readHotRows(SiteServices site, OriginContext context) {
-        Role role = site.readLatest(ReadMode.BLOCKING, site.catalogStore::load).findRole(context.getRoleName());
+        Role role =
+                site.readLatest(BlockingMode.BLOCKING, site.catalogStore::load).findRole(context.getRoleName());
         boolean showsKeys = role != null && role.isSuperuser();
         List<@Nullable Object[]> rows = new ArrayList<>();
         for (HotRows.Activity activity : site.hotRows.listActivities()) {
@@ -143,7 +144,7 @@ public final class SiteRelations {
     private static List<@Nullable Object[]> readStatistics(SiteServices site) {
         ClusterRecord record;
         try (Snapshot snapshot = site.store.acquireSnapshot()) {
-            record = ClusterRecord.read(snapshot, ReadMode.BLOCKING);
+            record = ClusterRecord.read(snapshot, BlockingMode.BLOCKING);
         }
         Counters counters = site.counters;
         return List.<@Nullable Object[]>of(

@@ -2,7 +2,7 @@ package dev.ordo.session.block;
 
 import dev.ordo.memory.MemoryAccount;
 import dev.ordo.session.output.Suspension;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -23,7 +23,7 @@ public final class RepeatableOperation {
         this(
                 transaction -> {
                     transaction.inheritTimestamp(transactionTimestamp);
-                    transaction.runOperation(operation, true, ReadMode.BLOCKING);
+                    transaction.runOperation(operation, true, BlockingMode.BLOCKING);
                 },
                 attemptCount -> attemptCount < MAX_ATTEMPT_COUNT,
                 () -> null);

@@ -11,7 +11,7 @@ import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.ValueContext;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +120,6 @@ public final class SessionValueContext implements ValueContext {
                 (keyspace, sqlContext) ->
                         lookup.apply(context.engine.getSqlEngine().createValueContext(keyspace, sqlContext)),
                 false,
-                ReadMode.BLOCKING);
+                BlockingMode.BLOCKING);
     }
 }

@@ -18,7 +18,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.StatementRetry;
 import dev.ordo.transaction.Transaction;
@@ -136,7 +136,7 @@ public final class TransactionBlock {
     }
 
     /** As {@link #getCatalog}, after {@link Transaction#refreshCatalog}. */
-    public Catalog refreshCatalog(ReadMode mode) {
+    public Catalog refreshCatalog(BlockingMode mode) {
         if (transaction != null) {
             transaction.refreshCatalog(mode);
         }
@@ -351,11 +351,11 @@ public final class TransactionBlock {
     }
 
     /** Commits. Call it again after each suspension. If it throws {@link SqlException}, the transaction has ended. */
-    public @Nullable Suspension commit(ReadMode mode) {
+    public @Nullable Suspension commit(BlockingMode mode) {
         return commit(mode, true);
     }
 
-    private @Nullable Suspension commit(ReadMode mode, boolean allowsRetry) {
+    private @Nullable Suspension commit(BlockingMode mode, boolean allowsRetry) {
         if (outcome == null) {
             objects.closeTransactionPortals();
             if (transaction == null) {
@@ -388,14 +388,14 @@ public final class TransactionBlock {
                 && operation.canRetry()
                 && isConflict(outcome)
                 && context.settings.getValues().equals(statementValues)) {
-            if (mode == ReadMode.NON_BLOCKING) {
+            if (mode == BlockingMode.NON_BLOCKING) {
                 return Suspension.WORKER;
             }
             Suspension turn = repeatOperation(operation);
             return turn != null ? turn : commit(mode);
         }
         if (allowsRetry && canRetry(outcome)) {
-            if (mode == ReadMode.NON_BLOCKING) {
+            if (mode == BlockingMode.NON_BLOCKING) {
                 return Suspension.WORKER;
             }
             Suspension turn = awaitRetryTurn();
@@ -407,7 +407,7 @@ public final class TransactionBlock {
             }
         }
         if (allowsRetry && isConflict(outcome) && transaction != null && transaction.mayRepeatAfterAbort()) {
-            if (mode == ReadMode.NON_BLOCKING) {
+            if (mode == BlockingMode.NON_BLOCKING) {
                 return Suspension.WORKER;
             }
             if (transaction.tryRepeatAfterAbort()) {
@@ -520,7 +520,7 @@ public final class TransactionBlock {
     }
 
     /** As {@link #commit}, in the middle of a statement: the settings stay in effect, and a block continues. */
-    public @Nullable Suspension commitPart(boolean isBlock, ReadMode mode) {
+    public @Nullable Suspension commitPart(boolean isBlock, BlockingMode mode) {
         SessionSettings.Checkpoint settings = context.settings.createCheckpoint();
         isEndingPart = isBlock;
         try {

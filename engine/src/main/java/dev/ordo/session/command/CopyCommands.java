@@ -18,7 +18,7 @@ import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Identifiers;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.QueryResult;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -41,7 +41,7 @@ public final class CopyCommands {
 
     /** Sets the result of {@code portal}. Call it again after each suspension. */
     @Nullable
-    Suspension execute(Copy copy, Portal portal, ReadMode mode) {
+    Suspension execute(Copy copy, Portal portal, BlockingMode mode) {
         if (load == null) {
             Suspension suspension = block.awaitSite();
             if (suspension != null) {
@@ -88,7 +88,7 @@ public final class CopyCommands {
         bufferReservation.resize(0);
     }
 
-    private void startCopyOut(Copy copy, Portal portal, ReadMode mode) {
+    private void startCopyOut(Copy copy, Portal portal, BlockingMode mode) {
         PreparedSql query = copy.query() != null
                 ? preparer.prepareSql(ScriptStatement.of(copy.query()), List.of(), mode)
                 : block.getTransaction().prepare(getTableQuery(copy, portal), List.of(), mode);

@@ -29,7 +29,7 @@ import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.statemachine.SlotTable;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.statement.ContinuedStatement;
 import java.util.Arrays;
@@ -115,7 +115,7 @@ public final class CopyLoad {
 
     private long committedSkippedRowCount;
 
-    CopyLoad(Copy copy, SessionContext context, TransactionBlock block, Portal portal, ReadMode mode) {
+    CopyLoad(Copy copy, SessionContext context, TransactionBlock block, Portal portal, BlockingMode mode) {
         this.copy = copy;
         this.context = context;
         this.block = block;
@@ -176,7 +176,7 @@ public final class CopyLoad {
 
     /** Inserts the collected rows. Returns null once all of the input is inserted. */
     @Nullable
-    Suspension run(ReadMode mode) {
+    Suspension run(BlockingMode mode) {
         if (isCommittingPart) {
             Suspension suspension = commitPart(mode);
             if (suspension != null || (hasInsertedAllRows && !isInBlock)) {
@@ -187,7 +187,7 @@ public final class CopyLoad {
             return Suspension.INPUT;
         }
         Suspension suspension = block.awaitSite();
-        if (suspension != null || mode == ReadMode.NON_BLOCKING) {
+        if (suspension != null || mode == BlockingMode.NON_BLOCKING) {
             return suspension != null ? suspension : Suspension.WORKER;
         }
         if (hasInsertedAllRows) {
@@ -288,7 +288,7 @@ public final class CopyLoad {
         return row;
     }
 
-    private RowInserter openInserter(Transaction transaction, ReadMode mode) {
+    private RowInserter openInserter(Transaction transaction, BlockingMode mode) {
         SqlEngine sqlEngine = context.engine.getSqlEngine();
         return transaction.runOperation(
                 (keyspace, sqlContext) -> strategy == Strategy.STAGED_PARTS && hasCommittedPart
@@ -300,7 +300,7 @@ public final class CopyLoad {
 
     /** Opens a part, with the rows of its previous attempt if there was one. */
     private RowInserter openNextPart(Transaction transaction) {
-        RowInserter opened = openInserter(transaction, ReadMode.BLOCKING);
+        RowInserter opened = openInserter(transaction, BlockingMode.BLOCKING);
         if (!ResultColumn.haveSameDescription(opened.getColumns(), columns)
                 || !listColumnIds(opened.getColumns()).equals(listColumnIds(columns))) {
             throw new SqlException(SqlState.OBJECT_IN_USE, "the table's columns changed during COPY");
@@ -413,7 +413,7 @@ public final class CopyLoad {
     }
 
     /** Returns null once the part has committed, or has conflicted and is to be repeated. After a refusal, it returns a delay. */
-    private @Nullable Suspension commitPart(ReadMode mode) {
+    private @Nullable Suspension commitPart(BlockingMode mode) {
         Suspension delay = null;
         try {
             Suspension suspension = block.commitPart(isInBlock, mode);

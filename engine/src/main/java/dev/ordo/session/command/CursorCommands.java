@@ -16,7 +16,7 @@ import dev.ordo.sql.ast.SessionStatement.DeclareCursor;
 import dev.ordo.sql.ast.SessionStatement.Fetch;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.record.QueryResult;
 import java.util.Objects;
@@ -37,7 +37,7 @@ final class CursorCommands {
         this.preparer = preparer;
     }
 
-    String declareCursor(DeclareCursor declaration, Portal portal, ReadMode mode) {
+    String declareCursor(DeclareCursor declaration, Portal portal, BlockingMode mode) {
         PreparedSql prepared = requireNonNull(portal.statement.sql());
         Transaction transaction = block.beginStatement();
         // A function of the query may have become volatile since Parse.
@@ -72,7 +72,7 @@ final class CursorCommands {
     }
 
     @Nullable
-    Suspension fetch(Fetch fetch, Portal portal, ReadMode mode) {
+    Suspension fetch(Fetch fetch, Portal portal, BlockingMode mode) {
         Portal cursor = objects.getPortal(fetch.cursorName());
         cursor.checkNotFailed();
         if (cursor.result == null

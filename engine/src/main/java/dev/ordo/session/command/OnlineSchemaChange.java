@@ -10,7 +10,7 @@ import dev.ordo.sql.ast.ParsedStatement;
 import dev.ordo.sql.ddl.SchemaChangeDriver;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.record.QueryResult;
 import java.util.List;
@@ -54,7 +54,7 @@ public final class OnlineSchemaChange {
     }
 
     /** Runs the remaining steps, and sets the result of {@code portal}. Call it again after each suspension. */
-    public @Nullable Suspension run(Portal portal, ReadMode mode) {
+    public @Nullable Suspension run(Portal portal, BlockingMode mode) {
         for (String step = driver.getNextStatement(); step != null; step = driver.getNextStatement()) {
             try {
                 Suspension suspension = runStep(step, mode);
@@ -99,11 +99,11 @@ public final class OnlineSchemaChange {
         }
     }
 
-    private @Nullable Suspension runStep(String step, ReadMode mode) {
+    private @Nullable Suspension runStep(String step, BlockingMode mode) {
         QueryResult result = stepResult;
         if (result == null) {
             Suspension suspension = isQueued ? block.awaitSchemaChangeTurn(retry.ticket) : block.awaitSite();
-            if (suspension != null || mode == ReadMode.NON_BLOCKING) {
+            if (suspension != null || mode == BlockingMode.NON_BLOCKING) {
                 return suspension != null ? suspension : Suspension.WORKER;
             }
             context.checkInterrupted();

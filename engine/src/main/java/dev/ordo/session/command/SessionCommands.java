@@ -42,7 +42,7 @@ import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.TextEditor;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.type.SqlType;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.record.QueryResult;
 import java.util.ArrayList;
@@ -81,7 +81,7 @@ public final class SessionCommands {
      * Executes {@code command} and sets the result of {@code portal}; EXECUTE replaces the portal's statement instead.
      * Call it again after each suspension.
      */
-    public @Nullable Suspension execute(SessionStatement command, Portal portal, ReadMode mode) {
+    public @Nullable Suspension execute(SessionStatement command, Portal portal, BlockingMode mode) {
         Suspension suspension = readsData(command) ? block.awaitSite() : null;
         if (suspension != null) {
             return suspension;
@@ -159,7 +159,7 @@ public final class SessionCommands {
         return begin.isStartTransaction() ? "START TRANSACTION" : "BEGIN";
     }
 
-    private @Nullable Suspension endBlock(Portal portal, boolean isCommit, boolean chain, ReadMode mode) {
+    private @Nullable Suspension endBlock(Portal portal, boolean isCommit, boolean chain, BlockingMode mode) {
         String tag = isCommit ? "COMMIT" : "ROLLBACK";
         boolean wasInBlock = block.getState() != State.IMPLICIT;
         if (chain) {
@@ -232,7 +232,7 @@ public final class SessionCommands {
         return null;
     }
 
-    private String setConstraints(SetConstraints set, ReadMode mode) {
+    private String setConstraints(SetConstraints set, BlockingMode mode) {
 
         return block.beginStatement()
                 .runOperation(
@@ -261,7 +261,7 @@ public final class SessionCommands {
         return "DISCARD " + target.toUpperCase(Locale.ROOT);
     }
 
-    private String prepare(Prepare prepare, ReadMode mode) {
+    private String prepare(Prepare prepare, BlockingMode mode) {
         List<String> searchPath = Catalog.expandSearchPath(context.getSearchPath(), context.getRoleName());
         List<@Nullable SqlType> types = new ArrayList<>();
         prepare.parameterTypes()
@@ -287,7 +287,7 @@ public final class SessionCommands {
 
     /** Replaces the statement of portal by CREATE TABLE AS of the prepared query, with arguments in place of parameters. */
     private @Nullable Suspension inlineSource(
-            SessionStatement.CreateTableAsExecute create, Portal portal, ReadMode mode) {
+            SessionStatement.CreateTableAsExecute create, Portal portal, BlockingMode mode) {
         PreparedStatement source =
                 preparer.getExecutableStatement(create.source().name());
         List<String> arguments = formatArguments(create.source(), source.parameterTypes());
@@ -305,7 +305,7 @@ public final class SessionCommands {
     }
 
     /** Evaluates the arguments with a query, whose result is final because the statement depends on it. */
-    private @Nullable Suspension bindArguments(Execute execute, Portal portal, ReadMode mode) {
+    private @Nullable Suspension bindArguments(Execute execute, Portal portal, BlockingMode mode) {
         PreparedStatement target = preparer.getExecutableStatement(execute.name());
         List<String> argumentTexts = formatArguments(execute, target.parameterTypes());
         if (!Objects.equals(portal.columns, preparer.getColumns(target))) {

@@ -15,7 +15,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,8 +36,8 @@ public final class StatementPreparer {
         this.block = block;
     }
 
-    public static void checkInlineLength(long length, ReadMode mode) {
-        if (length > MAX_INLINE_LENGTH && mode == ReadMode.NON_BLOCKING) {
+    public static void checkInlineLength(long length, BlockingMode mode) {
+        if (length > MAX_INLINE_LENGTH && mode == BlockingMode.NON_BLOCKING) {
             throw WouldBlockException.INSTANCE;
         }
     }
@@ -49,7 +49,7 @@ public final class StatementPreparer {
     }
 
     /** Returns the type of each OID, or null where it is to be inferred. */
-    public List<@Nullable SqlType> resolveTypes(int[] oids, ReadMode mode) {
+    public List<@Nullable SqlType> resolveTypes(int[] oids, BlockingMode mode) {
         List<@Nullable SqlType> types = new ArrayList<>(oids.length);
         for (int oid : oids) {
             SqlType type = oid == 0 ? Types.UNKNOWN : Types.findByOid(oid);
@@ -70,7 +70,7 @@ public final class StatementPreparer {
                 : block.awaitSite();
     }
 
-    public PreparedStatement prepare(ScriptStatement parsed, List<@Nullable SqlType> declaredTypes, ReadMode mode) {
+    public PreparedStatement prepare(ScriptStatement parsed, List<@Nullable SqlType> declaredTypes, BlockingMode mode) {
         SessionStatement command = parsed.command();
         if (command == null) {
             PreparedSql sql = prepareSql(parsed, declaredTypes, mode);
@@ -92,7 +92,7 @@ public final class StatementPreparer {
         return new PreparedStatement(null, command, parameterTypes, 0, parsed.text(), null);
     }
 
-    PreparedSql prepareSql(ScriptStatement parsed, List<@Nullable SqlType> declaredTypes, ReadMode mode) {
+    PreparedSql prepareSql(ScriptStatement parsed, List<@Nullable SqlType> declaredTypes, BlockingMode mode) {
         try {
             return block.getTransaction().prepare(parsed.text(), declaredTypes, mode);
         } catch (SqlException e) {

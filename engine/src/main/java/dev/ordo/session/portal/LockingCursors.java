@@ -8,7 +8,7 @@ import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.LockingSources;
 import dev.ordo.sql.ast.Query;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.statement.ReplayableCursor;
@@ -29,7 +29,7 @@ public final class LockingCursors {
     }
 
     /** Starts the query of cursor. Its own locking clause adds the versions of the locked rows as a hidden last column. */
-    public static void openCursor(Portal cursor, Transaction transaction, ReadMode mode) {
+    public static void openCursor(Portal cursor, Transaction transaction, BlockingMode mode) {
         PreparedSql query = requireNonNull(cursor.statement.sql());
         PreparedSql declaration =
                 transaction.prepare("DECLARE portal CURSOR FOR " + query.getText(), query.getParameterTypes(), mode);

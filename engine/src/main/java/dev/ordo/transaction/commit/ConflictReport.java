@@ -14,7 +14,7 @@ import dev.ordo.sql.type.TypeKind;
 import dev.ordo.statemachine.BufferedResult;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.activity.StatementTexts;
 import dev.ordo.transaction.record.CapturedStatement;
 import dev.ordo.transaction.record.RecordingTransaction;
@@ -85,7 +85,7 @@ public final class ConflictReport {
                             : " Its column \"" + column.name() + "\" has changed.");
             hint += column == null
                     ? ""
-                    : suggestRemedy(site.readLatest(ReadMode.BLOCKING, site.catalogStore::load), column);
+                    : suggestRemedy(site.readLatest(BlockingMode.BLOCKING, site.catalogStore::load), column);
         }
         String text = findStatementText(conflict.stepIndex(), conflict.key());
         if (text != null) {

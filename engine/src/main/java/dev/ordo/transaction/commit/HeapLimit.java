@@ -13,7 +13,7 @@ import dev.ordo.statemachine.HeapSizeTable;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.Write;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.Map;
@@ -106,7 +106,7 @@ public final class HeapLimit {
 
     /** Returns false if a slot retains changes in transaction's snapshot. Otherwise a new slot now conflicts with it. */
     public static boolean requireNoSlot(RecordingTransaction transaction) {
-        transaction.setReadMode(ReadMode.BLOCKING);
+        transaction.setReadMode(BlockingMode.BLOCKING);
         boolean hasSlot = SlotTable.hasRetainingSlot(transaction);
         transaction.endStep(null, "it cannot commit beside a replication slot");
         return !hasSlot;

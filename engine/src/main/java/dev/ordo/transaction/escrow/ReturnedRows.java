@@ -14,8 +14,8 @@ import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.readset.RangeValidation;
 import dev.ordo.transaction.record.CapturedStatement;
@@ -121,7 +121,7 @@ final class ReturnedRows {
         byte[] prefix = TableLayout.encodePrefix(table.storageId());
         byte[] end = read.end() != null ? read.end() : Arrays.copyOf(read.key(), read.key().length + 1);
         if (read.rowCount() > RangeValidation.MAX_SCANNED_ROW_COUNT
-                && transaction.getReadMode() == ReadMode.NON_BLOCKING) {
+                && transaction.getReadMode() == BlockingMode.NON_BLOCKING) {
             throw WouldBlockException.INSTANCE;
         }
         try (Cursor entries = transaction.getSnapshot().scan(read.key(), end, false, transaction.getReadMode())) {

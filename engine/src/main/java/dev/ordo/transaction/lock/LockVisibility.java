@@ -6,7 +6,7 @@ import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Step;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.readset.NamedObjects;
@@ -54,7 +54,7 @@ public final class LockVisibility {
         hasWaited = isAfterWait || missesPredecessor(transaction);
         long visibleSeqno = Objects.requireNonNullElse(transaction.getGrantSnapshot(), transaction.getSnapshot())
                 .getSeqno();
-        if (transaction.tryMoveSnapshot(ReadMode.BLOCKING)
+        if (transaction.tryMoveSnapshot(BlockingMode.BLOCKING)
                 || (!isAfterWait
                         && site.stateMachine.getLocks().getReleaseSeqno(lock.id(), lock.isShared()) <= visibleSeqno)) {
             return;
@@ -62,7 +62,7 @@ public final class LockVisibility {
         Snapshot latest = site.store.acquireSnapshot();
         transaction.setGrantSnapshot(latest);
         isCatchUpDue = true;
-        if (!Read.isCatalogUnchanged(latest, transaction.getSnapshotSeqno(), ReadMode.BLOCKING)) {
+        if (!Read.isCatalogUnchanged(latest, transaction.getSnapshotSeqno(), BlockingMode.BLOCKING)) {
             requireCatchUp();
             if (dependsOnCatalog.test(transaction.loadCommittedCatalog()) || transaction.hasStructuralWrites()) {
                 throw StatementAbort.forOutdatedSnapshot();
@@ -81,9 +81,9 @@ public final class LockVisibility {
      *
      * @param reexecution tries to replace transaction by one on the latest snapshot
      */
-    public void catchUp(RecordingTransaction transaction, ReadMode mode, BooleanSupplier reexecution) {
+    public void catchUp(RecordingTransaction transaction, BlockingMode mode, BooleanSupplier reexecution) {
         if (isCatchUpDue && transaction.getGrantSnapshot() != null) {
-            if (mode == ReadMode.NON_BLOCKING) {
+            if (mode == BlockingMode.NON_BLOCKING) {
                 throw WouldBlockException.INSTANCE;
             }
             isCatchUpRequired |= hasWaited;
@@ -97,7 +97,7 @@ public final class LockVisibility {
 
     /** No plan is running, so a change of objects that the transaction has not used is no obstacle. */
     private boolean tryMoveSnapshot(RecordingTransaction transaction) {
-        if (transaction.tryMoveSnapshot(ReadMode.BLOCKING)) {
+        if (transaction.tryMoveSnapshot(BlockingMode.BLOCKING)) {
             return true;
         }
         if (!transaction.canMoveSnapshot()
@@ -120,7 +120,7 @@ public final class LockVisibility {
                 reads,
                 latest -> namedObjects.areUnchanged(
                         transaction.loadCommittedCatalog(),
-                        site.catalogStore.load(new BufferedTransaction(latest, ReadMode.BLOCKING))),
-                ReadMode.BLOCKING);
+                        site.catalogStore.load(new BufferedTransaction(latest, BlockingMode.BLOCKING))),
+                BlockingMode.BLOCKING);
     }
 }

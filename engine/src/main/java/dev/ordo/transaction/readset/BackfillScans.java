@@ -18,8 +18,8 @@ import dev.ordo.statemachine.PredicatePlanning;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.record.RecordingTransaction;
@@ -214,7 +214,7 @@ public final class BackfillScans {
 
     private List<Table> selectExemptTables(PredicatePlanning planning) {
         Catalog before = transaction.loadCommittedCatalog();
-        transaction.setReadMode(ReadMode.BLOCKING);
+        transaction.setReadMode(BlockingMode.BLOCKING);
         Catalog after = loadCurrentCatalog();
         Set<Integer> writtenStorageIds = new HashSet<>();
         // A read through a new index sees only the snapshot's rows, and only the table's scan certifies that. A key
@@ -278,8 +278,8 @@ public final class BackfillScans {
         byte[] start = TableLayout.encodePrefix(table.storageId());
         byte[] end = KeyCodec.getPrefixEnd(start);
         List<byte[]> keys = new ArrayList<>();
-        try (Cursor oldRows = transaction.getSnapshot().scan(start, end, false, ReadMode.BLOCKING);
-                Cursor newRows = latest.scan(start, end, false, ReadMode.BLOCKING)) {
+        try (Cursor oldRows = transaction.getSnapshot().scan(start, end, false, BlockingMode.BLOCKING);
+                Cursor newRows = latest.scan(start, end, false, BlockingMode.BLOCKING)) {
             boolean hasOld = oldRows.next();
             boolean hasNew = newRows.next();
             while ((hasOld || hasNew) && keys.size() <= IndexCatchUp.MAX_ENTRY_COUNT) {

@@ -8,7 +8,7 @@ import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Step;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,7 +59,7 @@ public final class CatalogReads {
 
     /** Completes the writes of a transaction that has changed the catalog. */
     public void invalidateDependents() {
-        transaction.setReadMode(ReadMode.BLOCKING);
+        transaction.setReadMode(BlockingMode.BLOCKING);
         transaction.setWriteForbidden(false);
         FormerRoleNames.recordChanges(
                 transaction.loadCommittedCatalog(), site.catalogStore.load(transaction), transaction);
@@ -93,7 +93,7 @@ public final class CatalogReads {
         }
         List<Read> objectReads = new ArrayList<>();
         for (byte[] key : keys) {
-            boolean isPresent = transaction.getSnapshot().get(key, ReadMode.BLOCKING) != null;
+            boolean isPresent = transaction.getSnapshot().get(key, BlockingMode.BLOCKING) != null;
             objectReads.add(Read.ofKey(isPresent ? Read.Kind.VALUE : Read.Kind.ABSENT, key));
         }
         objectReads.sort(Comparator.comparing(Read::key, Arrays::compareUnsigned));

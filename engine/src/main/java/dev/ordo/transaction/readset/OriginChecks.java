@@ -6,7 +6,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.IndexBuild;
 import dev.ordo.statemachine.Read;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.record.RecordingTransaction;
@@ -25,7 +25,7 @@ final class OriginChecks {
 
     /** Returns whether the rows at changedKeys, as they are in latest, satisfy the checks of table. */
     boolean satisfiesChecks(Table table, List<byte[]> changedKeys, Snapshot latest) {
-        BufferedTransaction committed = new BufferedTransaction(transaction.getSnapshot(), ReadMode.BLOCKING);
+        BufferedTransaction committed = new BufferedTransaction(transaction.getSnapshot(), BlockingMode.BLOCKING);
         OriginContext context = new OriginContext(connection);
         try {
             IndexBuild.addRows(

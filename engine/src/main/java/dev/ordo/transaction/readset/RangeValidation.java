@@ -7,8 +7,8 @@ import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Replayer;
 import dev.ordo.statemachine.Step;
 import dev.ordo.statemachine.TableWatches;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
@@ -91,7 +91,7 @@ public final class RangeValidation {
 
     private List<Step> validateOnLatest(List<Step> steps, Read.Kind kind) {
         try (Snapshot latest = site.store.acquireSnapshot()) {
-            ChangedKeys log = new ChangedKeys(latest, ReadMode.BLOCKING, MAX_LOGGED_KEY_COUNT);
+            ChangedKeys log = new ChangedKeys(latest, BlockingMode.BLOCKING, MAX_LOGGED_KEY_COUNT);
             candidateByteCount = 0;
             List<Step> validated = new ArrayList<>();
             for (Step step : steps) {
@@ -120,7 +120,7 @@ public final class RangeValidation {
         } else if (isWatched) {
             return range;
         } else if (candidateKeys == null) {
-            isUnchanged = range.isUnchanged(latest, snapshotSeqno, ReadMode.BLOCKING);
+            isUnchanged = range.isUnchanged(latest, snapshotSeqno, BlockingMode.BLOCKING);
         } else {
             isUnchanged = collectNewerKeys(range, latest, candidateKeys);
         }
@@ -137,7 +137,7 @@ public final class RangeValidation {
     private boolean collectNewerKeys(Read range, Snapshot latest, List<byte[]> keys) {
         int initialKeyCount = keys.size();
         long rowCount = 0;
-        try (Cursor rows = latest.scan(range.key(), range.end(), false, ReadMode.BLOCKING)) {
+        try (Cursor rows = latest.scan(range.key(), range.end(), false, BlockingMode.BLOCKING)) {
             while (keys.size() <= Replayer.MAX_ROW_COUNT && rows.next()) {
                 rowCount++;
                 if (rows.getSeqno() > snapshotSeqno) {

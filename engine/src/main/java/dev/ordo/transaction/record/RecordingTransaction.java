@@ -16,8 +16,8 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.HeapPadding;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.transaction.client.ClientContext;
@@ -183,7 +183,7 @@ public final class RecordingTransaction extends BufferedTransaction {
             ClientContext client,
             Snapshot snapshot,
             StoreReader reader,
-            ReadMode mode,
+            BlockingMode mode,
             boolean isAlwaysReadOnly) {
         super(reader, mode);
         this.site = site;
@@ -207,7 +207,7 @@ public final class RecordingTransaction extends BufferedTransaction {
     public Catalog loadCommittedCatalog() {
         return retainedCatalog != null
                 ? retainedCatalog
-                : site.catalogStore.load(new BufferedTransaction(snapshot, ReadMode.BLOCKING));
+                : site.catalogStore.load(new BufferedTransaction(snapshot, BlockingMode.BLOCKING));
     }
 
     /** Keeps {@link #loadCommittedCatalog} usable after the release of the snapshot, which must no longer move. */
@@ -234,12 +234,12 @@ public final class RecordingTransaction extends BufferedTransaction {
     }
 
     /** Moves the snapshot to the latest state if it can move, and the reads so far are unchanged. Returns whether it has. */
-    public boolean tryMoveSnapshot(ReadMode mode) {
+    public boolean tryMoveSnapshot(BlockingMode mode) {
         return tryMoveSnapshot(reads, _ -> true, mode);
     }
 
     /** The same with equivalentReads in place of the reads so far, if the latest state also satisfies condition. */
-    public boolean tryMoveSnapshot(List<Read> equivalentReads, Predicate<Snapshot> condition, ReadMode mode) {
+    public boolean tryMoveSnapshot(List<Read> equivalentReads, Predicate<Snapshot> condition, BlockingMode mode) {
         // A running statement may hold rows outside the read set, such as the candidates of SKIP LOCKED.
         if (!canMoveSnapshot() || (streamingResultCount > 0 ? hasEverReadUnrecordedRows : hasReadUnrecordedRows)) {
             return false;
@@ -415,7 +415,7 @@ public final class RecordingTransaction extends BufferedTransaction {
         }
     }
 
-    public void beginStatement(ReadMode mode) {
+    public void beginStatement(BlockingMode mode) {
         setReadMode(mode);
         statementReadStart = reads.size();
         statementWriteStart = getWriteCount();
@@ -869,7 +869,7 @@ public final class RecordingTransaction extends BufferedTransaction {
         if (missingByteCount <= 0) {
             return true;
         }
-        boolean mayWait = getReadMode() == ReadMode.BLOCKING && neededByteCount >= SiteMemory.MIN_LIMITED_BYTES;
+        boolean mayWait = getReadMode() == BlockingMode.BLOCKING && neededByteCount >= SiteMemory.MIN_LIMITED_BYTES;
         if ((mayWait && !site.heapBudget.awaitCapacity(missingByteCount, client))
                 || !site.memory.tryReserve(missingByteCount + RESERVATION_BYTES)) {
             return false;

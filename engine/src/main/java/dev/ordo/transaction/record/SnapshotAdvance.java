@@ -1,7 +1,7 @@
 package dev.ordo.transaction.record;
 
 import dev.ordo.engine.SiteServices;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import java.util.concurrent.TimeUnit;
 
 /** Moves a transaction's snapshot to the latest state while everything that it has read is unchanged. */
@@ -31,7 +31,7 @@ public final class SnapshotAdvance {
     }
 
     /** Returns whether the snapshot has moved. Call it between statements. */
-    public boolean tryAdvance(RecordingTransaction transaction, ReadMode mode) {
+    public boolean tryAdvance(RecordingTransaction transaction, BlockingMode mode) {
         if (!isPossible(transaction)) {
             return false;
         }

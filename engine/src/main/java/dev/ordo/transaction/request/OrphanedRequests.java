@@ -9,7 +9,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.FormerRoleNames;
 import dev.ordo.statemachine.RequestTable;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +25,7 @@ public final class OrphanedRequests {
     private volatile @Nullable CachedNames cached;
 
     /** Returns the seqno of the first commit of requestId under an orphaned name, or {@link Long#MAX_VALUE}. */
-    long findCommitSeqno(Snapshot snapshot, Catalog catalog, String requestId, ReadMode mode) {
+    long findCommitSeqno(Snapshot snapshot, Catalog catalog, String requestId, BlockingMode mode) {
         long firstSeqno = Long.MAX_VALUE;
         for (String name : listNames(snapshot, catalog, mode)) {
             long seqno = RequestTable.findCommitSeqno(snapshot, RequestTable.createRequestKey(name, requestId), mode);
@@ -36,7 +36,8 @@ public final class OrphanedRequests {
 
     /** Returns OD003 if one of roles may have committed requestId under an orphaned name, else null. */
     @Nullable
-    SqlException findRefusal(Snapshot snapshot, Catalog catalog, List<Role> roles, String requestId, ReadMode mode) {
+    SqlException findRefusal(
+            Snapshot snapshot, Catalog catalog, List<Role> roles, String requestId, BlockingMode mode) {
         long commitSeqno = findCommitSeqno(snapshot, catalog, requestId, mode);
         if (commitSeqno == Long.MAX_VALUE
                 || roles.stream()
@@ -53,7 +54,7 @@ public final class OrphanedRequests {
     }
 
     @SuppressWarnings("ReferenceEquality") // Only a change of the catalog can orphan a name.
-    private List<String> listNames(Snapshot snapshot, Catalog catalog, ReadMode mode) {
+    private List<String> listNames(Snapshot snapshot, Catalog catalog, BlockingMode mode) {
         CachedNames known = cached;
         if (known == null || known.catalog() != catalog) {
             Set<String> names = RequestTable.listUserNames(snapshot, mode);

@@ -6,7 +6,7 @@ import dev.ordo.engine.SiteServices;
 import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.RequestFilterBatch;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,7 @@ public final class RequestFilterBackfill {
     }
 
     private static boolean hasFilter(Snapshot state) {
-        return ClusterRecord.read(state, ReadMode.BLOCKING).getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION;
+        return ClusterRecord.read(state, BlockingMode.BLOCKING).getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION;
     }
 
     public void tick() {

@@ -6,7 +6,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.FormerRoleNames;
 import dev.ordo.statemachine.RequestTable;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.Connection;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ public final class RequestIdParticipant {
     }
 
     /** Throws OD001 or OD002 if requestId has an outcome in snapshot. */
-    public void checkUnused(@Nullable String requestId, Snapshot snapshot, ReadMode mode) {
+    public void checkUnused(@Nullable String requestId, Snapshot snapshot, BlockingMode mode) {
         Subject subject =
                 requestId == null ? null : new Subject(requestId, connection.client.getRoleName(), snapshot.getSeqno());
         SqlException refusal = subject == null || subject.equals(checked) ? null : findRefusal(subject, snapshot, mode);
@@ -37,10 +37,10 @@ public final class RequestIdParticipant {
 
     /** Returns the error if the request id that was checked last has an outcome in snapshot, else null. It may block. */
     public @Nullable SqlException findRefusal(Snapshot snapshot) {
-        return checked == null ? null : findRefusal(checked, snapshot, ReadMode.BLOCKING);
+        return checked == null ? null : findRefusal(checked, snapshot, BlockingMode.BLOCKING);
     }
 
-    private @Nullable SqlException findRefusal(Subject subject, Snapshot snapshot, ReadMode mode) {
+    private @Nullable SqlException findRefusal(Subject subject, Snapshot snapshot, BlockingMode mode) {
         Catalog catalog = connection.site.catalogStore.load(new BufferedTransaction(snapshot, mode));
         String userName = connection.client.getUserName();
         List<Role> roles = new ArrayList<>();

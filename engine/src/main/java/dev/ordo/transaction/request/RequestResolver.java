@@ -15,7 +15,7 @@ import dev.ordo.statemachine.FormerRoleNames;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.statemachine.RequestTable;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.client.ClientContext;
@@ -61,11 +61,11 @@ public final class RequestResolver {
     public CompletableFuture<Boolean> resolve(String requestId, long maxAgeSeconds) {
         List<byte[]> requestKeys;
         try (Snapshot snapshot = site.store.acquireSnapshot()) {
-            Catalog catalog = site.catalogStore.load(new BufferedTransaction(snapshot, ReadMode.BLOCKING));
+            Catalog catalog = site.catalogStore.load(new BufferedTransaction(snapshot, BlockingMode.BLOCKING));
             coveredRoles = listCoveredRoles(catalog);
             requestKeys = listRequestKeys(requestId);
             List<FormerRoleNames.FormerName> formerNames = listFormerNames(snapshot, catalog);
-            ClusterRecord record = ClusterRecord.read(snapshot, ReadMode.BLOCKING);
+            ClusterRecord record = ClusterRecord.read(snapshot, BlockingMode.BLOCKING);
             if (requestKeys.stream().anyMatch(key -> RequestTable.isCommitted(snapshot, record, key, Long.MAX_VALUE))
                     || formerNames.stream()
                             .anyMatch(former -> RequestTable.isCommitted(
@@ -76,12 +76,12 @@ public final class RequestResolver {
                 return confirmCommit();
             }
             if (getCallerRole(catalog).isSuperuser()
-                    && site.orphanedRequests.findCommitSeqno(snapshot, catalog, requestId, ReadMode.BLOCKING)
+                    && site.orphanedRequests.findCommitSeqno(snapshot, catalog, requestId, BlockingMode.BLOCKING)
                             != Long.MAX_VALUE) {
                 return confirmCommit();
             }
-            SqlException refusal =
-                    site.orphanedRequests.findRefusal(snapshot, catalog, coveredRoles, requestId, ReadMode.BLOCKING);
+            SqlException refusal = site.orphanedRequests.findRefusal(
+                    snapshot, catalog, coveredRoles, requestId, BlockingMode.BLOCKING);
             if (refusal != null) {
                 throw refusal;
             }
@@ -143,7 +143,7 @@ public final class RequestResolver {
 
     /** Returns whether a resolution must be repeated, because roles have changed while it was in flight. It may block. */
     public boolean haveRolesChanged() {
-        return !coveredRoles.equals(listCoveredRoles(site.readLatest(ReadMode.BLOCKING, site.catalogStore::load)));
+        return !coveredRoles.equals(listCoveredRoles(site.readLatest(BlockingMode.BLOCKING, site.catalogStore::load)));
     }
 
     private Role getCallerRole(Catalog catalog) {
@@ -159,9 +159,10 @@ public final class RequestResolver {
 
     private List<FormerRoleNames.FormerName> listFormerNames(Snapshot snapshot, Catalog catalog) {
         return getCallerRole(catalog).isSuperuser()
-                ? FormerRoleNames.listAllNames(snapshot, ReadMode.BLOCKING)
+                ? FormerRoleNames.listAllNames(snapshot, BlockingMode.BLOCKING)
                 : coveredRoles.stream()
-                        .flatMap(role -> FormerRoleNames.listNames(snapshot, role.oid(), ReadMode.BLOCKING).stream())
+                        .flatMap(
+                                role -> FormerRoleNames.listNames(snapshot, role.oid(), BlockingMode.BLOCKING).stream())
                         .toList();
     }
 

@@ -19,7 +19,7 @@ import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.CapturedValues;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.nio.ByteBuffer;
@@ -190,7 +190,7 @@ public final class PrivateSequences {
                     SequenceBlocks.getMaxBlockSize(sequence));
             long value;
             do {
-                value = site.sequences.nextValue(committed, blockSizeLimit, ReadMode.BLOCKING);
+                value = site.sequences.nextValue(committed, blockSizeLimit, BlockingMode.BLOCKING);
             } while (sequence.increment() > 0 ? value < sequence.minValue() : value > sequence.maxValue());
             return sequence.isInRange(value) ? Long.valueOf(value) : null;
         } catch (SqlException e) {
@@ -206,7 +206,7 @@ public final class PrivateSequences {
         try (Snapshot latest = site.store.acquireSnapshot()) {
             for (Read read : transaction.getReads()) {
                 if (Arrays.equals(read.key(), counterKey)
-                        && !read.isUnchanged(latest, transaction.getSnapshotSeqno(), ReadMode.BLOCKING)) {
+                        && !read.isUnchanged(latest, transaction.getSnapshotSeqno(), BlockingMode.BLOCKING)) {
 
                     throw new SqlException(
                                     SqlState.SERIALIZATION_FAILURE,
@@ -251,9 +251,9 @@ public final class PrivateSequences {
         if (positionsByTag.isEmpty() && setvalGenerationsByOid.isEmpty() && creationUndosByOid.isEmpty()) {
             return;
         }
-        ReadMode mode = transaction.getReadMode();
+        BlockingMode mode = transaction.getReadMode();
         boolean wasWriteForbidden = transaction.isWriteForbidden();
-        transaction.setReadMode(ReadMode.BLOCKING);
+        transaction.setReadMode(BlockingMode.BLOCKING);
         transaction.setWriteForbidden(false);
         try {
             KeyValueTransaction unrecorded = ForwardingTransaction.withUnrecordedReads(transaction);

@@ -10,7 +10,7 @@ import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.HashMap;
 import java.util.Map;
@@ -154,6 +154,6 @@ public final class RangeReservations {
                 alignCounter(requireNonNull(claimsByOid.get(oid)));
             }
         }
-        transaction.tryMoveSnapshot(ReadMode.BLOCKING);
+        transaction.tryMoveSnapshot(BlockingMode.BLOCKING);
     }
 }

@@ -5,7 +5,7 @@ import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.statemachine.Message;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import java.util.concurrent.TimeUnit;
 
 /** Takes back the values of a sequence that sites have reserved and not used, so that a lower limit fits its counter. */
@@ -36,6 +36,6 @@ public final class SequenceRecall {
     }
 
     static SequenceStore.Counter readLatestCounter(SiteServices site, Sequence sequence) {
-        return site.readLatest(ReadMode.BLOCKING, latest -> SequenceStore.readCounter(latest, sequence));
+        return site.readLatest(BlockingMode.BLOCKING, latest -> SequenceStore.readCounter(latest, sequence));
     }
 }

@@ -1,7 +1,7 @@
 package dev.ordo.transaction.snapshot;
 
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.transaction.retry.StatementAbort;
@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 /** Reads a snapshot. A scan throws {@link StatementAbort} at the first row in which a later state differs. */
 public record ComparingReader(StoreReader snapshot, StoreReader laterState) implements StoreReader {
     @Override
-    public @Nullable VersionedValue get(byte[] key, ReadMode mode) {
+    public @Nullable VersionedValue get(byte[] key, BlockingMode mode) {
         return snapshot.get(key, mode);
     }
 
     @Override
-    public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, ReadMode mode) {
+    public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode) {
         Cursor rows = snapshot.scan(from, to, reverse, mode);
         try {
             return new ComparingCursor(rows, laterState.scan(from, to, reverse, mode));

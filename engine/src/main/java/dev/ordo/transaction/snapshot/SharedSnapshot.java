@@ -1,7 +1,7 @@
 package dev.ordo.transaction.snapshot;
 
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.VersionedValue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,12 +28,12 @@ public final class SharedSnapshot implements Snapshot {
     }
 
     @Override
-    public @Nullable VersionedValue get(byte[] key, ReadMode mode) {
+    public @Nullable VersionedValue get(byte[] key, BlockingMode mode) {
         return snapshot.get(key, mode);
     }
 
     @Override
-    public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, ReadMode mode) {
+    public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode) {
         return snapshot.scan(from, to, reverse, mode);
     }
 

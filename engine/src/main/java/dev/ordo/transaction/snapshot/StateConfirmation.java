@@ -9,7 +9,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.statemachine.StateMachine;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.WouldBlockException;
 import java.util.ArrayDeque;
@@ -64,11 +64,11 @@ public final class StateConfirmation {
     }
 
     /** Waits, if mode allows that, until the state at seqno is confirmed. Throws 57P03 if it is not in time. Thread-safe. */
-    public void requireConfirmed(long seqno, ReadMode mode) {
+    public void requireConfirmed(long seqno, BlockingMode mode) {
         if (isConfirmed(seqno)) {
             return;
         }
-        if (mode == ReadMode.NON_BLOCKING) {
+        if (mode == BlockingMode.NON_BLOCKING) {
             throw WouldBlockException.INSTANCE;
         }
         awaitConfirmation(seqno, site.scheduler.getNanoTime() + site.timeouts.submissionNanos())

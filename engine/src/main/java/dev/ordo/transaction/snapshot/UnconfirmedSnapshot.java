@@ -4,8 +4,8 @@ import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.table.TableLayout;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +25,13 @@ public final class UnconfirmedSnapshot implements StoreReader {
     }
 
     @Override
-    public @Nullable VersionedValue get(byte[] key, ReadMode mode) {
+    public @Nullable VersionedValue get(byte[] key, BlockingMode mode) {
         checkNotTableData(key);
         return snapshot.get(key, mode);
     }
 
     @Override
-    public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, ReadMode mode) {
+    public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode) {
         checkNotTableData(from);
         return snapshot.scan(from, to, reverse, mode);
     }

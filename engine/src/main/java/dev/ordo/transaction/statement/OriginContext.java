@@ -34,7 +34,7 @@ import dev.ordo.statemachine.SessionEffects.Notice;
 import dev.ordo.statemachine.StatementDefinition;
 import dev.ordo.statemachine.StreamLog;
 import dev.ordo.storage.BlockReads;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.Connection;
@@ -171,10 +171,10 @@ public final class OriginContext implements ExecutionContext {
         return connection;
     }
 
-    public void beginStatement(KeyValueTransaction statementTransaction, ReadMode mode) {
+    public void beginStatement(KeyValueTransaction statementTransaction, BlockingMode mode) {
         transaction = statementTransaction;
         connection.rangeReservations.beginStatement();
-        isNonBlocking = mode == ReadMode.NON_BLOCKING;
+        isNonBlocking = mode == BlockingMode.NON_BLOCKING;
         replayObstacle = null;
         deniedConstruct = null;
         hasSideEffects = false;
@@ -493,7 +493,7 @@ public final class OriginContext implements ExecutionContext {
     /** Returns the latest position before which the transaction sees every commit, so that a consumer can stream the rest. */
     public long readStreamPosition() {
         if (transaction instanceof RecordingTransaction recording) {
-            recording.tryMoveSnapshot(ReadMode.BLOCKING);
+            recording.tryMoveSnapshot(BlockingMode.BLOCKING);
         }
         Snapshot snapshot = findSnapshot();
         // The slots' positions, with which a monitor compares this one, are those of the latest state.
@@ -564,7 +564,7 @@ public final class OriginContext implements ExecutionContext {
         }
     }
 
-    private long drawReservedValue(long tag, Sequence latest, ReadMode mode) {
+    private long drawReservedValue(long tag, Sequence latest, BlockingMode mode) {
         Long own = connection.rangeReservations.takeOwnValues(latest, 1);
         if (own != null) {
             if (unusedSequenceValues != null) {
@@ -618,7 +618,7 @@ public final class OriginContext implements ExecutionContext {
     @Override
     public @Nullable CommittedState openCommittedState() {
         Snapshot snapshot = findSnapshot();
-        ReadMode mode = isNonBlocking ? ReadMode.NON_BLOCKING : ReadMode.BLOCKING;
+        BlockingMode mode = isNonBlocking ? BlockingMode.NON_BLOCKING : BlockingMode.BLOCKING;
         return snapshot == null
                 ? null
                 : new CommittedState(new BufferedTransaction(snapshot, mode), snapshot.getSeqno());

@@ -8,7 +8,7 @@ import dev.ordo.statemachine.CapturedValues;
 import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.Invocation;
 import dev.ordo.statemachine.Read;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.readset.BuiltInQueries;
 import dev.ordo.transaction.record.CapturedStatement;
@@ -28,7 +28,10 @@ final class Reexecution {
     @FunctionalInterface
     interface StepRunner {
         QueryResult runStep(
-                PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction transaction, ReadMode mode);
+                PreparedSql statement,
+                @Nullable Object[] parameters,
+                RecordingTransaction transaction,
+                BlockingMode mode);
     }
 
     private final SiteServices site;
@@ -73,7 +76,7 @@ final class Reexecution {
     }
 
     /** Returns whether a schema change is bound to abort transaction, because replay cannot check all of its steps. */
-    boolean isNeededToCommit(RecordingTransaction transaction, ReadMode mode) {
+    boolean isNeededToCommit(RecordingTransaction transaction, BlockingMode mode) {
         if (deniedStatements == null) {
             return false;
         }
@@ -96,7 +99,7 @@ final class Reexecution {
         }
         Snapshot latest = site.store.acquireSnapshot();
         RecordingTransaction replacement =
-                new RecordingTransaction(site, transaction.client, latest, latest, ReadMode.BLOCKING, false);
+                new RecordingTransaction(site, transaction.client, latest, latest, BlockingMode.BLOCKING, false);
         RecordingTransaction unused = replacement;
         try {
             for (RecordingTransaction.StepEnd step : transaction.getSteps()) {
@@ -115,7 +118,8 @@ final class Reexecution {
                 byte[] expectedDigest = Invocation.computeResultDigest(
                         statement, captured.result().getBuffered(), null, ClusterRecord.SUPPORTED_VERSION);
                 context.setRepeatedValues(captured.capturedValues());
-                QueryResult result = runner.runStep(statement, captured.parameters(), replacement, ReadMode.BLOCKING);
+                QueryResult result =
+                        runner.runStep(statement, captured.parameters(), replacement, BlockingMode.BLOCKING);
                 result.close();
                 result.setOriginal(captured.result());
                 if (!result.isBuffered()

@@ -8,7 +8,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.statemachine.BufferedResult;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.activity.HeapEstimates;
@@ -54,7 +54,8 @@ public final class StatementExecutor {
     }
 
     /** Runs work as one statement: all of its writes or none, and no trace at all if it would block. */
-    public <T extends @Nullable Object> T runGuarded(RecordingTransaction current, ReadMode mode, Supplier<T> work) {
+    public <T extends @Nullable Object> T runGuarded(
+            RecordingTransaction current, BlockingMode mode, Supplier<T> work) {
         current.beginStatement(mode);
         context.beginStatement(current, mode);
         try {
@@ -102,7 +103,7 @@ public final class StatementExecutor {
             rows.add(row);
             byteCount += HeapEstimates.estimateRowBytes(row);
             if (rows.size() > MAX_BUFFERED_ROW_COUNT || byteCount > MAX_BUFFERED_BYTES) {
-                if (current.getReadMode() == ReadMode.NON_BLOCKING) {
+                if (current.getReadMode() == BlockingMode.NON_BLOCKING) {
                     throw WouldBlockException.INSTANCE;
                 }
                 // Its later reads interleave with those of other statements.
@@ -141,7 +142,7 @@ public final class StatementExecutor {
             boolean allowsNewColumns,
             @Nullable ReplayableCursor replayable,
             RecordingTransaction current,
-            ReadMode mode) {
+            BlockingMode mode) {
         VolatileCursor source = runGuarded(current, mode, () -> {
             PlannedExecution planned = planStatement(query, allowsNewColumns, current);
             checkParameterLabels(planned.getStatement(), parameters, current);
@@ -161,7 +162,7 @@ public final class StatementExecutor {
     /** Makes the statement that has just run a step of current. */
     public void completeStatement(
             PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current, QueryResult result) {
-        if (current.getReadMode() == ReadMode.BLOCKING) {
+        if (current.getReadMode() == BlockingMode.BLOCKING) {
             site.longStatements.recordExecution(statement, context.isLong() || !result.isBuffered());
         }
         if (current.isRecording() && capturedByteCount <= MAX_CAPTURED_BYTES) {
@@ -194,7 +195,7 @@ public final class StatementExecutor {
         }
     }
 
-    public boolean needsReexecution(RecordingTransaction current, ReadMode mode) {
+    public boolean needsReexecution(RecordingTransaction current, BlockingMode mode) {
         return reexecution.isNeededToCommit(current, mode);
     }
 

@@ -4,7 +4,7 @@ import dev.ordo.memory.MemoryPool;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.retry.StatementAbort;
@@ -48,7 +48,7 @@ public final class StreamingResult implements StatementResult {
         if (isTransactionEnded) {
             throw new SqlException(SqlState.INVALID_CURSOR_STATE, "the transaction of this result has ended");
         }
-        owner.setReadMode(ReadMode.BLOCKING);
+        owner.setReadMode(BlockingMode.BLOCKING);
         owner.setVisibleWriteCount(visibleWriteCount);
         context.allowBlocking();
         try {

@@ -4,7 +4,7 @@ import static dev.ordo.testkit.TestClient.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.LocalEngine;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.Transaction;
@@ -30,8 +30,8 @@ class SiteFunctionsTest {
         Transaction transaction = connection.beginTransaction(options);
         transaction.awaitReady().join();
         List<String> rows = readRows(transaction.execute(
-                transaction.prepare(sql, List.of(), ReadMode.BLOCKING), new Object[0], ReadMode.BLOCKING));
-        transaction.commit(ReadMode.BLOCKING).join();
+                transaction.prepare(sql, List.of(), BlockingMode.BLOCKING), new Object[0], BlockingMode.BLOCKING));
+        transaction.commit(BlockingMode.BLOCKING).join();
         return rows;
     }
 

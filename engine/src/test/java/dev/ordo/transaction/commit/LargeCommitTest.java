@@ -15,9 +15,9 @@ import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.Step;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.testkit.TestClient;
@@ -120,7 +120,7 @@ class LargeCommitTest {
 
     private static List<Write> listRows(Store store) {
         List<Write> rows = new ArrayList<>();
-        try (Cursor cursor = store.getWriter().scan(new byte[0], null, false, ReadMode.BLOCKING)) {
+        try (Cursor cursor = store.getWriter().scan(new byte[0], null, false, BlockingMode.BLOCKING)) {
             while (cursor.next()) {
                 rows.add(new Write(cursor.getKey(), cursor.getValue(), null));
             }

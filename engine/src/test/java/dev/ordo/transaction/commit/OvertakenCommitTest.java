@@ -2,7 +2,7 @@ package dev.ordo.transaction.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.transaction.Transaction;
@@ -31,7 +31,7 @@ class OvertakenCommitTest {
     void commitsOnceIfItsResultsAreTheSame() {
         Transaction transaction = abortBehindCreation("other");
         assertThat(transaction.tryRepeatAfterAbort()).isTrue();
-        cluster.await(transaction.commit(ReadMode.BLOCKING));
+        cluster.await(transaction.commit(BlockingMode.BLOCKING));
         assertThat(client.run("TABLE history")).containsExactly("1");
     }
 

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.transaction.Transaction;
@@ -29,10 +29,10 @@ class SubmissionOutcomeTest {
     void administrativeChangeThatTimesOutHasAnUnknownOutcome(String call) throws Exception {
         client.execute("SELECT 1");
         Transaction transaction = client.getTransaction();
-        PreparedSql statement = transaction.prepare("SELECT " + call, List.of(), ReadMode.BLOCKING);
+        PreparedSql statement = transaction.prepare("SELECT " + call, List.of(), BlockingMode.BLOCKING);
         cluster.getSite(1).isInboundBlocked = true;
-        FutureTask<SqlException> task = new FutureTask<>(
-                () -> TestClient.catchError(() -> transaction.execute(statement, new Object[0], ReadMode.BLOCKING)));
+        FutureTask<SqlException> task = new FutureTask<>(() ->
+                TestClient.catchError(() -> transaction.execute(statement, new Object[0], BlockingMode.BLOCKING)));
         Thread worker = Thread.ofPlatform().start(task);
         await().until(() -> task.isDone() || worker.getState() == Thread.State.WAITING);
         cluster.runFor(Duration.ofSeconds(3));

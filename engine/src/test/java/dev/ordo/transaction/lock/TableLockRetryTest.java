@@ -2,7 +2,7 @@ package dev.ordo.transaction.lock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.transaction.Transaction;
@@ -30,8 +30,8 @@ class TableLockRetryTest {
 
         assertThat(aborted.findRetry()).isNotNull();
         Transaction attempt = client.runOnWorker(() -> aborted.findRetry().startAttempt(aborted));
-        cluster.await(attempt.prepareCommit(ReadMode.BLOCKING));
-        cluster.await(attempt.commit(ReadMode.BLOCKING));
+        cluster.await(attempt.prepareCommit(BlockingMode.BLOCKING));
+        cluster.await(attempt.commit(BlockingMode.BLOCKING));
         assertThat(client.run("TABLE seats")).containsExactly("11");
     }
 }

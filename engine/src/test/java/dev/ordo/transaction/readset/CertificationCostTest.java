@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.statemachine.TableWatches;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.transaction.commit.CommitEncoder;
@@ -20,7 +20,7 @@ class CertificationCostTest {
 
     private RecordingTransaction getRecording() {
         return client.getTransaction()
-                .runOperation((transaction, _) -> (RecordingTransaction) transaction, false, ReadMode.BLOCKING);
+                .runOperation((transaction, _) -> (RecordingTransaction) transaction, false, BlockingMode.BLOCKING);
     }
 
     @ParameterizedTest

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Step;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
@@ -51,12 +51,12 @@ class ReadSetCheckTest {
                     ALTER TABLE holds ADD UNIQUE (code);
                     PERFORM current_setting('app.tenant', true);
                     UPDATE accounts SET balance = balance + 1;
-                END $$""", List.of(), ReadMode.BLOCKING);
-        assertThatThrownBy(() -> transaction.execute(block, new Object[0], ReadMode.NON_BLOCKING))
+                END $$""", List.of(), BlockingMode.BLOCKING);
+        assertThatThrownBy(() -> transaction.execute(block, new Object[0], BlockingMode.NON_BLOCKING))
                 .isInstanceOf(WouldBlockException.class);
         writer.run("DELETE FROM holds WHERE id > 5");
         cluster.runFor(Duration.ofMillis(200));
-        transaction.execute(block, new Object[0], ReadMode.BLOCKING);
+        transaction.execute(block, new Object[0], BlockingMode.BLOCKING);
 
         checkDepositConflicts();
     }
@@ -90,7 +90,7 @@ class ReadSetCheckTest {
         migrator.execute("SELECT count(*) FROM holds");
         migrator.execute("UPDATE accounts SET balance = 0 WHERE id IN (1, 3)");
         RecordingTransaction recording = migrator.getTransaction()
-                .runOperation((transaction, _) -> (RecordingTransaction) transaction, false, ReadMode.BLOCKING);
+                .runOperation((transaction, _) -> (RecordingTransaction) transaction, false, BlockingMode.BLOCKING);
         ReadSetCheck check = new ReadSetCheck(recording);
         Step complete = CommitEncoder.createPlainStep(recording);
         check.checkSteps(List.of(complete));

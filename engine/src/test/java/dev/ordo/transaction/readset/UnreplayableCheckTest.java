@@ -3,7 +3,7 @@ package dev.ordo.transaction.readset;
 import static dev.ordo.testkit.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import java.util.concurrent.CompletableFuture;
@@ -66,7 +66,7 @@ class UnreplayableCheckTest {
     void violatingRowAbortsTheMigration(boolean isInFlight, int copiedRowCount) {
         client.execute("CREATE TABLE copies AS SELECT generate_series(1, %d)".formatted(copiedRowCount));
         writer.execute("INSERT INTO stations VALUES ('9')");
-        cluster.await(client.getTransaction().prepareCommit(ReadMode.BLOCKING));
+        cluster.await(client.getTransaction().prepareCommit(BlockingMode.BLOCKING));
         CompletableFuture<Long> write = writer.startCommit();
         if (!isInFlight) {
             cluster.await(write);

@@ -10,9 +10,9 @@ import dev.ordo.engine.EngineConfig;
 import dev.ordo.engine.EngineStatistics;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.statemachine.DecodedEntry;
-import dev.ordo.storage.ReadMode;
-import dev.ordo.storage.RocksStore;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreOptions;
+import dev.ordo.storage.persistent.RocksStore;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.client.SystemClient;
@@ -106,7 +106,7 @@ final class ApplyBenchmark implements Cluster, Scheduler {
         Transaction transaction = connection.beginTransaction(TransactionOptions.DEFAULT);
         await(transaction.awaitReady());
         execute(transaction, sql);
-        await(transaction.commit(ReadMode.BLOCKING));
+        await(transaction.commit(BlockingMode.BLOCKING));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The engine's counters report the outcomes.
@@ -131,7 +131,7 @@ final class ApplyBenchmark implements Cluster, Scheduler {
                 execute(transaction, "INSERT INTO sales (stock, id, customer, details) VALUES ($1, $2, $3, $4)", sale);
                 transaction.markResultsReceived();
             }
-            transaction.commit(ReadMode.BLOCKING);
+            transaction.commit(BlockingMode.BLOCKING);
             originNanos += System.nanoTime() - startNanos;
             advanceTime();
         }
@@ -159,8 +159,8 @@ final class ApplyBenchmark implements Cluster, Scheduler {
 
     private void execute(Transaction transaction, String sql, Object... parameters) {
         PreparedSql statement =
-                statements.computeIfAbsent(sql, _ -> transaction.prepare(sql, List.of(), ReadMode.BLOCKING));
-        transaction.execute(statement, parameters, ReadMode.BLOCKING);
+                statements.computeIfAbsent(sql, _ -> transaction.prepare(sql, List.of(), BlockingMode.BLOCKING));
+        transaction.execute(statement, parameters, BlockingMode.BLOCKING);
     }
 
     private void await(CompletableFuture<?> future) {

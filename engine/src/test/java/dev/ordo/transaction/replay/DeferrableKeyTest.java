@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.statemachine.Message;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import java.time.Duration;
@@ -46,7 +46,7 @@ class DeferrableKeyTest {
                             return null;
                         },
                         false,
-                        ReadMode.BLOCKING);
+                        BlockingMode.BLOCKING);
     }
 
     @ParameterizedTest

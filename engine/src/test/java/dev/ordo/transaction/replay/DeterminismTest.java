@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ordo.engine.EngineStatistics;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.Message;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.testkit.TestClient;
@@ -163,7 +163,7 @@ class DeterminismTest {
         MemoryStore damaged = new MemoryStore();
         StoreWriter writer = damaged.getWriter();
         try (Snapshot snapshot = site.store.acquireSnapshot();
-                Cursor rows = snapshot.scan(new byte[0], null, true, ReadMode.BLOCKING)) {
+                Cursor rows = snapshot.scan(new byte[0], null, true, BlockingMode.BLOCKING)) {
             writer.beginEntry(snapshot.getSeqno());
             rows.next();
             while (rows.next()) {

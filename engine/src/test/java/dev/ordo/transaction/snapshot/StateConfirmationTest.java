@@ -10,8 +10,8 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.statemachine.Step;
 import dev.ordo.statemachine.Write;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
@@ -48,7 +48,7 @@ class StateConfirmationTest {
                 .orElseThrow()
                 .storageId();
         try (Snapshot snapshot = cluster.getSite(1).store.acquireSnapshot();
-                Cursor rows = snapshot.scan(TableLayout.encodePrefix(storageId), null, false, ReadMode.BLOCKING)) {
+                Cursor rows = snapshot.scan(TableLayout.encodePrefix(storageId), null, false, BlockingMode.BLOCKING)) {
             assertThat(rows.next()).isTrue();
             return rows.getKey();
         }
@@ -62,7 +62,12 @@ class StateConfirmationTest {
         cluster.connect(3).run("UPDATE seats SET sold = 5 WHERE id = 1");
         cluster.settle();
         Arrays.fill(
-                cluster.getSite(2).store.getWriter().get(key, ReadMode.BLOCKING).value(), UNDECODABLE_ROW[0]);
+                cluster.getSite(2)
+                        .store
+                        .getWriter()
+                        .get(key, BlockingMode.BLOCKING)
+                        .value(),
+                UNDECODABLE_ROW[0]);
         return client.startCommit();
     }
 
@@ -98,7 +103,7 @@ class StateConfirmationTest {
             })
     void errorAtAllSitesAbortsOnlyItsTransaction(String statement) {
         client.execute(statement);
-        cluster.await(client.getTransaction().prepareCommit(ReadMode.BLOCKING));
+        cluster.await(client.getTransaction().prepareCommit(BlockingMode.BLOCKING));
         Step damage = new Step(null, List.of(), List.of(new Write(readFirstSeatKey(), UNDECODABLE_ROW, null)));
         cluster.getSite(3)
                 .submit(MessageCodec.encodeBatch(

@@ -16,13 +16,13 @@ import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.Write;
-import dev.ordo.storage.BulkLoader;
-import dev.ordo.storage.ReadMode;
-import dev.ordo.storage.RocksStore;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
-import dev.ordo.storage.StoreFiles;
 import dev.ordo.storage.StoreOptions;
 import dev.ordo.storage.StoreWriter;
+import dev.ordo.storage.persistent.BulkLoader;
+import dev.ordo.storage.persistent.RocksStore;
+import dev.ordo.storage.persistent.StoreFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -123,7 +123,7 @@ public final class BulkImport {
     private void createSchema(ScramVerifier password, String schema, DateOrder dateOrder) {
         try (RocksStore store = RocksStore.openOffline(storeDirectory, StoreFiles.OFFLINE_OPTIONS)) {
             Engine.createFoundingState(store, PLACEHOLDER, password.format());
-            BufferedTransaction transaction = new BufferedTransaction(store.getWriter(), ReadMode.BLOCKING);
+            BufferedTransaction transaction = new BufferedTransaction(store.getWriter(), BlockingMode.BLOCKING);
             ImportContext context = ImportContext.createWithoutRows(timestamp);
             if (dateOrder != DateOrder.UNSPECIFIED) {
                 context.setDateOrder(dateOrder);
@@ -161,7 +161,7 @@ public final class BulkImport {
             importedTables.forEach((tableOid, includesForeignKeys) -> sqlEngine.checkImportedRows(
                     tableOid,
                     includesForeignKeys,
-                    new BufferedTransaction(snapshot, ReadMode.BLOCKING),
+                    new BufferedTransaction(snapshot, BlockingMode.BLOCKING),
                     ImportContext.createWithoutRows(timestamp)));
         }
     }
@@ -171,7 +171,7 @@ public final class BulkImport {
                 storeDirectory,
                 state -> sqlEngine.describeKey(
                         key,
-                        new BufferedTransaction(state, ReadMode.BLOCKING),
+                        new BufferedTransaction(state, BlockingMode.BLOCKING),
                         ImportContext.createWithoutRows(timestamp)));
         return new SqlException(
                         SqlState.UNIQUE_VIOLATION,

@@ -18,9 +18,9 @@ import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.Write;
-import dev.ordo.storage.BulkLoader;
-import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.persistent.BulkLoader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
@@ -87,8 +87,8 @@ final class TableImport {
         this.loader = loader;
         this.timestamp = timestamp;
         this.progress = progress;
-        this.sequenceTransaction = new BufferedTransaction(state, ReadMode.BLOCKING);
-        BufferedTransaction transaction = new BufferedTransaction(state, ReadMode.BLOCKING);
+        this.sequenceTransaction = new BufferedTransaction(state, BlockingMode.BLOCKING);
+        BufferedTransaction transaction = new BufferedTransaction(state, BlockingMode.BLOCKING);
         ImportContext context = ImportContext.createWithoutRows(timestamp);
         List<ResultColumn> columns = sqlEngine
                 .openImportInserter(tableName, copy.columns(), false, transaction, context)
@@ -208,7 +208,7 @@ final class TableImport {
     }
 
     private void insertBatch(List<ParsedRow> batch, ImportContext context) {
-        BufferedTransaction transaction = new BufferedTransaction(state, ReadMode.BLOCKING);
+        BufferedTransaction transaction = new BufferedTransaction(state, BlockingMode.BLOCKING);
         try {
             RowInserter inserter =
                     sqlEngine.openImportInserter(tableName, copy.columns(), !defersForeignKeys, transaction, context);

@@ -2,7 +2,7 @@ package dev.ordo.recovery.files;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
-import dev.ordo.storage.StoreFiles;
+import dev.ordo.storage.persistent.StoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -9,7 +9,7 @@ import dev.ordo.log.StateFile;
 import dev.ordo.recovery.files.LogReplay;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.storage.StorageException;
-import dev.ordo.storage.StoreFiles;
+import dev.ordo.storage.persistent.StoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

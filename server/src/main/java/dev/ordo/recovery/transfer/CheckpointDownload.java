@@ -8,7 +8,7 @@ import dev.ordo.recovery.transfer.TransferChannel.RefusedException;
 import dev.ordo.recovery.transfer.TransferMessage.Manifest;
 import dev.ordo.recovery.transfer.TransferMessage.ReadFile;
 import dev.ordo.storage.StorageException;
-import dev.ordo.storage.StoreFiles;
+import dev.ordo.storage.persistent.StoreFiles;
 import dev.ordo.transport.BulkTransport;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -11,7 +11,7 @@ import dev.ordo.recovery.transfer.TransferMessage.KeepAlive;
 import dev.ordo.recovery.transfer.TransferMessage.Manifest;
 import dev.ordo.recovery.transfer.TransferMessage.OpenCheckpoint;
 import dev.ordo.recovery.transfer.TransferProgress.Phase;
-import dev.ordo.storage.StoreFiles;
+import dev.ordo.storage.persistent.StoreFiles;
 import dev.ordo.transport.BulkTransport;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,11 +4,11 @@ import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.coordinator.admission.CpuPacer;
 import dev.ordo.engine.Engine;
 import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StorageException;
-import dev.ordo.storage.ThreadPriority;
+import dev.ordo.storage.platform.ThreadPriority;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
@@ -119,7 +119,7 @@ public final class Verifier implements AutoCloseable {
         }
         if (scanPermits.tryAcquire()) {
             // An open cursor stays readable even if its snapshot expires.
-            Cursor cursor = snapshot.scan(new byte[0], null, false, ReadMode.BLOCKING);
+            Cursor cursor = snapshot.scan(new byte[0], null, false, BlockingMode.BLOCKING);
             scanners.execute(() -> CpuPacer.runPaced(() -> scanAndReport(cursor, seqno)));
         }
     }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ordo.recovery.TestStores;
 import dev.ordo.recovery.files.CheckpointFile;
 import dev.ordo.recovery.verification.StateChecksum;
-import dev.ordo.storage.RocksStore;
+import dev.ordo.storage.persistent.RocksStore;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

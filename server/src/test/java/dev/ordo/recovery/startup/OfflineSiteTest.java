@@ -23,9 +23,9 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.StreamLog;
-import dev.ordo.storage.ReadMode;
-import dev.ordo.storage.RocksStore;
-import dev.ordo.storage.StoreFiles;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.persistent.RocksStore;
+import dev.ordo.storage.persistent.StoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -371,7 +371,7 @@ class OfflineSiteTest {
     private static Catalog readCatalog(Path backupDirectory) {
         return StoreFiles.readStore(
                 backupDirectory.resolve("store"),
-                state -> new CatalogStore(List.of()).load(new BufferedTransaction(state, ReadMode.BLOCKING)));
+                state -> new CatalogStore(List.of()).load(new BufferedTransaction(state, BlockingMode.BLOCKING)));
     }
 
     @Test

@@ -15,7 +15,7 @@ import dev.ordo.recovery.api.RecoveryHost;
 import dev.ordo.recovery.files.CheckpointFile;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.recovery.verification.StateChecksum;
-import dev.ordo.storage.RocksStore;
+import dev.ordo.storage.persistent.RocksStore;
 import dev.ordo.transport.BulkTransport;
 import java.io.IOException;
 import java.io.RandomAccessFile;

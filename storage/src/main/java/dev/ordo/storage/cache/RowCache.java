@@ -1,0 +1,97 @@
+package dev.ordo.storage.cache;
+
+import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.overlay.RecentWrites;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lock-free, direct-mapped cache of rows and of absent keys. An entry states a fact that stays true: the key had
+ * this row throughout a seqno interval. {@link RecentWrites} extends the interval at read time, so nothing is ever
+ * invalidated and a slow reader cannot insert a wrong entry.
+ */
+public final class RowCache {
+    private static final int BYTES_PER_SLOT = 256;
+    private static final int ENTRY_OVERHEAD_BYTES = 112;
+    private static final int MAX_ENTRY_BYTES = 64 << 10;
+
+    /** The row of {@code key}, null if absent, at every seqno in {@code [firstSeqno, lastSeqno]}. */
+    public record Entry(byte[] key, long hash, @Nullable VersionedValue row, long firstSeqno, long lastSeqno) {
+        private int getSizeBytes() {
+            return ENTRY_OVERHEAD_BYTES + key.length + (row == null ? 0 : row.value().length);
+        }
+    }
+
+    private final AtomicReferenceArray<@Nullable Entry> slots;
+    /** A tag of the key that last missed in each slot. Races only change what is admitted. */
+    private final byte[] missTags;
+
+    private final RecentWrites recentWrites;
+    private final long maxBytes;
+    private final AtomicLong sizeBytes = new AtomicLong();
+
+    public RowCache(long maxBytes, RecentWrites recentWrites) {
+        int slotCount = Integer.highestOneBit(Math.clamp(maxBytes / BYTES_PER_SLOT, 1, 1 << 26));
+        this.slots = new AtomicReferenceArray<>(slotCount);
+        this.missTags = new byte[slotCount];
+        this.recentWrites = recentWrites;
+        this.maxBytes = maxBytes;
+    }
+
+    /** Returns an entry that is valid in the base snapshot at {@code seqno}, or null. */
+    public @Nullable Entry find(byte[] key, long hash, long seqno) {
+        Entry entry = findAnyVersion(key, hash);
+        if (entry == null || entry.firstSeqno() > seqno) {
+            return null;
+        }
+        return seqno <= entry.lastSeqno() || !recentWrites.mayHaveChanged(key, hash, entry.lastSeqno()) ? entry : null;
+    }
+
+    /** Records a write in the base snapshot at {@code seqno}, before that snapshot is published. */
+    public void recordWrite(long hash, long seqno) {
+        recentWrites.recordWrite(hash, seqno);
+    }
+
+    public boolean containsAnyVersion(byte[] key, long hash) {
+        return findAnyVersion(key, hash) != null;
+    }
+
+    /** Records a miss, and returns whether the key also caused the slot's previous one and so deserves the slot. */
+    public boolean recordMiss(long hash) {
+        int slot = getSlot(hash);
+        byte tag = (byte) (hash | 1);
+        boolean repeated = missTags[slot] == tag;
+        missTags[slot] = tag;
+        return repeated;
+    }
+
+    /** Caches that {@code key} has {@code row} at {@code seqno}, if the memory budget permits. */
+    public void put(byte[] key, long hash, @Nullable VersionedValue row, long seqno) {
+        int slot = getSlot(hash);
+        Entry previous = slots.getAcquire(slot);
+        if (previous != null && previous.hash() == hash && previous.lastSeqno() > seqno) {
+            return;
+        }
+        Entry entry = new Entry(key, hash, row, row == null ? seqno : row.seqno(), seqno);
+        int growthBytes = entry.getSizeBytes() - (previous == null ? 0 : previous.getSizeBytes());
+        boolean fits = growthBytes <= 0 || sizeBytes.get() + growthBytes <= maxBytes;
+        if (fits && entry.getSizeBytes() <= MAX_ENTRY_BYTES && slots.compareAndSet(slot, previous, entry)) {
+            sizeBytes.addAndGet(growthBytes);
+        }
+    }
+
+    public long getSizeBytes() {
+        return sizeBytes.get();
+    }
+
+    private @Nullable Entry findAnyVersion(byte[] key, long hash) {
+        Entry entry = slots.getAcquire(getSlot(hash));
+        return entry != null && entry.hash() == hash && Arrays.equals(entry.key(), key) ? entry : null;
+    }
+
+    private int getSlot(long hash) {
+        return (int) (hash >>> 24) & (missTags.length - 1);
+    }
+}

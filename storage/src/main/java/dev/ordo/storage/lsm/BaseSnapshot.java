@@ -1,0 +1,106 @@
+package dev.ordo.storage.lsm;
+
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Keys;
+import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.WouldBlockException;
+import dev.ordo.storage.cache.EmptyRanges;
+import dev.ordo.storage.cache.RangeCache;
+import dev.ordo.storage.cache.RowCache;
+import dev.ordo.storage.rocksdb.RocksDatabase;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** The state in RocksDB at one seqno, read through the caches. It lies under the overlay's generations. */
+public final class BaseSnapshot {
+    /** What all base snapshots of a store share. */
+    public record Context(
+            RocksDatabase database,
+            LsmTree tree,
+            RangeCache rangeCache,
+            RowCache rowCache,
+            LongAdder getCount,
+            LongAdder wouldBlockCount) {
+        public Context(RocksDatabase database, LsmTree tree, RowCache rowCache) {
+            this(database, tree, new RangeCache(), rowCache, new LongAdder(), new LongAdder());
+        }
+    }
+
+    public final long seqno;
+    private final Context context;
+    /** Makes compactions keep the entries that a reader at {@code sequenceNumber} sees. */
+    private final org.rocksdb.Snapshot snapshot;
+
+    private final long sequenceNumber;
+    private final EmptyRanges emptyRanges = new EmptyRanges();
+
+    /** Captures RocksDB's current state, which is the state at {@code seqno}. */
+    public BaseSnapshot(Context context, long seqno) {
+        this.context = context;
+        this.seqno = seqno;
+        this.snapshot = context.database().db.getSnapshot();
+        this.sequenceNumber = snapshot.getSequenceNumber();
+    }
+
+    /**
+     * Returns the row of {@code key} for a reader at {@code readerSeqno} whose generations do not hold the key. A miss
+     * enters the row cache if {@code alwaysCache} is set, or if it repeats.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    public // MISS is a sentinel.
+    @Nullable VersionedValue get(byte[] key, long hash, long readerSeqno, BlockingMode mode, boolean alwaysCache) {
+        VersionedValue row = context.rangeCache().get(key, readerSeqno);
+        return row != RangeCache.MISS ? row : getOutsideRangeCache(key, hash, mode, alwaysCache);
+    }
+
+    private @Nullable VersionedValue getOutsideRangeCache(
+            byte[] key, long hash, BlockingMode mode, boolean alwaysCache) {
+        RowCache rowCache = context.rowCache();
+        RowCache.Entry cached = rowCache.find(key, hash, seqno);
+        if (cached != null) {
+            return cached.row();
+        }
+        context.getCount().increment();
+        VersionedValue row;
+        try {
+            row = context.tree().get(key, sequenceNumber, mode);
+        } catch (WouldBlockException e) {
+            context.wouldBlockCount().increment();
+            throw e;
+        }
+        if (alwaysCache || rowCache.recordMiss(hash)) {
+            rowCache.put(key, hash, row, seqno);
+        }
+        return row;
+    }
+
+    public void prefetch(byte[] key) {
+        get(key, Keys.computeHash(key), Long.MAX_VALUE, BlockingMode.BLOCKING, true);
+    }
+
+    RangeCache getRangeCache() {
+        return context.rangeCache();
+    }
+
+    /** Opens a cursor that bypasses the range cache. */
+    TreeCursor scanTree(byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode, boolean fillsCache) {
+        return new TreeCursor(
+                context,
+                List.of(),
+                new TreeCursor.Scan(from, to, reverse, sequenceNumber, mode, fillsCache),
+                emptyRanges);
+    }
+
+    /** Opens a blocking cursor over {@code upperRuns} and this snapshot, behind {@code lastKey} unless that is null. */
+    public TreeCursor resumeScan(
+            List<SortedRun> upperRuns, byte[] from, byte @Nullable [] to, boolean reverse, byte @Nullable [] lastKey) {
+        var scan = new TreeCursor.Scan(from, to, reverse, sequenceNumber, BlockingMode.BLOCKING, true);
+        return new TreeCursor(context, upperRuns, lastKey == null ? scan : scan.resumeAfter(lastKey));
+    }
+
+    /** Frees the native resources. No reader may use this snapshot any longer. */
+    public void release() {
+        context.database().db.releaseSnapshot(snapshot);
+    }
+}

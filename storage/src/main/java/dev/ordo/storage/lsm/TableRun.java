@@ -1,0 +1,212 @@
+package dev.ordo.storage.lsm;
+
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Keys;
+import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.compression.StoredModels;
+import dev.ordo.storage.table.BlockCursor;
+import dev.ordo.storage.table.RangeTombstones;
+import dev.ordo.storage.table.ReadBuffers;
+import dev.ordo.storage.table.TableFile;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One file of level 0, or all files of a lower level. Immutable. */
+final class TableRun implements SortedRun {
+    /** After this many blocks a scan counts as long: it reads ahead, and no longer fills the block cache. */
+    private static final int LONG_SCAN_BLOCK_COUNT = 8;
+
+    private static final int MAX_READAHEAD_BLOCK_COUNT = 128;
+
+    private final StoredModels models;
+    private final TableFile[] files;
+    /** The first 16 bytes of each file's largest key. */
+    private final long[] words;
+    /** The same for the smallest keys. */
+    private final long[] smallestWords;
+
+    /** Creates a run of {@code files}, which are in key order. */
+    TableRun(List<TableFile> files, StoredModels models) {
+        this.models = models;
+        this.files = files.toArray(TableFile[]::new);
+        this.words = new long[2 * files.size()];
+        Arrays.setAll(words, index -> Keys.readWord(files.get(index / 2).largestKey, index % 2 * Long.BYTES));
+        this.smallestWords = new long[words.length];
+        Arrays.setAll(smallestWords, index -> Keys.readWord(files.get(index / 2).smallestKey, index % 2 * Long.BYTES));
+    }
+
+    /** Compares a file's smallest key with {@code key}, where null is above all. */
+    private int compareSmallestKey(int fileIndex, byte @Nullable [] key) {
+        if (key == null) {
+            return -1;
+        }
+        int order = Keys.compareWords(
+                smallestWords[2 * fileIndex],
+                smallestWords[2 * fileIndex + 1],
+                Keys.readWord(key, 0),
+                Keys.readWord(key, Long.BYTES));
+        return order != 0 ? order : Arrays.compareUnsigned(files[fileIndex].smallestKey, key);
+    }
+
+    /** Returns the index of the first file whose largest key is at or above {@code key}, or the file count. */
+    private int findFile(byte[] key) {
+        long firstWord = Keys.readWord(key, 0);
+        long secondWord = Keys.readWord(key, Long.BYTES);
+        int low = 0;
+        for (int high = files.length; low < high; ) {
+            int middle = (low + high) >>> 1;
+            int order = Keys.compareWords(words[2 * middle], words[2 * middle + 1], firstWord, secondWord);
+            if (order == 0 ? Keys.isBelow(files[middle].largestKey, key) : order < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    @Override
+    public @Nullable Entry findEntry(byte[] key, long filterHash, long sequenceNumber, BlockingMode mode) {
+        for (int index = findFile(key); index < files.length; index++) {
+            TableFile file = files[index];
+            if (compareSmallestKey(index, key) <= 0 && file.mayContain(filterHash)) {
+                Entry entry = readEntry(key, sequenceNumber, mode);
+                if (entry == null) {
+                    file.recordAbsentKey();
+                }
+                return entry;
+            }
+            // Only a file's largest key can also be the next file's smallest.
+            if (words[2 * index] != Keys.readWord(key, 0) || !Arrays.equals(file.largestKey, key)) {
+                break;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Entry readEntry(byte[] key, long sequenceNumber, BlockingMode mode) {
+        try (FileCursor cursor =
+                new FileCursor(new TreeCursor.Scan(key, Keys.getSuccessor(key), false, sequenceNumber, mode, true))) {
+            while (Arrays.equals(cursor.readNextKey(), key)) {
+                if (cursor.readSequenceNumber() <= sequenceNumber) {
+                    return new Entry(cursor.readSequenceNumber(), cursor.readRow());
+                }
+            }
+            return null;
+        }
+    }
+
+    @Override
+    public EntryCursor openCursor(TreeCursor.Scan scan) {
+        return new FileCursor(scan);
+    }
+
+    private final class FileCursor implements EntryCursor {
+        private final TreeCursor.Scan scan;
+        private final BlockCursor block = ReadBuffers.getCurrent().acquireCursor();
+        private int fileIndex;
+        private int blockIndex;
+        private long loadedBlockCount;
+        private long nextReadaheadBlockCount = LONG_SCAN_BLOCK_COUNT;
+
+        FileCursor(TreeCursor.Scan scan) {
+            this.scan = scan;
+        }
+
+        @Override
+        public byte @Nullable [] readNextKey() {
+            boolean hasEntry;
+            if (scan.reverse()) {
+                hasEntry =
+                        loadedBlockCount == 0 ? seekBelow(scan.to()) : block.moveToPrevious() || enterPreviousBlock();
+            } else {
+                hasEntry = loadedBlockCount == 0 ? seek(scan.from()) : block.moveToNext() || enterNextBlock();
+            }
+            return hasEntry ? block.readKey() : null;
+        }
+
+        private boolean seek(byte[] key) {
+            fileIndex = findFile(key);
+            if (fileIndex == files.length || compareSmallestKey(fileIndex, scan.to()) >= 0) {
+                return false;
+            }
+            blockIndex = files[fileIndex].findBlock(key);
+            return (blockIndex < files[fileIndex].getBlockCount() && loadBlock().seek(key)) || enterNextBlock();
+        }
+
+        private boolean seekBelow(byte @Nullable [] key) {
+            fileIndex = key == null ? files.length : findFile(key);
+            if (key != null && fileIndex < files.length && compareSmallestKey(fileIndex, key) < 0) {
+                blockIndex = files[fileIndex].findBlock(key);
+                if (blockIndex < files[fileIndex].getBlockCount()) {
+                    loadBlock().seek(key);
+                    return block.moveToPrevious() || enterPreviousBlock();
+                }
+            }
+            return enterPreviousBlock();
+        }
+
+        private boolean enterNextBlock() {
+            for (blockIndex++; blockIndex >= files[fileIndex].getBlockCount(); blockIndex = 0) {
+                if (++fileIndex == files.length || compareSmallestKey(fileIndex, scan.to()) >= 0) {
+                    return false;
+                }
+            }
+            return loadBlock().seekToFirst();
+        }
+
+        private boolean enterPreviousBlock() {
+            for (blockIndex--; blockIndex < 0; blockIndex = files[fileIndex].getBlockCount() - 1) {
+                if (--fileIndex < 0 || Keys.isBelow(files[fileIndex].largestKey, scan.from())) {
+                    return false;
+                }
+            }
+            return loadBlock().seekToLast();
+        }
+
+        private BlockCursor loadBlock() {
+            TableFile file = files[fileIndex];
+            if (++loadedBlockCount >= nextReadaheadBlockCount && scan.mode() == BlockingMode.BLOCKING) {
+                int count = (int) Math.min(2 * loadedBlockCount, MAX_READAHEAD_BLOCK_COUNT);
+                int firstIndex = scan.reverse() ? blockIndex - count : blockIndex;
+                file.startReadahead(firstIndex, firstIndex + count);
+                nextReadaheadBlockCount = loadedBlockCount + count / 2;
+            }
+            file.loadBlock(
+                    blockIndex, block, scan.mode(), scan.fillsCache() && loadedBlockCount <= LONG_SCAN_BLOCK_COUNT);
+            return block;
+        }
+
+        @Override
+        public long readSequenceNumber() {
+            return Math.max(files[fileIndex].minSequenceNumber, block.readSequenceNumber());
+        }
+
+        @Override
+        public @Nullable VersionedValue readRow() {
+            return block.readRow(models);
+        }
+
+        @Override
+        public byte @Nullable [] findHiddenBound(RangeTombstones.Tombstone tombstone) {
+            TableFile file = files[fileIndex];
+            // No row has the sequence number of a tombstone, which may itself be the file's newest entry.
+            if (file.maxSequenceNumber > tombstone.sequenceNumber()
+                    || file.minSequenceNumber >= tombstone.sequenceNumber()) {
+                return null;
+            }
+            if (scan.reverse()) {
+                return Keys.isBelow(file.smallestKey, tombstone.from())
+                        ? tombstone.from()
+                        : Keys.getSuccessor(file.smallestKey);
+            }
+            return Keys.isBelow(file.largestKey, tombstone.to()) ? file.largestKey : tombstone.to();
+        }
+
+        @Override
+        public void close() {
+            ReadBuffers.getCurrent().releaseCursor(block);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package dev.ordo.storage.lsm;
+
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.platform.NativeFunctions;
+import dev.ordo.storage.table.RangeTombstones;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The memtables and table files at one time, and the count of the threads that are reading them. */
+final class TreeVersion {
+    private static final int STRIPE_COUNT = 64;
+    /** One cache line. */
+    private static final int STRIPE_LENGTH = 16;
+
+    /** Newest first: a key's entry in one run overrides those in all later runs. */
+    final SortedRun[] runs;
+
+    final RangeTombstones tombstones;
+    /** Free what the next version no longer has. They run once no reader of this or an older version is left. */
+    final List<Runnable> releaseActions = new ArrayList<>();
+
+    private final AtomicIntegerArray readerCounts = new AtomicIntegerArray(STRIPE_COUNT * STRIPE_LENGTH);
+
+    TreeVersion(List<SortedRun> runs, RangeTombstones tombstones) {
+        this.runs = runs.toArray(SortedRun[]::new);
+        this.tombstones = tombstones;
+    }
+
+    @Nullable
+    VersionedValue get(byte[] key, long sequenceNumber, BlockingMode mode) {
+        long filterHash = NativeFunctions.computeFilterHash(key);
+        for (SortedRun run : runs) {
+            SortedRun.Entry entry = run.findEntry(key, filterHash, sequenceNumber, mode);
+            if (entry != null) {
+                return tombstones.hidesEntry(key, entry.sequenceNumber(), sequenceNumber) ? null : entry.row();
+            }
+        }
+        return null;
+    }
+
+    void addReader() {
+        readerCounts.incrementAndGet(getStripeIndex());
+    }
+
+    /** Called by the thread that called {@link #addReader()}. */
+    void removeReader() {
+        readerCounts.decrementAndGet(getStripeIndex());
+    }
+
+    boolean hasReaders() {
+        return IntStream.range(0, STRIPE_COUNT).anyMatch(stripe -> readerCounts.get(stripe * STRIPE_LENGTH) != 0);
+    }
+
+    private static int getStripeIndex() {
+        return ((int) Thread.currentThread().threadId() & (STRIPE_COUNT - 1)) * STRIPE_LENGTH;
+    }
+}

@@ -1,0 +1,256 @@
+package dev.ordo.storage.persistent;
+
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Cursor;
+import dev.ordo.storage.Keys;
+import dev.ordo.storage.RangeDeletion;
+import dev.ordo.storage.StagedWrites;
+import dev.ordo.storage.StoreOptions;
+import dev.ordo.storage.StoreWriter;
+import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.lsm.BaseSnapshot;
+import dev.ordo.storage.overlay.Generation;
+import dev.ordo.storage.overlay.RecentWrites;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes into the newest generation and publishes snapshots. {@link #publish()} changes the layers: it seals a
+ * generation that is old or large enough, and drops those that RocksDB has taken over.
+ */
+final class OverlayWriter implements StoreWriter {
+    /** Generations kept for certification: about as long as the slowest commit takes. */
+    private static final int HISTORY_GENERATION_COUNT = 8;
+    /** Each read consults every generation, so with this many unwritten ones only their size ends further ones. */
+    private static final int MAX_TIMED_GENERATION_COUNT = 16;
+    /** A range check gives up after this many older writes. */
+    private static final int MAX_RANGE_CHECK_NODE_COUNT = 256;
+
+    private static final long BACKPRESSURE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final StoreOptions options;
+    private final long generationIntervalNanos;
+    private final long maxGenerationBytes;
+    private final RecentWrites recentWrites;
+    private final WriteBehind writeBehind;
+    private final LayerReclaimer reclaimer;
+    /** The latest generations, newest first. */
+    private final Deque<Generation> history = new ArrayDeque<>();
+
+    private Generation active;
+    private long activeStartNanos = System.nanoTime();
+    private Layers layers;
+    private long entrySeqno;
+    private boolean entryOpen;
+    private volatile LayeredSnapshot published;
+
+    OverlayWriter(StoreOptions options, RecentWrites recentWrites, WriteBehind writeBehind, LayerReclaimer reclaimer) {
+        this.options = options;
+        this.generationIntervalNanos = options.generationInterval().toNanos();
+        this.maxGenerationBytes = options.overlayBytes() / 16;
+        this.recentWrites = recentWrites;
+        this.writeBehind = writeBehind;
+        this.reclaimer = reclaimer;
+        BaseSnapshot base = writeBehind.getLatestBase();
+        this.entrySeqno = base.seqno;
+        this.active = new Generation(entrySeqno, 0);
+        history.addFirst(active);
+        this.layers = new Layers(new Generation[] {active}, base);
+        this.published = new LayeredSnapshot(layers, entrySeqno);
+    }
+
+    LayeredSnapshot getPublished() {
+        return published;
+    }
+
+    @Override
+    public @Nullable VersionedValue get(byte[] key, BlockingMode mode) {
+        return layers.get(key, Long.MAX_VALUE, mode, true);
+    }
+
+    @Override
+    public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode) {
+        return layers.scan(from, to, reverse, Long.MAX_VALUE, mode);
+    }
+
+    @Override
+    public void beginEntry(long seqno) {
+        if (seqno <= entrySeqno) {
+            throw new AssertionError("seqno=%d does not exceed entrySeqno=%d".formatted(seqno, entrySeqno));
+        }
+        entrySeqno = seqno;
+        entryOpen = true;
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+        write(key, new VersionedValue(value, entrySeqno));
+    }
+
+    @Override
+    public void delete(byte[] key) {
+        write(key, null);
+    }
+
+    private void write(byte[] key, @Nullable VersionedValue row) {
+        checkEntryOpen();
+        active.put(key, Keys.computeHash(key), entrySeqno, row);
+    }
+
+    @Override
+    public void deleteRange(byte[] from, byte[] to) {
+        checkEntryOpen();
+        if (Keys.isBelow(from, to)) {
+            RangeDeletion deletion = new RangeDeletion(from, to, entrySeqno);
+            recentWrites.recordRangeDeletion(deletion);
+            active.deleteRange(deletion);
+        }
+    }
+
+    @Override
+    public StagedWrites createStagedWrites() {
+        Generation staged = new Generation(0, 0);
+        return new StagedWrites() {
+            @Override
+            public void addWrite(byte[] key, byte @Nullable [] value) {
+                staged.stageWrite(key, value);
+            }
+
+            // Published snapshots keep the replaced generation, which no longer changes.
+            @Override
+            public void applyWrites() {
+                checkEntryOpen();
+                staged.takeOver(active, entrySeqno);
+                active = staged;
+                history.removeFirst();
+                history.addFirst(staged);
+                Generation[] generations = layers.getPinnedGenerations().clone();
+                generations[0] = staged;
+                layers = new Layers(generations, layers.base);
+            }
+        };
+    }
+
+    private void checkEntryOpen() {
+        if (!entryOpen) {
+            throw new AssertionError("write without beginEntry: publishedSeqno=" + entrySeqno);
+        }
+    }
+
+    @Override
+    public void publish() {
+        writeBehind.checkHealthy();
+        entryOpen = false;
+        Layers previous = layers;
+        long nowNanos = System.nanoTime();
+        boolean sealing = entrySeqno > active.previousSeqno
+                && ((nowNanos - activeStartNanos >= generationIntervalNanos
+                                && previous.getPinnedGenerations().length < MAX_TIMED_GENERATION_COUNT)
+                        || active.getSizeBytes() >= maxGenerationBytes);
+        if (sealing) {
+            sealActive();
+            activeStartNanos = nowNanos;
+        }
+        BaseSnapshot base = writeBehind.getLatestBase();
+        if (sealing || base.seqno != previous.base.seqno) {
+            layers = new Layers(selectGenerations(previous, sealing, base), base);
+        }
+        Layers replaced = published.layers();
+        long replacedSeqno = published.getSeqno();
+        published = new LayeredSnapshot(layers, entrySeqno);
+        if (!replaced.equals(layers)) {
+            replaced.lastSeqno = replacedSeqno;
+            reclaimer.retire(replaced, base.seqno);
+        }
+        awaitWriteBehind(writeBehind::getBacklogBytes);
+    }
+
+    @Override
+    public void awaitCapacity(long byteCount) {
+        if (byteCount > maxGenerationBytes) {
+            awaitWriteBehind(writeBehind::getSealedBytes);
+        }
+    }
+
+    private void awaitWriteBehind(LongSupplier unwrittenBytes) {
+        while (unwrittenBytes.getAsLong() > 2 * options.overlayBytes() && writeBehind.isWriting()) {
+            writeBehind.checkHealthy();
+            LockSupport.parkNanos(BACKPRESSURE_POLL_NANOS);
+        }
+    }
+
+    private void sealActive() {
+        active.seal(entrySeqno);
+        writeBehind.submit(active);
+        active = new Generation(entrySeqno, active.getNodeCount());
+        history.addFirst(active);
+        long historyBytes = history.stream().mapToLong(Generation::getSizeBytes).sum();
+        while (history.size() > HISTORY_GENERATION_COUNT || historyBytes > options.overlayBytes() / 2) {
+            historyBytes -= history.removeLast().getSizeBytes();
+        }
+    }
+
+    private Generation[] selectGenerations(Layers previous, boolean addActive, BaseSnapshot base) {
+        Generation[] existing = previous.getPinnedGenerations();
+        Generation[] selected = new Generation[existing.length + 1];
+        int count = 0;
+        if (addActive) {
+            selected[count++] = active;
+        }
+        for (Generation generation : existing) {
+            if (generation.getLastSeqno() > base.seqno) {
+                selected[count++] = generation;
+            }
+        }
+        return Arrays.copyOf(selected, count);
+    }
+
+    @Override
+    public boolean mayHaveChanged(byte[] key, long seqno) {
+        long hash = Keys.computeHash(key);
+        for (Generation generation : history) {
+            Generation.Node node = generation.findNode(key, hash);
+            if (node != null && node.getNewest().seqno() > seqno) {
+                return true;
+            }
+            if (generation.previousSeqno <= seqno) {
+                return recentWrites.mayHaveDeletedRange(key, seqno);
+            }
+        }
+        return history.getLast().previousSeqno > layers.base.seqno || recentWrites.mayHaveChanged(key, hash, seqno);
+    }
+
+    @Override
+    public boolean mayHaveChanged(byte[] from, byte @Nullable [] to, long seqno) {
+        if (recentWrites.mayHaveDeletedRange(from, to, seqno)) {
+            return true;
+        }
+        int remainingNodeCount = MAX_RANGE_CHECK_NODE_COUNT;
+        for (Generation generation : history) {
+            for (Generation.Node node = generation.findCeiling(from);
+                    node != null && Keys.isBelow(node.key, to);
+                    node = node.getNext()) {
+                if (node.getNewest().seqno() > seqno || --remainingNodeCount == 0) {
+                    return true;
+                }
+            }
+            if (generation.previousSeqno <= seqno) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Hands the published writes over and gives up the layers. An entry that was not published is dropped. */
+    void close() {
+        if (!entryOpen && entrySeqno > active.previousSeqno) {
+            sealActive();
+        }
+        reclaimer.retire(published.layers(), layers.base.seqno);
+    }
+}

@@ -1,0 +1,118 @@
+package dev.ordo.storage.rocksdb;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.ordo.storage.StorageException;
+import dev.ordo.storage.StoreOptions;
+import dev.ordo.storage.table.BlockFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Properties;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+import org.rocksdb.VectorMemTableConfig;
+
+/** Creates RocksDB's options, and owns native objects: it closes them in the reverse order of their registration. */
+public final class RocksResources implements AutoCloseable {
+    private static final long MIB = 1 << 20;
+    public static final int LAST_LEVEL = 6;
+    static final int BLOCK_BYTES = 4096;
+    // The write pressure rises from 0 to 1 between these values, and RocksDB's own stalls begin only above them.
+    static final int PRESSURE_START_LEVEL0_FILES = 12;
+    static final int PRESSURE_FULL_LEVEL0_FILES = 28;
+    static final long PRESSURE_START_COMPACTION_BYTES = 16_384 * MIB;
+    static final long PRESSURE_FULL_COMPACTION_BYTES = 49_152 * MIB;
+
+    /** A compaction of level 0 rewrites most of the next level, so that level is kept small. */
+    private static final long MAX_FIRST_LEVEL_BYTES = 256 * MIB;
+    /** A compaction's inputs are deleted only after all its outputs are written. */
+    private static final long MAX_COMPACTION_BYTES = 512 * MIB;
+
+    private static boolean isLibraryLoaded;
+
+    static {
+        loadLibrary();
+    }
+
+    private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
+
+    /** RocksDB deletes its unpacked library only at a clean exit, so each crash would leave a copy behind. */
+    public static synchronized void loadLibrary() {
+        if (isLibraryLoaded) {
+            return;
+        }
+        try {
+            Path directory = Files.createTempDirectory("ordo-rocksdb");
+            try {
+                NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+            } finally {
+                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException e) {
+            throw new StorageException("cannot unpack the RocksDB library into java.io.tmpdir", e);
+        }
+        RocksDB.loadLibrary();
+        isLibraryLoaded = true;
+    }
+
+    public <T extends AbstractNativeReference> T register(T resource) {
+        resources.push(resource);
+        return resource;
+    }
+
+    public DBOptions createDatabaseOptions() {
+        return register(new DBOptions())
+                .setCreateIfMissing(true)
+                .setCreateMissingColumnFamilies(true)
+                .setAtomicFlush(true)
+                .setAllowConcurrentMemtableWrite(false)
+                .setMaxOpenFiles(32)
+                .setTableCacheNumshardbits(0)
+                .setBytesPerSync(MIB)
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setMaxLogFileSize(8 * MIB)
+                .setKeepLogFileNum(4);
+    }
+
+    public ColumnFamilyOptions createRowOptions(StoreOptions options) {
+        Properties properties = new Properties();
+        long writeBufferBytes = options.writeBufferBytes();
+        // LsmTree reads the files, so their format is stated here and not left to RocksDB's defaults. RocksDB itself
+        // reads only for compactions, and a small cache bounds the indexes and filters that it holds.
+        properties.setProperty(
+                "block_based_table_factory",
+                "{format_version=" + BlockFile.FORMAT_VERSION
+                        + ";checksum=kXXH3;block_size=" + BLOCK_BYTES + ";filter_policy=bloomfilter:10;"
+                        + "index_type=kBinarySearch;index_block_restart_interval=1;"
+                        + "block_cache=8M;cache_index_and_filter_blocks=true}");
+        // In a block of compressed values, LZ4 saves only the tenth that is key tags. The default asks for an eighth.
+        properties.setProperty("compression_opts", "{max_compressed_bytes_per_kb=980}");
+        return register(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setWriteBufferSize(writeBufferBytes)
+                .setMaxBytesForLevelBase(Math.min(
+                        MAX_FIRST_LEVEL_BYTES, BackgroundPacing.MIN_LEVEL0_COMPACTION_FILES * writeBufferBytes))
+                .setMaxCompactionBytes(MAX_COMPACTION_BYTES)
+                .setTargetFileSizeBase(Math.min(64 * MIB, writeBufferBytes))
+                .setMaxWriteBufferNumber(4)
+                .setNumLevels(LAST_LEVEL + 1)
+                // Nothing reads RocksDB's write buffers, so they are sorted only when they are flushed.
+                .setMemTableConfig(new VectorMemTableConfig())
+                .setLevel0SlowdownWritesTrigger(PRESSURE_FULL_LEVEL0_FILES + 4)
+                .setLevel0StopWritesTrigger(PRESSURE_FULL_LEVEL0_FILES + 20);
+    }
+
+    @Override
+    public void close() {
+        while (!resources.isEmpty()) {
+            resources.pop().close();
+        }
+    }
+}

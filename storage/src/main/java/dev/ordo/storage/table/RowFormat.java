@@ -1,0 +1,70 @@
+package dev.ordo.storage.table;
+
+import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.compression.StoredModels;
+import dev.ordo.storage.compression.ValueModel;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The form of a value in RocksDB: the writer's seqno as an unsigned LEB128 number, then the value's bytes. A compressed
+ * value begins with the bytes 0x80 0x00, which no such number does, and the id of its model in 2 bytes.
+ */
+public final class RowFormat {
+    /** The header would take most of what a smaller value saves. */
+    private static final int MIN_COMPRESSIBLE_BYTES = 32;
+
+    private static final byte COMPRESSED_MARKER = (byte) 0x80;
+    private static final int MODEL_HEADER_BYTES = 4;
+
+    private RowFormat() {}
+
+    public static boolean isCompressible(byte[] value) {
+        return value.length >= MIN_COMPRESSIBLE_BYTES && value.length <= ValueModel.MAX_VALUE_BYTES;
+    }
+
+    /** Compresses {@code value} with {@code model}, unless that is null or saves nothing. */
+    public static byte[] encode(byte[] value, long seqno, StoredModels.@Nullable Encoder model) {
+        int seqnoBytes = Math.max(1, (Long.SIZE - Long.numberOfLeadingZeros(seqno) + 6) / 7);
+        byte[] encoded = new byte[seqnoBytes + value.length];
+        if (model != null && isCompressible(value)) {
+            int length = model.encoder().encode(value, encoded, MODEL_HEADER_BYTES + seqnoBytes);
+            if (length >= 0) {
+                encoded[0] = COMPRESSED_MARKER;
+                encoded[2] = (byte) (model.id() >>> Byte.SIZE);
+                encoded[3] = (byte) model.id();
+                writeSeqno(seqno, encoded, MODEL_HEADER_BYTES, seqnoBytes);
+                return Arrays.copyOf(encoded, length);
+            }
+        }
+        writeSeqno(seqno, encoded, 0, seqnoBytes);
+        System.arraycopy(value, 0, encoded, seqnoBytes, value.length);
+        return encoded;
+    }
+
+    private static void writeSeqno(long seqno, byte[] output, int offset, int length) {
+        for (int index = 0; index < length; index++) {
+            output[offset + index] = (byte) (((seqno >>> (7 * index)) & 0x7F) | (index + 1 < length ? 0x80 : 0));
+        }
+    }
+
+    /** Decodes a range of {@code block}, which extends at least 7 bytes beyond a compressed value. */
+    public static VersionedValue decode(byte[] block, int startOffset, int endOffset, StoredModels models) {
+        boolean isCompressed = block[startOffset] == COMPRESSED_MARKER && block[startOffset + 1] == 0;
+        int offset = isCompressed ? startOffset + MODEL_HEADER_BYTES : startOffset;
+        long seqno = 0;
+        int shift = 0;
+        byte next;
+        do {
+            next = block[offset++];
+            seqno |= (next & 0x7FL) << shift;
+            shift += 7;
+        } while (next < 0);
+        if (!isCompressed) {
+            return new VersionedValue(Arrays.copyOfRange(block, offset, endOffset), seqno);
+        }
+        int modelId = (block[startOffset + 2] & 0xFF) << Byte.SIZE | (block[startOffset + 3] & 0xFF);
+        return new VersionedValue(
+                models.getDecoder(modelId).decode(block, offset, ReadBuffers.getCurrent().valueBuffer), seqno);
+    }
+}

@@ -1,0 +1,189 @@
+package dev.ordo.storage.table;
+
+import dev.ordo.storage.BlockReads;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Keys;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.LiveFileMetaData;
+
+/** An open table file: its bounds, index, filter and range tombstones. Thread-safe. */
+public final class TableFile implements AutoCloseable {
+    /** From this many gets of absent keys, a filter repays its memory. */
+    private static final int MIN_ABSENT_KEY_COUNT = 8;
+
+    public final byte[] smallestKey;
+    /** Inclusive, unless it is the end of a range tombstone. */
+    public final byte[] largestKey;
+    /** The entries of an ingested file store 0, and have this sequence number. */
+    public final long minSequenceNumber;
+
+    public final long maxSequenceNumber;
+
+    public final List<RangeTombstones.Tombstone> tombstones = new ArrayList<>();
+
+    private final BlockFile file;
+    private final BlockCache cache;
+    private final long firstBlockId;
+    private final TableIndex index;
+    private final BlockFile.@Nullable Handle filterHandle;
+    private volatile @Nullable TableFilter filter;
+    /** Races only delay the filter. */
+    private int absentKeyCount;
+
+    public TableFile(LiveFileMetaData metadata, BlockCache cache) {
+        this.smallestKey = metadata.smallestKey();
+        this.largestKey = metadata.largestKey();
+        this.minSequenceNumber = metadata.smallestSeqno();
+        this.maxSequenceNumber = metadata.largestSeqno();
+        this.cache = cache;
+        this.file = new BlockFile(Path.of(metadata.path(), metadata.fileName()));
+        Map<String, SegmentReader> blocks;
+        try {
+            blocks = readMetadata(file.readFooter(metadata.size()));
+            this.index = readIndex(blocks);
+        } catch (RuntimeException e) {
+            file.close();
+            throw e;
+        }
+        this.firstBlockId = cache.reserveBlockIds(index.getBlockCount());
+        this.filterHandle = findHandle(blocks, "fullfilter.rocksdb.BuiltinBloomFilter");
+        try {
+            BlockFile.Handle dictionaryHandle = findHandle(blocks, "rocksdb.compression_dict");
+            if (dictionaryHandle != null) {
+                file.loadDictionary(dictionaryHandle);
+            }
+            BlockFile.Handle tombstonesHandle = findHandle(blocks, "rocksdb.range_del");
+            if (tombstonesHandle != null) {
+                loadTombstones(tombstonesHandle);
+            }
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private Map<String, SegmentReader> readMetadata(BlockFile.Handle handle) {
+        BlockCursor cursor = file.readBlock(handle, BlockingMode.BLOCKING, new BlockCursor()::load);
+        Map<String, SegmentReader> values = new HashMap<>();
+        for (boolean hasEntry = cursor.seekToFirst(); hasEntry; hasEntry = cursor.moveToNext()) {
+            values.put(cursor.readName(), new SegmentReader(MemorySegment.ofArray(cursor.readValue()), 0));
+        }
+        return values;
+    }
+
+    private static BlockFile.@Nullable Handle findHandle(Map<String, SegmentReader> blocks, String name) {
+        SegmentReader value = blocks.get(name);
+        return value == null ? null : value.readHandle();
+    }
+
+    private static SegmentReader getValue(Map<String, SegmentReader> values, String name) {
+        return Objects.requireNonNull(values.get(name), name);
+    }
+
+    private TableIndex readIndex(Map<String, SegmentReader> blocks) {
+        Map<String, SegmentReader> properties =
+                readMetadata(getValue(blocks, "rocksdb.properties").readHandle());
+        int tagBytes =
+                getValue(properties, "rocksdb.index.key.is.user.key").readVarLong() == 0 ? BlockCursor.TAG_BYTES : 0;
+        return file.readBlock(
+                getValue(blocks, "rocksdb.index").readHandle(),
+                BlockingMode.BLOCKING,
+                content -> new TableIndex(content, tagBytes));
+    }
+
+    /** A tombstone applies only within the file's bounds: beyond them, compaction may have renumbered newer rows to 0. */
+    private void loadTombstones(BlockFile.Handle handle) {
+        BlockCursor cursor = new BlockCursor();
+        byte[] endKey = largestKey;
+        if (getBlockCount() > 0) {
+            loadBlock(getBlockCount() - 1, cursor, BlockingMode.BLOCKING, false);
+            if (cursor.seekToLast() && Arrays.equals(cursor.readKey(), largestKey)) {
+                endKey = Keys.getSuccessor(largestKey);
+            }
+        }
+        file.readBlock(handle, BlockingMode.BLOCKING, cursor::load);
+        for (boolean hasEntry = cursor.seekToFirst(); hasEntry; hasEntry = cursor.moveToNext()) {
+            byte[] from = cursor.readKey();
+            byte[] to = cursor.readValue();
+            tombstones.add(new RangeTombstones.Tombstone(
+                    Keys.isBelow(from, smallestKey) ? smallestKey : from,
+                    Keys.isBelow(to, endKey) ? to : endKey,
+                    Math.max(minSequenceNumber, cursor.readSequenceNumber())));
+        }
+    }
+
+    public int getBlockCount() {
+        return index.getBlockCount();
+    }
+
+    /** Returns the index of the first block that may have a key at or above {@code key}, or the block count. */
+    public int findBlock(byte[] key) {
+        return index.findBlock(key);
+    }
+
+    public void loadBlock(int blockIndex, BlockCursor cursor, BlockingMode mode, boolean fillsCache) {
+        long blockId = firstBlockId + blockIndex;
+        if (!cache.tryLoad(blockId, cursor)) {
+            file.readBlock(index.readHandle(blockIndex), mode, content -> {
+                BlockReads.recordRead(content.byteSize());
+                if (fillsCache) {
+                    cache.offerBlock(blockId, content);
+                }
+                return cursor.load(content);
+            });
+        }
+    }
+
+    /** Starts to read the blocks from {@code firstIndex} to {@code lastIndex}, inclusive, that exist. */
+    public void startReadahead(int firstIndex, int lastIndex) {
+        long offset = index.readHandle(Math.max(0, firstIndex)).offset();
+        BlockFile.Handle last = index.readHandle(Math.min(getBlockCount() - 1, lastIndex));
+        file.startReadahead(offset, last.offset() + last.sizeBytes() - offset);
+    }
+
+    public boolean mayContain(long filterHash) {
+        TableFilter loaded = filter;
+        return loaded == null || loaded.mayContain(filterHash);
+    }
+
+    public void recordAbsentKey() {
+        if (absentKeyCount < MIN_ABSENT_KEY_COUNT) {
+            absentKeyCount++;
+        }
+    }
+
+    public boolean needsFilter() {
+        return absentKeyCount >= MIN_ABSENT_KEY_COUNT && filter == null && filterHandle != null;
+    }
+
+    /** Called by one thread at a time. */
+    public void loadFilter() {
+        if (filter == null && filterHandle != null) {
+            filter = file.readBlock(filterHandle, BlockingMode.BLOCKING, TableFilter::new);
+        }
+    }
+
+    public long getMemoryBytes() {
+        TableFilter loaded = filter;
+        return index.getSizeBytes() + (loaded == null ? 0 : loaded.getSizeBytes());
+    }
+
+    /** No reader may use the file any longer. */
+    @Override
+    public void close() {
+        TableFilter loaded = filter;
+        if (loaded != null) {
+            loaded.close();
+        }
+        index.close();
+        file.close();
+    }
+}
