@@ -17,6 +17,7 @@ import dev.ordo.storage.StorageException;
 import dev.ordo.storage.persistent.RocksStore;
 import dev.ordo.storage.persistent.StoreFiles;
 import dev.ordo.storage.platform.ThreadPriority;
+import dev.ordo.storage.rocksdb.RocksFiles;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -169,7 +170,7 @@ public final class Backup {
         Files.createDirectory(storeDirectory);
         for (CheckpointFile file : manifest.files()) {
             Path target = storeDirectory.resolve(file.name());
-            if (useHardLinks && StoreFiles.isTableFile(file.name())) {
+            if (useHardLinks && RocksFiles.isTableFile(file.name())) {
                 Files.createLink(target, getPath(file));
             } else {
                 StateFile.syncPath(Files.copy(getPath(file), target));

@@ -3,6 +3,7 @@ package dev.ordo.recovery.files;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import dev.ordo.storage.persistent.StoreFiles;
+import dev.ordo.storage.rocksdb.RocksFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +30,7 @@ public record CheckpointFile(String name, long sizeBytes, String fingerprint) {
     /** Describes the content of {@code file} under the given name. */
     static CheckpointFile describeFile(Path file, String name) throws IOException {
         long sizeBytes = Files.size(file);
-        long offset = StoreFiles.isTableFile(name) ? Math.max(0, sizeBytes - TABLE_TAIL_BYTES) : 0;
+        long offset = RocksFiles.isTableFile(name) ? Math.max(0, sizeBytes - TABLE_TAIL_BYTES) : 0;
         String fingerprint = MoreFiles.asByteSource(file)
                 .slice(offset, sizeBytes - offset)
                 .hash(Hashing.sha256())
@@ -67,7 +68,7 @@ public record CheckpointFile(String name, long sizeBytes, String fingerprint) {
             throw new IOException("file=%s is missing or damaged: expected sizeBytes=%d, fingerprint=%s"
                     .formatted(file, sizeBytes, fingerprint));
         }
-        if (StoreFiles.isTableFile(name)) {
+        if (RocksFiles.isTableFile(name)) {
             StoreFiles.verifyTableFile(file);
         }
     }

@@ -8,7 +8,7 @@ import dev.ordo.recovery.transfer.TransferChannel.RefusedException;
 import dev.ordo.recovery.transfer.TransferMessage.Manifest;
 import dev.ordo.recovery.transfer.TransferMessage.ReadFile;
 import dev.ordo.storage.StorageException;
-import dev.ordo.storage.persistent.StoreFiles;
+import dev.ordo.storage.rocksdb.RocksFiles;
 import dev.ordo.transport.BulkTransport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -81,7 +81,7 @@ final class CheckpointDownload implements AutoCloseable {
         Files.createDirectories(directory);
         for (Path existing : CheckpointFile.listDirectory(directory)) {
             CheckpointFile expected = missingByName.get(existing.getFileName().toString());
-            if (expected != null && StoreFiles.isTableFile(expected.name()) && expected.matchesFile(existing)) {
+            if (expected != null && RocksFiles.isTableFile(expected.name()) && expected.matchesFile(existing)) {
                 missingByName.remove(expected.name());
             } else {
                 Files.delete(existing);

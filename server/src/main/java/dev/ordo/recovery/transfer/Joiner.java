@@ -12,6 +12,7 @@ import dev.ordo.recovery.transfer.TransferMessage.Manifest;
 import dev.ordo.recovery.transfer.TransferMessage.OpenCheckpoint;
 import dev.ordo.recovery.transfer.TransferProgress.Phase;
 import dev.ordo.storage.persistent.StoreFiles;
+import dev.ordo.storage.rocksdb.RocksFiles;
 import dev.ordo.transport.BulkTransport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -219,7 +220,7 @@ public final class Joiner implements AutoCloseable {
     private static long sumReclaimableBytes(Path directory) throws IOException {
         long sizeBytes = 0;
         for (Path file : Files.exists(directory) ? CheckpointFile.listDirectory(directory) : List.<Path>of()) {
-            sizeBytes += StoreFiles.isTableFile(file.toString())
+            sizeBytes += RocksFiles.isTableFile(file.toString())
                             && Files.getAttribute(file, "unix:nlink").equals(1)
                     ? file.toFile().length()
                     : 0;

@@ -13,6 +13,7 @@ import dev.ordo.storage.lsm.LsmTree;
 import dev.ordo.storage.overlay.RecentWrites;
 import dev.ordo.storage.platform.ThreadPriority;
 import dev.ordo.storage.rocksdb.RocksDatabase;
+import dev.ordo.storage.rocksdb.RocksFiles;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -56,7 +57,7 @@ public final class RocksStore implements Store {
         this.isOffline = isOffline;
         this.directory = directory;
         this.options = options;
-        StoreFiles.checkManifestExists(directory);
+        RocksFiles.checkManifestExists(directory);
         RocksDatabase database = new RocksDatabase(directory, options, RocksDatabase.Access.READ_WRITE);
         database.checkNoForeignWrites();
         long seqno = database.readFlushedSeqno();
@@ -84,18 +85,18 @@ public final class RocksStore implements Store {
     /** Damage that the cache's loader meets fails a store, so that it gets replaced, unless it {@code isOnlyCopy}. */
     public static RocksStore open(Path directory, StoreOptions options, boolean isOnlyCopy) {
         return new RocksStore(
-                directory, options.adaptToStoreSize(StoreFiles.sumTableFileBytes(directory)), isOnlyCopy, false);
+                directory, options.adaptToStoreSize(RocksFiles.sumTableFileBytes(directory)), isOnlyCopy, false);
     }
 
     /** Opens a store whose writes no log can repeat. A full disk fails it, and {@link #close} throws unless it stores all that is published. */
     public static RocksStore openOffline(Path directory, StoreOptions options) {
         return new RocksStore(
-                directory, options.adaptToStoreSize(StoreFiles.sumTableFileBytes(directory)), false, true);
+                directory, options.adaptToStoreSize(RocksFiles.sumTableFileBytes(directory)), false, true);
     }
 
     /** Lets {@link #open} accept the closed store in {@code directory} although another program has written rows to it. */
     public static void acceptForeignWrites(Path directory) {
-        StoreFiles.checkManifestExists(directory);
+        RocksFiles.checkManifestExists(directory);
         try (RocksDatabase database =
                 new RocksDatabase(directory, StoreFiles.OFFLINE_OPTIONS, RocksDatabase.Access.READ_WRITE)) {
             database.acceptForeignWrites();

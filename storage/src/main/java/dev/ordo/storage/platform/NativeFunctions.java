@@ -6,7 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.google.common.base.Throwables;
 import dev.ordo.storage.StorageException;
-import dev.ordo.storage.rocksdb.RocksResources;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -21,7 +20,7 @@ import java.lang.invoke.MethodHandle;
 public // The launcher enables native access.
 final class NativeFunctions {
     static {
-        RocksResources.loadLibrary();
+        RocksLibrary.loadLibrary();
     }
 
     private static final MethodHandle PREADV2 = link(

@@ -8,7 +8,6 @@ import dev.ordo.storage.StoreOptions;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.compression.StoredModels;
 import dev.ordo.storage.overlay.Generation;
-import dev.ordo.storage.persistent.StoreFiles;
 import dev.ordo.storage.table.RowFormat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -102,7 +101,7 @@ public final class RocksDatabase implements AutoCloseable {
                     .setLevel0FileNumCompactionTrigger(pacing.level0CompactionFiles);
             if (access == Access.READ_WRITE) {
                 Files.createDirectories(directory);
-                if (StoreFiles.estimateZstdBytes(directory)
+                if (RocksFiles.estimateZstdBytes(directory)
                         > MIN_ZSTD_WRITE_BUFFER_COUNT * options.writeBufferBytes()) {
                     rowOptions.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
                 }

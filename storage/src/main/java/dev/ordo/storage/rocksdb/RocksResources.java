@@ -1,13 +1,8 @@
 package dev.ordo.storage.rocksdb;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
-import dev.ordo.storage.StorageException;
 import dev.ordo.storage.StoreOptions;
+import dev.ordo.storage.platform.RocksLibrary;
 import dev.ordo.storage.table.BlockFile;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Properties;
@@ -15,8 +10,6 @@ import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
-import org.rocksdb.NativeLibraryLoader;
-import org.rocksdb.RocksDB;
 import org.rocksdb.VectorMemTableConfig;
 
 /** Creates RocksDB's options, and owns native objects: it closes them in the reverse order of their registration. */
@@ -35,32 +28,11 @@ public final class RocksResources implements AutoCloseable {
     /** A compaction's inputs are deleted only after all its outputs are written. */
     private static final long MAX_COMPACTION_BYTES = 512 * MIB;
 
-    private static boolean isLibraryLoaded;
-
     static {
-        loadLibrary();
+        RocksLibrary.loadLibrary();
     }
 
     private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
-
-    /** RocksDB deletes its unpacked library only at a clean exit, so each crash would leave a copy behind. */
-    public static synchronized void loadLibrary() {
-        if (isLibraryLoaded) {
-            return;
-        }
-        try {
-            Path directory = Files.createTempDirectory("ordo-rocksdb");
-            try {
-                NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
-            } finally {
-                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
-        } catch (IOException e) {
-            throw new StorageException("cannot unpack the RocksDB library into java.io.tmpdir", e);
-        }
-        RocksDB.loadLibrary();
-        isLibraryLoaded = true;
-    }
 
     public <T extends AbstractNativeReference> T register(T resource) {
         resources.push(resource);

@@ -3,6 +3,7 @@ package dev.ordo.storage.persistent;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.storage.StorageException;
+import dev.ordo.storage.rocksdb.RocksFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +14,7 @@ class StoreFilesTest {
     @Test
     void reportsUnreadableStartOfTableFileAsReadError(@TempDir Path directory) throws IOException {
         Files.createDirectory(directory.resolve("000001.sst")); // It can be opened, but not read.
-        assertThatThrownBy(() -> StoreFiles.estimateZstdBytes(directory))
+        assertThatThrownBy(() -> RocksFiles.estimateZstdBytes(directory))
                 .matches(failure -> failure instanceof StorageException cause && cause.isReadError());
     }
 }
