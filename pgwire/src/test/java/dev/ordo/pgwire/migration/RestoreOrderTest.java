@@ -62,7 +62,7 @@ class RestoreOrderTest extends ServerFixture {
         client.queryRows("SCHEMA CHANGE START ONLINE ALTER TABLE seats ADD CHECK (sold < 0)");
         assertThat(client.queryRows("SELECT unnest(object_names) FROM ordo_schema_changes"))
                 .hasSize(1);
-        assertThat(client.queryRows(query)).isNotEqualTo(expectedNames);
+        assertThat(client.queryRows(query)).isEqualTo(expectedNames);
 
         client.queryRows(BEGIN_DUMP);
 

@@ -2,6 +2,7 @@ package dev.ordo.sql.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.TypeName;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,8 @@ public final class Catalog {
 
     /** Empty unless a {@link CatalogStore} has loaded this catalog. */
     final CatalogSizes sizes;
+
+    private final Supplier<Catalog> listedCatalog = Suppliers.memoize(this::removePendingMembers);
 
     Catalog(CatalogVersion version, ObjectIndex objects) {
         this(version, objects, CatalogSizes.EMPTY);
@@ -230,6 +234,27 @@ public final class Catalog {
     /** Returns a copy with object in place of the one with its oid, for display only. */
     public Catalog withUnstoredObject(CatalogObject object) {
         return new Catalog(version, objects.withObject(object), sizes);
+    }
+
+    /**
+     * Returns the catalog that system relations, catalog functions and reg types show. It lacks the indexes and constraints that
+     * unfinished schema changes add: a migration that found one would skip its DDL, and the change can still fail.
+     */
+    public Catalog withoutPendingMembers() {
+        return listedCatalog.get();
+    }
+
+    private Catalog removePendingMembers() {
+        Catalog result = this;
+        for (SchemaChange change : getObjects(SchemaChange.class)) {
+            for (int memberOid : change.addsMembers() ? change.memberOids() : List.<Integer>of()) {
+                Table table = result.getTable(change.tableOid());
+                if (table.findMember(memberOid) != null) {
+                    result = result.withUnstoredObject(table.withoutMember(memberOid));
+                }
+            }
+        }
+        return result;
     }
 
     /** Returns the functions and procedures called {@code name}, in search path order. */

@@ -9,7 +9,6 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.LiteralReferences;
 import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Routine;
-import dev.ordo.sql.catalog.SchemaChange;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
@@ -21,18 +20,6 @@ import java.util.Objects;
 /** Derives the catalog that a dump must show from the stored one. */
 public final class DumpedDefinitions {
     private DumpedDefinitions() {}
-
-    /** Returns catalog without the indexes and constraints of unfinished schema changes, which may still fail. */
-    public static Catalog removePendingMembers(Catalog catalog) {
-        Catalog result = catalog;
-        for (SchemaChange change : catalog.getObjects(SchemaChange.class)) {
-            for (int memberOid : change.addsMembers() ? change.memberOids() : List.<Integer>of()) {
-                result = result.withUnstoredObject(
-                        result.getTable(change.tableOid()).withoutMember(memberOid));
-            }
-        }
-        return result;
-    }
 
     /** Qualifies the names that earlier releases have stored without their schemas, because a restore has an empty search path. */
     public static Catalog qualifyNames(Catalog catalog, DdlSupport support) {

@@ -247,8 +247,7 @@ public final class SqlEngine {
     /** Returns the catalog of transaction as a dump must show it. */
     public Catalog qualifyDefinitions(KeyValueTransaction transaction, ExecutionContext context) {
         Execution execution = createExecution(transaction, context);
-        return DumpedDefinitions.removePendingMembers(
-                DumpedDefinitions.qualifyNames(execution.getCatalog(), new DdlServices(this, execution)));
+        return DumpedDefinitions.qualifyNames(execution.getCatalog(), new DdlServices(this, execution));
     }
 
     /** Describes key, or the prefix of one, by the catalog of transaction. */

@@ -10,7 +10,6 @@ import dev.ordo.sql.catalog.Grant;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
-import dev.ordo.sql.catalog.SchemaChange;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
@@ -19,8 +18,6 @@ import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Flattens the parts of catalog objects into the items that system relations list. */
@@ -51,22 +48,10 @@ final class CatalogEntries {
 
     private CatalogEntries() {}
 
-    /**
-     * Returns the oids of the indexes and constraints that unfinished schema changes add. System relations omit them: a
-     * migration that found one would skip its DDL, and the change can still fail.
-     */
-    static Set<Integer> listPendingOids(Catalog catalog) {
-        return catalog.getObjects(SchemaChange.class).stream()
-                .filter(SchemaChange::addsMembers)
-                .flatMap(change -> change.memberOids().stream())
-                .collect(Collectors.toSet());
-    }
-
     static List<TableIndex> listIndexes(Catalog catalog) {
-        Set<Integer> pendingOids = listPendingOids(catalog);
+
         return catalog.getObjects(Table.class).stream()
                 .flatMap(table -> table.indexes().stream().map(index -> new TableIndex(table, index)))
-                .filter(entry -> !pendingOids.contains(entry.index().oid()))
                 .toList();
     }
 
@@ -77,10 +62,9 @@ final class CatalogEntries {
     }
 
     static List<ConstraintEntry> listConstraints(Catalog catalog) {
-        Set<Integer> pendingOids = listPendingOids(catalog);
+
         return catalog.getObjects(Table.class).stream()
                 .flatMap(table -> table.getConstraints().stream().map(member -> new ConstraintEntry(table, member)))
-                .filter(entry -> !pendingOids.contains(entry.member().oid()))
                 .toList();
     }
 

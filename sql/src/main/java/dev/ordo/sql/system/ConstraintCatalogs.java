@@ -145,6 +145,7 @@ final class ConstraintCatalogs {
     /** Ordo's own view of the unfinished online schema changes. */
     private static SystemRelation createSchemaChanges() {
         return inPgCatalog(12_004, "ordo_schema_changes", catalog -> catalog.getObjects(SchemaChange.class))
+                .includePendingMembers()
                 .add("id int4", SchemaChange::oid)
                 .add("table_name regclass", SchemaChange::tableOid)
                 .add(

@@ -21,7 +21,7 @@ final class FunctionList {
         }
 
         Catalog getCatalog() {
-            return context.getDisplayedCatalog();
+            return context.getDisplayedCatalog().withoutPendingMembers();
         }
 
         ObjectNames getNames() {

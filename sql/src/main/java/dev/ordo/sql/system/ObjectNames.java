@@ -56,7 +56,7 @@ public final class ObjectNames {
     public long resolveListedOid(SqlType regType, String text, Predicate<String> usesOldBehavior) {
         long oid = resolveOid(regType, text);
         if (catalog.findIndex((int) oid) != null
-                && CatalogEntries.listPendingOids(catalog).contains((int) oid)
+                && catalog.withoutPendingMembers().findIndex((int) oid) == null
                 && !usesOldBehavior.test("the name of an unfinished index")) {
             throw createUndefinedError(SqlState.UNDEFINED_TABLE, "relation", text);
         }

@@ -32,6 +32,8 @@ final class RelationBuilder<T> {
     private final List<Column> columns = new ArrayList<>();
     private final List<BiFunction<Catalog, T, @Nullable Object>> getters = new ArrayList<>();
 
+    private boolean includesPendingMembers;
+
     private RelationBuilder(int oid, int schemaOid, String name, Function<Catalog, List<T>> itemSource) {
         this.header = new ObjectHeader(
                 oid, schemaOid, name, Role.BOOTSTRAP_OID, List.of(new Grant(Role.PUBLIC_OID, Privilege.SELECT)));
@@ -73,6 +75,12 @@ final class RelationBuilder<T> {
         return this;
     }
 
+    /** Exempts this relation from {@link Catalog#withoutPendingMembers}. */
+    RelationBuilder<T> includePendingMembers() {
+        includesPendingMembers = true;
+        return this;
+    }
+
     SystemRelation build() {
         if (header.oid() < FIRST_VIEW_OID) {
             addConstants("tableoid oid", header.oid());
@@ -83,7 +91,7 @@ final class RelationBuilder<T> {
         return new SystemRelation(header, List.copyOf(columns), catalog -> {
             List<@Nullable Object[]> rows = rowsByCatalog.getIfPresent(catalog);
             if (rows == null) {
-                rows = computeRows(catalog);
+                rows = computeRows(includesPendingMembers ? catalog : catalog.withoutPendingMembers());
                 rowsByCatalog.put(catalog, rows);
             }
             return rows;

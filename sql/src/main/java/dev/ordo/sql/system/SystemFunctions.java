@@ -95,21 +95,16 @@ public final class SystemFunctions {
         functions.add("pg_get_serial_sequence", List.of(TEXT, TEXT), TEXT, SystemFunctions::findSerialSequence);
         for (SqlType regType : List.of(
                 REGCLASS, Types.REGTYPE, Types.REGPROC, Types.REGPROCEDURE, Types.REGNAMESPACE, Types.REGROLE)) {
-            functions.add("to_" + regType.name(), List.of(TEXT), regType, call -> findListedOid(call, regType));
+            functions.add(
+                    "to_" + regType.name(),
+                    List.of(TEXT),
+                    regType,
+                    call -> call.getNames().findOid(regType, call.getText(0)));
         }
         functions.add("pg_collation_is_visible", List.of(OID), BOOL, _ -> true); // All collations are in pg_catalog.
         for (String kind : List.of("table", "type", "function")) {
             functions.add("pg_" + kind + "_is_visible", List.of(OID), BOOL, SystemFunctions::findVisibility);
         }
-    }
-
-    /** Returns the oid of the object that the argument names, or null if system relations do not list it. */
-    private static @Nullable Integer findListedOid(Call call, SqlType regType) {
-        Integer oid = call.getNames().findOid(regType, call.getText(0));
-        boolean isPending = oid != null
-                && CatalogEntries.listPendingOids(call.getCatalog()).contains(oid)
-                && !call.context().usesOldBehavior("the name of an unfinished index");
-        return isPending ? null : oid;
     }
 
     private static List<String> listSchemas(Call call, boolean includesImplicit) {

@@ -3,7 +3,6 @@ package dev.ordo.sql.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.TestDatabase;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -153,11 +152,7 @@ class SchemaChangeTest {
         List<String> expectedRows = database.query(query);
         runTransaction(createDriver("ALTER TABLE t ADD CONSTRAINT added CHECK (code > 0)"));
 
-        ExpectedFailure.assertStillFails(
-                "rows during the change",
-                () -> assertThat(database.query(query))
-                        .as("rows during the change")
-                        .isEqualTo(expectedRows));
+        assertThat(database.query(query)).isEqualTo(expectedRows);
     }
 
     @Test
