@@ -4,7 +4,6 @@ import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.KeyCodec;
-import dev.ordo.sql.executor.table.IndexLayout;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
@@ -83,13 +82,13 @@ public record Read(
      * compares with it as it does with the original.
      */
     public Read truncateKeys() {
-        return getByteCount() <= IndexLayout.MAX_KEY_BYTES
+        return getByteCount() <= KeyCodec.MAX_KEY_BYTES
                 ? this
                 : new Read(kind, truncateKey(key), end == null ? null : truncateKey(end), rowCount);
     }
 
     private static byte[] truncateKey(byte[] key) {
-        return Arrays.copyOf(key, Math.min(key.length, IndexLayout.MAX_KEY_BYTES + 1));
+        return Arrays.copyOf(key, Math.min(key.length, KeyCodec.MAX_KEY_BYTES + 1));
     }
 
     /** Returns the size of the key and of the end of a range. */

@@ -2,7 +2,7 @@ package dev.ordo.session.replication;
 
 import dev.ordo.session.replication.ReplicationCommand.SnapshotAction;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.executor.ConstantContext;
+import dev.ordo.sql.function.ConstantContext;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.parser.TokenStream;
 import dev.ordo.sql.type.Lsns;

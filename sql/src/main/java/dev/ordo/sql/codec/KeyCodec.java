@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * complement of the ascending one. No encoding is a prefix of another, so columns are simply concatenated.
  */
 public final class KeyCodec {
+    /** The longest key of a row or an index entry. */
+    public static final int MAX_KEY_BYTES = 8192;
+
     private static final int TERMINATOR = 0x01;
     private static final int MARKER = 0x02;
     /** Added to each byte of UTF-8, which ends at 0xF4, so that text needs no escapes. */

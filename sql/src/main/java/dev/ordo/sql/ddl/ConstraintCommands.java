@@ -12,7 +12,7 @@ import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.ConstantContext;
+import dev.ordo.sql.function.ConstantContext;
 import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.Types;
 import java.util.List;

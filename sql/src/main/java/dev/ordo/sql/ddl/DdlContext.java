@@ -23,7 +23,7 @@ import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.ConstantContext;
+import dev.ordo.sql.function.ConstantContext;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;

@@ -14,7 +14,7 @@ import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.executor.ConstantContext;
+import dev.ordo.sql.function.ConstantContext;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.TextEditor;

@@ -111,7 +111,8 @@ final class PlanCache implements StatementRunner {
 
     /** Creates an environment that is not cached, for a catalog in the middle of a DDL statement. */
     Environment createEnvironment(Catalog catalog, Execution execution) {
-        return new Environment(catalog, functions, siteObjects, execution.getClusterVersion(), execution.isReplay());
+        return new Environment(
+                catalog, functions, siteObjects, indexVerifier, execution.getClusterVersion(), execution.isReplay());
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -311,8 +312,7 @@ final class PlanCache implements StatementRunner {
         };
     }
 
-    @Override
-    public IndexVerifier getIndexVerifier() {
+    IndexVerifier getIndexVerifier() {
         return indexVerifier;
     }
 

@@ -1,5 +1,7 @@
 package dev.ordo.sql.error;
 
+import com.google.errorprone.annotations.FormatMethod;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,12 @@ public class SqlException extends RuntimeException {
     /** Creates a 22023 error. */
     public static SqlException invalidParameter(String message) {
         return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
+    }
+
+    /** Creates an error whose message is format with arguments. */
+    @FormatMethod
+    public static SqlException format(SqlState state, String format, Object... arguments) {
+        return new SqlException(state, String.format(Locale.ROOT, format, arguments));
     }
 
     public SqlState state() {

@@ -16,7 +16,6 @@ import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.operator.TableScan;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.lock.RowLocker;
@@ -32,6 +31,7 @@ import dev.ordo.sql.type.WorkBudget;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +81,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     private @Nullable AccessControl accessControl;
 
-    /** The innermost adaptive operator or trial that is running. */
+    /** The innermost adaptive operator or probe that is running. */
     public @Nullable RowMonitor rowMonitor;
 
     /** The work that the innermost running statement does when it ends. */
@@ -606,14 +606,13 @@ public final class Execution implements CatalogContext, ExecutionContext {
         return statementToken;
     }
 
-    /** Returns true, once, if scan is the first leaf of the top-level plan, so that no other row is in its scope. */
-    @SuppressWarnings("ReferenceEquality")
-    public boolean takeOutermostScan(TableScan scan) {
+    /** Returns true, once, if isFirstLeaf holds for the root of the top-level plan, so that no other row is in the scope of a scan. */
+    public boolean takeOutermostScan(Predicate<Operator> isFirstLeaf) {
         if (isOutermostScanTaken || rootOperator == null) {
             return false;
         }
         isOutermostScanTaken = true;
-        return TableScan.findOutermost(rootOperator) == scan;
+        return isFirstLeaf.test(rootOperator);
     }
 
     @Override

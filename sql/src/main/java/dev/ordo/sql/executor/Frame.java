@@ -1,14 +1,13 @@
 package dev.ordo.sql.executor;
 
-import dev.ordo.sql.executor.operator.CostProbe;
+import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
-import dev.ordo.sql.executor.sort.SortedRuns;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The mutable state of one execution of one plan. */
@@ -22,12 +21,12 @@ public final class Frame {
     /** The view that the plan's table scans read. */
     public final KeyValueTransaction reader;
 
-    /** The trial that runs in this frame, if any. */
-    public @Nullable CostProbe trial;
+    /** Set in the frame of a cost probe. A scan calls it wherever it could be paused and continued. */
+    public @Nullable Consumer<Operator> pausePoint;
 
     private @Nullable Object[] states = EMPTY;
     private @Nullable CandidateReads candidateReads;
-    private @Nullable Set<SortedRuns> openRuns;
+    private @Nullable Set<SpillSpace.SpillFile> openFiles;
 
     public Frame(
             Execution execution, KeyValueTransaction reader, @Nullable Object[] parameters, @Nullable Object[] slots) {
@@ -43,17 +42,17 @@ public final class Frame {
     }
 
     /** Creates a copy whose reads stay out of the read set, and whose temporary files this frame closes. */
-    public Frame createTrialFrame() {
+    public Frame createProbeFrame() {
         Frame copy = new Frame(execution, ForwardingTransaction.withUnrecordedReads(reader), parameters, slots.clone());
-        copy.openRuns = getOpenRuns();
+        copy.openFiles = getOpenFiles();
         return copy;
     }
 
-    public Set<SortedRuns> getOpenRuns() {
-        if (openRuns == null) {
-            openRuns = new HashSet<>();
+    public Set<SpillSpace.SpillFile> getOpenFiles() {
+        if (openFiles == null) {
+            openFiles = new HashSet<>();
         }
-        return openRuns;
+        return openFiles;
     }
 
     public CandidateReads getCandidateReads() {
@@ -65,8 +64,9 @@ public final class Frame {
 
     /** Deletes the temporary files that are still open, as they are after an error. */
     public void closeSpillFiles() {
-        if (openRuns != null) {
-            List.copyOf(openRuns).forEach(SortedRuns::close);
+        if (openFiles != null) {
+            openFiles.forEach(SpillSpace.SpillFile::close);
+            openFiles.clear();
         }
     }
 

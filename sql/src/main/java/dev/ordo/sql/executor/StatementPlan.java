@@ -2,7 +2,6 @@ package dev.ordo.sql.executor;
 
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
-import dev.ordo.sql.executor.plan.IncrementalQuery;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.keyspace.RowFilter;
 import java.util.List;
@@ -48,6 +47,11 @@ public interface StatementPlan {
     /** As {@link #execute}, for a query whose functions may write, and run only when their row is fetched. It reads reader. */
     default StatementResult openCursor(@Nullable Object[] parameters, KeyValueTransaction reader, Execution execution) {
         throw new IllegalStateException("not a query: " + this);
+    }
+
+    /** Runs INSERT, UPDATE or DELETE and returns its row count, but leaves its events to the caller. */
+    default long countRows(@Nullable Object[] parameters, Execution execution) {
+        throw new IllegalStateException("not a modification: " + this);
     }
 
     /** Opens a query of several rows whose functions may write. For other statements, it returns null and runs nothing. */

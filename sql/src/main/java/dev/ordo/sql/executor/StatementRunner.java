@@ -1,7 +1,6 @@
 package dev.ordo.sql.executor;
 
 import dev.ordo.sql.catalog.Routine;
-import dev.ordo.sql.executor.table.IndexVerifier;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,4 @@ public interface StatementRunner {
 
     /** Returns the plan of a statement for the current catalog, role and search path of execution. */
     StatementPlan getPlan(String text, List<SqlType> parameterTypes, Execution execution);
-
-    /** Returns the site's verifier. */
-    IndexVerifier getIndexVerifier();
 }

@@ -54,6 +54,14 @@ public record FunctionDefinition(
                 newName, parameterTypes, returnType, requiredCount, isVariadic, isStrict, volatility, binder);
     }
 
+    boolean hasParameterTypes(List<Integer> typeOids) {
+        boolean isMatch = typeOids.size() == parameterTypes.size();
+        for (int i = 0; isMatch && i < typeOids.size(); i++) {
+            isMatch = typeOids.get(i) == parameterTypes.get(i).oid();
+        }
+        return isMatch;
+    }
+
     boolean acceptsArgumentCount(int argumentCount) {
         return argumentCount >= requiredCount && (isVariadic || argumentCount <= parameterTypes.size());
     }

@@ -1,5 +1,7 @@
 package dev.ordo.sql.function;
 
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,6 +73,22 @@ public final class FunctionRegistry {
                         () -> argumentTypes.stream()
                                 .map(SqlType::displayName)
                                 .collect(Collectors.joining(", ", name + "(", ")")));
+    }
+
+    /** Instantiates the overload of name that has parameterTypeOids for argumentTypes, or raises 42883 if there is none. */
+    public ResolvedFunction resolveOverload(String name, List<Integer> parameterTypeOids, List<SqlType> argumentTypes) {
+        for (FunctionDefinition overload : getOverloads(name)) {
+            ResolvedFunction function = overload.hasParameterTypes(parameterTypeOids)
+                    ? new OverloadResolver(argumentTypes).instantiate(overload)
+                    : null;
+            if (function != null) {
+                return function;
+            }
+        }
+        throw new SqlException(
+                SqlState.UNDEFINED_FUNCTION,
+                "function %s with parameterTypeOids=%s does not exist for argumentTypes=%s"
+                        .formatted(name, parameterTypeOids, argumentTypes));
     }
 
     /** Resolves a binary operator. LIKE is {@code ~~}, ILIKE is {@code ~~*}, and {@code !=} is {@code <>}. */

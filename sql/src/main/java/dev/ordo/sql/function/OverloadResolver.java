@@ -70,6 +70,13 @@ final class OverloadResolver {
         return bind(candidates.getFirst());
     }
 
+    /** Returns overload with the types that the arguments give it, or null if it does not accept them. */
+    @Nullable
+    ResolvedFunction instantiate(FunctionDefinition overload) {
+        Candidate candidate = match(overload, arguments);
+        return candidate == null ? null : bind(candidate);
+    }
+
     private static @Nullable FunctionDefinition findExact(List<FunctionDefinition> overloads, List<SqlType> types) {
         for (FunctionDefinition overload : overloads) {
             if (overload.parameterTypes().size() == types.size()

@@ -7,6 +7,7 @@ import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.executor.table.DeferrableKey;
+import dev.ordo.sql.executor.table.IndexVerifier;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.executor.table.TableWriter;
 import dev.ordo.sql.function.FunctionRegistry;
@@ -22,6 +23,7 @@ public final class Environment {
     private final Catalog catalog;
     private final FunctionRegistry functions;
     private final SiteObjects siteObjects;
+    private final IndexVerifier indexVerifier;
     private final int clusterVersion;
     private final boolean isReplay;
     private final Map<Table, TableLayout> layouts = Collections.synchronizedMap(new IdentityHashMap<>());
@@ -34,6 +36,7 @@ public final class Environment {
             Catalog catalog,
             FunctionRegistry functions,
             SiteObjects siteObjects,
+            IndexVerifier indexVerifier,
             int clusterVersion,
             boolean isReplay) {
         this.isReplay = isReplay;
@@ -41,6 +44,11 @@ public final class Environment {
         this.catalog = catalog;
         this.functions = functions;
         this.siteObjects = siteObjects;
+        this.indexVerifier = indexVerifier;
+    }
+
+    public IndexVerifier getIndexVerifier() {
+        return indexVerifier;
     }
 
     public Catalog getCatalog() {

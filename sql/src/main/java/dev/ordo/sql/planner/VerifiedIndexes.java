@@ -22,7 +22,7 @@ public final class VerifiedIndexes {
 
     /** Returns whether the plan may use index. Only with mayScan is an index verified now. */
     public boolean tryAdmit(Table table, Index index, boolean mayScan) {
-        IndexVerifier verifier = execution.getRunner().getIndexVerifier();
+        IndexVerifier verifier = environment.getIndexVerifier();
         boolean isCorrect = verifier.isVerified(index)
                 || (mayScan && verifier.tryVerify(environment.getWriter(table), index, execution));
         if (isCorrect) {
@@ -34,8 +34,8 @@ public final class VerifiedIndexes {
     Operator addSnapshotChecks(Operator root) {
         Operator checked = root;
         for (TableIndex admitted : admittedIndexes) {
-            checked =
-                    new IndexVerifier.SnapshotCheck(checked, environment.getWriter(admitted.table()), admitted.index());
+            checked = new IndexVerifier.SnapshotCheck(
+                    checked, environment.getIndexVerifier(), environment.getWriter(admitted.table()), admitted.index());
         }
         return checked;
     }

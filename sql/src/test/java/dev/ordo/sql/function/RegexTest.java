@@ -3,7 +3,6 @@ package dev.ordo.sql.function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.executor.ConstantContext;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

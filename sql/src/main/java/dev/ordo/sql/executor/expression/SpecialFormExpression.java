@@ -1,9 +1,9 @@
 package dev.ordo.sql.executor.expression;
 
+import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.MemoryAccount;
 import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.executor.table.IndexLayout;
 import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.DateTimes;
@@ -338,7 +338,7 @@ public final class SpecialFormExpression extends Scalar {
             // The last case is longer than an index key can be, so that it is above all of them.
             return length > 0
                     ? text.substring(0, length - 1) + (char) (text.charAt(length - 1) + 1)
-                    : Character.toString(Character.MAX_CODE_POINT).repeat(IndexLayout.MAX_KEY_BYTES / 4);
+                    : Character.toString(Character.MAX_CODE_POINT).repeat(KeyCodec.MAX_KEY_BYTES / 4);
         });
     }
 

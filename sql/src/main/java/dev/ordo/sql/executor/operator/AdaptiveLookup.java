@@ -12,15 +12,15 @@ import org.jspecify.annotations.Nullable;
  * AdaptiveOperator}, a {@link CostProbe} decides that.
  */
 public record AdaptiveLookup(Operator indexed, HashLookup hashed, int stateIndex) implements Operator {
-    private static final int FIRST_TRIAL_ROW_COUNT = 256;
+    private static final int FIRST_PROBE_ROW_COUNT = 256;
 
     /** Bounds the size of the hash table. */
-    private static final int MAX_TRIAL_ROW_COUNT = 32_768;
+    private static final int MAX_PROBE_ROW_COUNT = 32_768;
 
     /** Counts the rows that the lookups charge. */
     private static final class State implements RowMonitor {
         long chargedRowCount;
-        long nextTrialRowCount = FIRST_TRIAL_ROW_COUNT;
+        long nextProbeRowCount = FIRST_PROBE_ROW_COUNT;
         boolean usesHashTable;
 
         @Nullable
@@ -40,13 +40,13 @@ public record AdaptiveLookup(Operator indexed, HashLookup hashed, int stateIndex
         State state = frame.getState(stateIndex) instanceof State existing ? existing : new State();
         frame.setState(stateIndex, state);
         if (!state.usesHashTable
-                && ++state.chargedRowCount >= state.nextTrialRowCount
-                && state.nextTrialRowCount <= MAX_TRIAL_ROW_COUNT) {
-            try (CostProbe trial = new CostProbe(
+                && ++state.chargedRowCount >= state.nextProbeRowCount
+                && state.nextProbeRowCount <= MAX_PROBE_ROW_COUNT) {
+            try (CostProbe probe = new CostProbe(
                     hashed.input() instanceof TableScan scan ? scan.withEntriesOnly() : hashed.input(), frame)) {
-                state.usesHashTable = trial.fitsBudget(state.nextTrialRowCount);
+                state.usesHashTable = probe.fitsBudget(state.nextProbeRowCount);
             }
-            state.nextTrialRowCount *= 2;
+            state.nextProbeRowCount *= 2;
         }
         if (state.usesHashTable) {
             return hashed.open(frame);

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param slots all slots that the consumer reads. After a change, they identify the rows that were already returned
  */
 public record AdaptiveOperator(Operator preferred, List<Alternative> alternatives, int[] slots) implements Operator {
-    private static final int FIRST_TRIAL_ROW_COUNT = 64;
+    private static final int FIRST_PROBE_ROW_COUNT = 64;
 
     /** A cursor that has returned more than this stays with its operator. */
     private static final int MAX_RETURNED_BYTES = 1 << 20;
@@ -30,10 +30,10 @@ public record AdaptiveOperator(Operator preferred, List<Alternative> alternative
     /**
      * An operator with the same rows as the preferred one, and the same order if the consumer needs it.
      *
-     * @param trial an operator whose work is in proportion to that of operator
-     * @param budgetRatio how many rows of trial cost as much as one of the preferred operator
+     * @param probe an operator whose work is in proportion to that of operator
+     * @param budgetRatio how many rows of probe cost as much as one of the preferred operator
      */
-    public record Alternative(Operator operator, Operator trial, double budgetRatio) {}
+    public record Alternative(Operator operator, Operator probe, double budgetRatio) {}
 
     @Override
     public Cursor open(Frame frame) {
@@ -70,13 +70,13 @@ public record AdaptiveOperator(Operator preferred, List<Alternative> alternative
         /** How often the alternative's cursor still has to skip each of returnedRows; null before the change. */
         private @Nullable Map<@Nullable Object, Integer> skipCounts;
 
-        private List<CostProbe> trials = List.of();
+        private List<CostProbe> probes = List.of();
         private Operator operator = preferred;
         private @Nullable Cursor source;
         private @Nullable RowMonitor outerMonitor;
         private long chargedRowCount;
         private int depth;
-        private long nextTrialRowCount = FIRST_TRIAL_ROW_COUNT;
+        private long nextProbeRowCount = FIRST_PROBE_ROW_COUNT;
 
         AdaptiveCursor(Frame frame) {
             this.frame = frame;
@@ -137,19 +137,19 @@ public record AdaptiveOperator(Operator preferred, List<Alternative> alternative
                 outerMonitor.addRows(rowCount);
             }
             chargedRowCount += rowCount;
-            // Inside a routine, a trial would run with that routine's role and search path.
-            if (chargedRowCount < nextTrialRowCount || frame.execution.getDepth() != depth) {
+            // Inside a routine, a probe would run with that routine's role and search path.
+            if (chargedRowCount < nextProbeRowCount || frame.execution.getDepth() != depth) {
                 return;
             }
-            nextTrialRowCount = chargedRowCount + Math.max(FIRST_TRIAL_ROW_COUNT, chargedRowCount / 4);
-            if (trials.isEmpty()) {
-                trials = alternatives.stream()
-                        .map(alternative -> new CostProbe(alternative.trial, frame))
+            nextProbeRowCount = chargedRowCount + Math.max(FIRST_PROBE_ROW_COUNT, chargedRowCount / 4);
+            if (probes.isEmpty()) {
+                probes = alternatives.stream()
+                        .map(alternative -> new CostProbe(alternative.probe, frame))
                         .toList();
             }
-            for (int index = 0; index < trials.size(); index++) {
+            for (int index = 0; index < probes.size(); index++) {
                 Alternative alternative = alternatives.get(index);
-                if (trials.get(index).fitsBudget((long) (chargedRowCount * alternative.budgetRatio))) {
+                if (probes.get(index).fitsBudget((long) (chargedRowCount * alternative.budgetRatio))) {
                     operator = alternative.operator;
                     throw new AbandonedException(this);
                 }
@@ -157,7 +157,7 @@ public record AdaptiveOperator(Operator preferred, List<Alternative> alternative
         }
 
         private void closeSource() {
-            trials.forEach(CostProbe::close);
+            probes.forEach(CostProbe::close);
             if (source != null) {
                 source.close();
                 source = null;

@@ -27,7 +27,7 @@ public final class CostProbe implements RowMonitor, AutoCloseable {
 
     private boolean isPaused;
 
-    /** The trial leaves outerFrame as it is. */
+    /** The probe leaves outerFrame as it is. */
     CostProbe(Operator operator, Frame outerFrame) {
         this.operator = operator;
         this.outerFrame = outerFrame;
@@ -78,8 +78,8 @@ public final class CostProbe implements RowMonitor, AutoCloseable {
 
     private boolean runToEnd() {
         if (rows == null) {
-            Frame frame = outerFrame.createTrialFrame();
-            frame.trial = this;
+            Frame frame = outerFrame.createProbeFrame();
+            frame.pausePoint = this::pauseIfDue;
             rows = operator.open(frame);
         }
         boolean hasRow = true;
@@ -90,7 +90,7 @@ public final class CostProbe implements RowMonitor, AutoCloseable {
     }
 
     /** Called before scan advances. */
-    void pauseIfDue(TableScan scan) {
+    private void pauseIfDue(Operator scan) {
         if (chargedRowCount > rowBudget && outermostScans.contains(scan)) {
             isPaused = true;
             throw new AbandonedException(this);

@@ -251,8 +251,8 @@ public final class TableScan implements Operator {
         }
 
         private void offerPause() {
-            if (frame.trial != null) {
-                frame.trial.pauseIfDue(TableScan.this);
+            if (frame.pausePoint != null) {
+                frame.pausePoint.accept(TableScan.this);
             }
         }
 
@@ -271,7 +271,8 @@ public final class TableScan implements Operator {
         }
 
         private boolean takeFilteredScan() {
-            return hasRowLocalFilter && frame.execution.takeOutermostScan(TableScan.this);
+            return hasRowLocalFilter
+                    && frame.execution.takeOutermostScan(root -> TableScan.this.equals(findOutermost(root)));
         }
 
         private KeyValueCursor scanRecorded(byte[] start, byte[] end, boolean isFiltered) {

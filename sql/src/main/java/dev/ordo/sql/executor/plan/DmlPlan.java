@@ -7,6 +7,7 @@ import dev.ordo.sql.executor.CompletedResult;
 import dev.ordo.sql.executor.Cursor;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
+import dev.ordo.sql.executor.IncrementalQuery;
 import dev.ordo.sql.executor.MemoryAccount;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
@@ -169,7 +170,7 @@ public record DmlPlan(
         execution.isOutermostScanTaken = true;
         chargeStart(execution);
         execution.releaseDepth(depth); // Each fetch charges it.
-        return new IncrementalQuery(this, parameters, execution);
+        return new SnapshotQuery(this, parameters, execution);
     }
 
     /** Opens root at the first row. Other statements of the transaction may run between any two rows. */
@@ -196,7 +197,7 @@ public record DmlPlan(
         }
     }
 
-    /** Runs the statement and returns its row count, but leaves its events to the caller. */
+    @Override
     public long countRows(@Nullable Object[] parameters, Execution execution) {
         chargeStart(execution);
         return runToCompletion(parameters, execution, null);

@@ -28,7 +28,7 @@ public final class SortedRuns {
         this.frame = frame;
         this.order = order;
         this.file = frame.execution.createSpillFile();
-        frame.getOpenRuns().add(this);
+        frame.getOpenFiles().add(file);
     }
 
     /** Sorts rows, and writes them as the next run. */
@@ -78,7 +78,7 @@ public final class SortedRuns {
 
     /** Deletes the file, unless that has been done. */
     public void close() {
-        if (frame.getOpenRuns().remove(this)) {
+        if (frame.getOpenFiles().remove(file)) {
             file.close();
         }
     }

@@ -13,7 +13,6 @@ import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.StatementEvents;
 import dev.ordo.sql.executor.expression.Call;
-import dev.ordo.sql.executor.plan.DmlPlan;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
@@ -307,7 +306,9 @@ public final class ForeignKeyLink {
                     true,
                     () -> execution.runNested(
                             ACTION_DEPTH,
-                            () -> ((DmlPlan) execution.getRunner().getPlan(text, types, execution))
+                            () -> execution
+                                    .getRunner()
+                                    .getPlan(text, types, execution)
                                     .countRows(parameters, execution)));
         } finally {
             execution.triggerDepth--;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Frame;
@@ -23,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * point read. Every other entry has the locator at the end of its key, and the locator's length as its value.
  */
 public final class IndexLayout {
-    /** The longest key of a row or an index entry. */
-    public static final int MAX_KEY_BYTES = 8192;
 
     /**
      * A stored entry.
@@ -119,11 +118,11 @@ public final class IndexLayout {
     }
 
     static void checkKeyLength(int keyLength, String indexName) {
-        if (keyLength > MAX_KEY_BYTES) {
+        if (keyLength > KeyCodec.MAX_KEY_BYTES) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "index row size %d exceeds maximum %d for index \"%s\""
-                            .formatted(keyLength, MAX_KEY_BYTES, indexName));
+                            .formatted(keyLength, KeyCodec.MAX_KEY_BYTES, indexName));
         }
     }
 

@@ -125,10 +125,11 @@ public final class IndexVerifier {
     }
 
     /** Raises 40001 if input would read index in an older snapshot, in which it was not yet correct. */
-    public record SnapshotCheck(Operator input, TableWriter writer, Index index) implements Operator.Unary {
+    public record SnapshotCheck(Operator input, IndexVerifier verifier, TableWriter writer, Index index)
+            implements Operator.Unary {
         @Override
         public Cursor open(Frame frame) {
-            if (!frame.execution.getRunner().getIndexVerifier().verifyAtSnapshot(writer, index, frame.execution)) {
+            if (!verifier.verifyAtSnapshot(writer, index, frame.execution)) {
                 throw new SqlException(
                         SqlState.SERIALIZATION_FAILURE,
                         "could not serialize access: index \"%s\" was corrected after the snapshot"

@@ -1,7 +1,6 @@
-package dev.ordo.sql.executor;
+package dev.ordo.sql.function;
 
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.function.FunctionContext;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.WorkBudget;
 import java.util.function.LongConsumer;

@@ -5,17 +5,15 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Cursor;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
+import dev.ordo.sql.executor.IncrementalQuery;
 import dev.ordo.sql.executor.MemoryAccount;
 import dev.ordo.sql.executor.snapshot.StatementSnapshot;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A routine's query whose functions may write, and so run only for the rows that are fetched. It reads the tables as they were
- * when it was opened. The routine must close it before it returns.
- */
-public final class IncrementalQuery implements AutoCloseable {
+/** An incremental query that reads the tables as they were when it was opened. */
+final class SnapshotQuery implements IncrementalQuery {
     private final DmlPlan plan;
     private final Execution execution;
     private final OpenSnapshots snapshots;
@@ -28,7 +26,7 @@ public final class IncrementalQuery implements AutoCloseable {
     private boolean isClosed;
     private boolean hasFailed;
 
-    IncrementalQuery(DmlPlan plan, @Nullable Object[] parameters, Execution execution) {
+    SnapshotQuery(DmlPlan plan, @Nullable Object[] parameters, Execution execution) {
         this.plan = plan;
         this.execution = execution;
         this.snapshots = OpenSnapshots.attachTo(execution);
@@ -37,7 +35,7 @@ public final class IncrementalQuery implements AutoCloseable {
         this.memory = new MemoryAccount(execution);
     }
 
-    /** Returns the next row, or null after the last. If none is prefetched, it computes up to prefetchCount rows. */
+    @Override
     public @Nullable Object @Nullable [] fetchRow(int prefetchCount) {
         if (hasFailed) {
             throw new SqlException(
@@ -69,7 +67,6 @@ public final class IncrementalQuery implements AutoCloseable {
         }
     }
 
-    /** Computes no further row. Those that are prefetched can still be fetched. */
     @Override
     public void close() {
         if (isClosed) {
