@@ -15,6 +15,7 @@ import dev.ordo.engine.system.SiteFunction;
 import dev.ordo.engine.system.SiteFunctions;
 import dev.ordo.engine.system.SiteRelations;
 import dev.ordo.memory.MemoryAccount;
+import dev.ordo.memory.SiteMemory;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.statemachine.DecodedEntry;
@@ -29,9 +30,12 @@ import dev.ordo.storage.StoreReader;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.ExportedSnapshots;
 import dev.ordo.transaction.ReplicationSlots;
+import dev.ordo.transaction.SlotServices;
 import dev.ordo.transaction.activity.SessionRegistry;
 import dev.ordo.transaction.activity.StatementStatistics;
 import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.client.SystemClient;
+import dev.ordo.transaction.commit.ContendedKeys;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -55,7 +59,7 @@ public final class Engine implements AutoCloseable {
     /** An apply thread that lags by less has time to answer the clients itself. */
     private static final long IDLE_APPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private final SiteServices site;
+    private final EngineWiring site;
     private final ExportedSnapshots exportedSnapshots = new ExportedSnapshots();
 
     /** Used by the apply thread only. */
@@ -77,7 +81,7 @@ public final class Engine implements AutoCloseable {
             Scheduler scheduler,
             RandomGenerator random,
             List<SiteFunction> extraFunctions) {
-        site = new SiteServices(config, store, cluster, scheduler, random, extraFunctions);
+        site = new EngineWiring(config, store, cluster, scheduler, random, extraFunctions);
     }
 
     /** Publishes the state of a new cluster at seqno 1 of an empty store. All founding sites use equal arguments. */
@@ -135,7 +139,7 @@ public final class Engine implements AutoCloseable {
     }
 
     public ReplicationSlots openSlots(ClientContext client) {
-        return new ReplicationSlots(site, client);
+        return new ReplicationSlots(site.slots, client);
     }
 
     public ExportedSnapshots getExportedSnapshots() {
@@ -143,7 +147,7 @@ public final class Engine implements AutoCloseable {
     }
 
     public Connection openConnection(ClientContext client) {
-        return new Connection(site, client);
+        return new Connection(site.transactions, client);
     }
 
     /** Returns whether the site holds a lease, and so serves reads and accepts updates. */
@@ -177,14 +181,22 @@ public final class Engine implements AutoCloseable {
         return site.statements;
     }
 
-    /** Returns an empty reservation in the memory budget of transactions. */
-    public MemoryAccount createMemoryReservation() {
-        return new MemoryAccount(site.memory);
+    public SiteMemory getMemory() {
+        return site.memory;
+    }
+
+    /** Returns an empty account for a session's buffers, which neither waits nor is evicted. */
+    public MemoryAccount openMemoryAccount() {
+        return new MemoryAccount(site.memory, SystemClient.INSTANCE, SiteMemory.Eviction.NEVER);
+    }
+
+    public SlotServices getSlotServices() {
+        return site.slots;
     }
 
     /** Returns whether over half of the budget for transactions is reserved. */
     public boolean isMemoryScarce() {
-        return site.memory.isOverHalfReserved();
+        return site.memory.transactions.isOverHalfReserved();
     }
 
     public SchemaChangeQueue.Ticket createSchemaChangeTicket() {
@@ -192,7 +204,7 @@ public final class Engine implements AutoCloseable {
     }
 
     public SqlEngine getSqlEngine() {
-        return site.sqlEngine;
+        return site.database.sqlEngine;
     }
 
     /** Returns the highest version that all sites implement. */
@@ -202,7 +214,7 @@ public final class Engine implements AutoCloseable {
 
     /** Returns the latest catalog, even at a cut-off site. After a change of the catalog it may read the disk. */
     public Catalog getCatalog() {
-        return site.readLatest(BlockingMode.BLOCKING, site.catalogStore::load);
+        return site.database.loadLatestCatalog(BlockingMode.BLOCKING);
     }
 
     public EngineStatistics getStatistics() {
@@ -225,7 +237,9 @@ public final class Engine implements AutoCloseable {
     /** Returns the rowCount most contended rows of the last two seconds. It may read the disk. */
     public List<HotRow> getHotRows(int rowCount) {
         return SiteRelations.describeHotRows(
-                site, site.hotRows.getRecentRows().stream().limit(rowCount));
+                new ContendedKeys(
+                        site.database, openConnection(SystemClient.INSTANCE).createDetachedContexts()),
+                site.hotRows.getRecentRows().stream().limit(rowCount));
     }
 
     /** Sends command to the {@link CommandListener} of every site. Yields its seqno, or fails with 57P03. */
@@ -315,12 +329,12 @@ public final class Engine implements AutoCloseable {
 
     /** Returns false if the next entry should wait for heap, which the store frees as it publishes. Apply thread only. */
     public boolean tryAdmitEntry(DecodedEntry entry) {
-        return site.heapBudget.tryAdmitEntry(entry);
+        return site.memory.tryAdmitEntry(entry);
     }
 
     /** Waits for a limited time until {@link #tryAdmitEntry} succeeds. All earlier entries must be published. */
     public void awaitAdmission(DecodedEntry entry) {
-        site.heapBudget.awaitAdmission(entry);
+        site.memory.awaitAdmission(entry);
     }
 
     /**
@@ -429,7 +443,7 @@ public final class Engine implements AutoCloseable {
         site.lease.tick(nowNanos);
         site.progress.tick(nowNanos);
         site.heapLimit.tick();
-        ReplicationSlots.dropUnsafeSlots(site);
+        ReplicationSlots.dropUnsafeSlots(site.slots);
         site.attachments.tick(nowNanos);
         site.replicas.tick(site.lease.isCurrent(), nowNanos);
         site.admission.tick(nowNanos);

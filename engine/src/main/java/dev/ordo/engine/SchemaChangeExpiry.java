@@ -1,6 +1,8 @@
 package dev.ordo.engine;
 
+import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.consistency.LeaseKeeper;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.SchemaChange;
@@ -10,8 +12,10 @@ import dev.ordo.sql.type.ValueContext;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.Transaction;
+import dev.ordo.transaction.TransactionServices;
 import dev.ordo.transaction.client.SystemClient;
 import dev.ordo.transaction.client.TransactionOptions;
+import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -22,31 +26,36 @@ final class SchemaChangeExpiry {
     private static final Logger LOGGER = LoggerFactory.getLogger(SchemaChangeExpiry.class);
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private final SiteServices site;
+    private final LocalDatabase database;
+    private final LeaseKeeper lease;
+    private final TransactionServices transactions;
     private long nextCheckNanos;
 
-    SchemaChangeExpiry(SiteServices site) {
-        this.site = site;
-        this.nextCheckNanos = site.scheduler.getNanoTime() + INTERVAL_NANOS;
+    SchemaChangeExpiry(
+            LocalDatabase database, Scheduler scheduler, LeaseKeeper lease, TransactionServices transactions) {
+        this.database = database;
+        this.lease = lease;
+        this.transactions = transactions;
+        this.nextCheckNanos = scheduler.getNanoTime() + INTERVAL_NANOS;
     }
 
     void tick(long nowNanos) {
-        if (nowNanos - nextCheckNanos < 0 || !site.lease.isCurrent()) {
+        if (nowNanos - nextCheckNanos < 0 || !lease.isCurrent()) {
             return;
         }
         nextCheckNanos = nowNanos + INTERVAL_NANOS;
-        Catalog catalog = site.readLatest(BlockingMode.BLOCKING, site.catalogStore::load);
+        Catalog catalog = database.loadLatestCatalog(BlockingMode.BLOCKING);
         if (!catalog.getObjects(SchemaChange.class).isEmpty()) {
             startStatement(SchemaChangeDriver.CANCEL_EXPIRED_STATEMENT);
-        } else if (site.stateMachine.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION
-                && !site.sqlEngine.listVerifiedIndexes(catalog).isEmpty()) {
+        } else if (database.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION
+                && !database.sqlEngine.listVerifiedIndexes(catalog).isEmpty()) {
             startStatement("SCHEMA CHANGE CONFIRM");
         }
     }
 
     private void startStatement(String text) {
         Transaction transaction =
-                new Connection(site, SystemClient.INSTANCE).beginTransaction(TransactionOptions.DEFAULT);
+                new Connection(transactions, SystemClient.INSTANCE).beginTransaction(TransactionOptions.DEFAULT);
         Futures.whenDone(transaction.awaitReady(), _ -> runStatement(text, transaction));
     }
 

@@ -1,10 +1,8 @@
 package dev.ordo.memory;
 
-import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the heap that all open transactions take together: their read and write sets, sorts and hash tables. */
+/** A share of the heap with a limit, which is the sum of its {@link MemoryAccount}s. Thread-safe. */
 public final class MemoryPool {
     private final long limitBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
@@ -21,26 +19,24 @@ public final class MemoryPool {
         return false;
     }
 
-    long getReservedBytes() {
+    /** Counts byteCount that is in use already, even beyond the limit. The caller then evicts an owner. */
+    public void forceReserve(long byteCount) {
+        reservedBytes.addAndGet(byteCount);
+    }
+
+    public void release(long byteCount) {
+        reservedBytes.addAndGet(-byteCount);
+    }
+
+    public long getReservedBytes() {
         return reservedBytes.get();
+    }
+
+    public long getLimitBytes() {
+        return limitBytes;
     }
 
     public boolean isOverHalfReserved() {
         return reservedBytes.get() > limitBytes / 2;
-    }
-
-    public void release(long byteCount) {
-        if (byteCount != 0) {
-            reservedBytes.addAndGet(-byteCount);
-        }
-    }
-
-    public SqlException createExhaustedError() {
-        return new SqlException(
-                        SqlState.OUT_OF_MEMORY,
-                        "out of memory: the open transactions of this site exceed limitBytes=" + limitBytes
-                                + ", or the heap that large commits leave")
-                .withHint(
-                        "Run fewer large transactions and queries at once, split them, or give the site a larger heap.");
     }
 }

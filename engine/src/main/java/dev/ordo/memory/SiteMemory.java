@@ -1,13 +1,11 @@
 package dev.ordo.memory;
 
 import com.google.common.annotations.VisibleForTesting;
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.DecodedEntry;
-import dev.ordo.transaction.activity.SessionActivity;
-import dev.ordo.transaction.client.ClientContext;
-import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.statemachine.StateMachine;
+import dev.ordo.storage.Store;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,8 +13,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Bounds the sum of what the {@link MemoryPool}, the store's overlay and the large commits of any origin take of the heap. An ordered
- * commit cannot be refused, so the open transactions wait for it, or fail. Thread-safe.
+ * The root of a site's memory accounts. Besides the limit of each pool, it bounds the sum of what {@link #transactions}, the store's overlay
+ * and the large commits of any origin take of the heap. An ordered commit cannot be refused, so the open transactions wait for it, or fail.
+ * Thread-safe.
  */
 public final class SiteMemory {
     /** A smaller transaction or statement neither waits nor fails here. */
@@ -31,40 +30,56 @@ public final class SiteMemory {
     private static final int MAX_FAILED_EVICTION_COUNT = 3;
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** What the end of the session of client would free. */
-    private record Reservation(ClientContext client, long byteCount) {}
+    /** When an ordered commit that needs the heap of an account ends the account's session. */
+    public enum Eviction {
+        NEVER,
+        AT_LIMIT,
+        /** For cursors, because the reservations of their sorts are generous. */
+        FAR_BEYOND_LIMIT
+    }
+
+    /** What the end of the session of owner would free. */
+    record Evictable(MemoryOwner owner, Eviction eviction, long byteCount) {}
+
+    /** What running statements and open transactions hold: read and write sets, sorts, hash tables and buffers. */
+    public final MemoryPool transactions = new MemoryPool(Runtime.getRuntime().maxMemory() / 2);
+
+    /** What sessions keep between statements: plans, portals, savepoints and settings. */
+    public final MemoryPool sessions = new MemoryPool(Runtime.getRuntime().maxMemory() / 4);
 
     @VisibleForTesting
     public volatile long heapBytes = Runtime.getRuntime().maxMemory();
 
-    private final SiteServices site;
-    private final Map<Object, Reservation> reservationsByOwner = new ConcurrentHashMap<>();
+    private final Store store;
+    private final StateMachine stateMachine;
+    private final Map<Object, Evictable> evictablesByAccount = new ConcurrentHashMap<>();
 
     /** The heap for which the apply thread waits, or 0. */
     private volatile long awaitedBytes;
 
-    public SiteMemory(SiteServices site) {
-        this.site = site;
+    public SiteMemory(Store store, StateMachine stateMachine) {
+        this.store = store;
+        this.stateMachine = stateMachine;
     }
 
-    /** Blocks until the reservations can grow by byteCount. Returns false if they cannot in time. It throws if client is interrupted. */
-    public boolean awaitCapacity(long byteCount, ClientContext client) {
+    /** Blocks until the reservations can grow by byteCount. Returns false if they cannot in time. It throws if owner is interrupted. */
+    public boolean awaitCapacity(long byteCount, MemoryOwner owner) {
         for (long waitNanos = 0; !hasCapacity(byteCount); waitNanos += POLL_NANOS) {
             if (waitNanos >= GROWTH_TIMEOUT_NANOS || isOvercommitted()) {
                 return false;
             }
-            client.checkInterrupted();
+            owner.checkInterrupted();
             LockSupport.parkNanos(POLL_NANOS);
         }
         return true;
     }
 
     private boolean hasCapacity(long byteCount) {
-        long reservedBytes = site.memory.getReservedBytes() + byteCount;
-        long commitBytes = site.stateMachine.getPendingCommitBytes();
-        return reservedBytes + commitBytes + site.store.getOverlayBytes() <= getLimitBytes()
+        long reservedBytes = transactions.getReservedBytes() + byteCount;
+        long commitBytes = stateMachine.getPendingCommitBytes();
+        return reservedBytes + commitBytes + store.getOverlayBytes() <= getLimitBytes()
                 || isNegligible(reservedBytes)
-                || (isNegligible(commitBytes + site.store.getReclaimableBytes())
+                || (isNegligible(commitBytes + store.getReclaimableBytes())
                         && (getExcessPinnedBytes() == 0 || reservedBytes + getExcessPinnedBytes() <= getLimitBytes()));
     }
 
@@ -74,7 +89,7 @@ public final class SiteMemory {
     }
 
     private long getPinnedBytes() {
-        return Math.max(0, site.store.getOverlayBytes() - site.store.getReclaimableBytes());
+        return Math.max(0, store.getOverlayBytes() - store.getReclaimableBytes());
     }
 
     /** Returns whether entry can be applied now, or waiting would free no heap for it. Apply thread only. */
@@ -82,15 +97,15 @@ public final class SiteMemory {
         if (!entry.hasChunkedTransaction()) {
             return true;
         }
-        long reservedBytes = site.memory.getReservedBytes();
-        long freeBytes = getLimitBytes() - reservedBytes - site.store.getOverlayBytes();
-        long neededBytes = site.stateMachine.limitChunkHeap(entry, freeBytes);
+        long reservedBytes = transactions.getReservedBytes();
+        long freeBytes = getLimitBytes() - reservedBytes - store.getOverlayBytes();
+        long neededBytes = stateMachine.limitChunkHeap(entry, freeBytes);
         awaitedBytes = neededBytes == 0 ? 0 : neededBytes + getPinnedBytes();
         // The origins pause their chunks beside one large unwritten entry, so only a backlog makes those wait.
-        boolean isSmallAddition = neededBytes == 0 && site.store.getBacklogPressure() == 0;
+        boolean isSmallAddition = neededBytes == 0 && store.getBacklogPressure() == 0;
         boolean isAdmitted = neededBytes <= freeBytes
                 || isSmallAddition
-                || (isNegligible(site.store.getReclaimableBytes()) && !isOvercommitted());
+                || (isNegligible(store.getReclaimableBytes()) && !isOvercommitted());
         if (isAdmitted) {
             awaitedBytes = 0;
         }
@@ -105,13 +120,12 @@ public final class SiteMemory {
                 waitNanos += POLL_NANOS) {
             if (waitNanos % EVICTION_INTERVAL_NANOS == 0 && isOvercommitted()) {
                 failedEvictionCount = tryEvictLargest() ? 0 : failedEvictionCount + 1;
-                if (failedEvictionCount >= MAX_FAILED_EVICTION_COUNT
-                        && isNegligible(site.store.getReclaimableBytes())) {
+                if (failedEvictionCount >= MAX_FAILED_EVICTION_COUNT && isNegligible(store.getReclaimableBytes())) {
                     break;
                 }
             }
             LockSupport.parkNanos(POLL_NANOS);
-            site.store.getWriter().publish(); // Only this drops the written generations.
+            store.getWriter().publish(); // Only this drops the written generations.
         }
         awaitedBytes = 0;
     }
@@ -119,44 +133,50 @@ public final class SiteMemory {
     /** Returns whether the apply thread waits for heap that only the end of open transactions can free. */
     public boolean isOvercommitted() {
         long neededBytes = awaitedBytes;
-        long reservedBytes = site.memory.getReservedBytes();
+        long reservedBytes = transactions.getReservedBytes();
         return neededBytes > 0
                 && !isNegligible(reservedBytes)
                 && !isNegligible(neededBytes + reservedBytes - getLimitBytes());
     }
 
-    /** Records that owner, a transaction or a {@link dev.ordo.transaction.statement.StreamingResult} of client, has reserved byteCount. */
-    public void recordReservation(Object owner, ClientContext client, long byteCount) {
-        if (byteCount >= MIN_LIMITED_BYTES) {
-            reservationsByOwner.put(owner, new Reservation(client, byteCount));
-        } else {
-            reservationsByOwner.remove(owner);
-        }
+    void putEvictable(Object account, Evictable evictable) {
+        evictablesByAccount.put(account, evictable);
+    }
+
+    void removeEvictable(Object account) {
+        evictablesByAccount.remove(account);
+    }
+
+    public SqlException createExhaustedError() {
+        return new SqlException(
+                        SqlState.OUT_OF_MEMORY,
+                        "out of memory: the open transactions of this site exceed limitBytes="
+                                + transactions.getLimitBytes() + ", or the heap that large commits leave")
+                .withHint(
+                        "Run fewer large transactions and queries at once, split them, or give the site a larger heap.");
     }
 
     /** Ends the session with the largest reservation, which can fail in no other way while it is idle. Returns whether there is one. */
     private boolean tryEvictLargest() {
-        // The reservations of sorts are generous, so a cursor ends only beyond this margin.
-        boolean evictsCursors = awaitedBytes + site.memory.getReservedBytes() > getLimitBytes() + heapBytes / 5;
-        var largest = reservationsByOwner.entrySet().stream()
-                .filter(entry -> evictsCursors || entry.getKey() instanceof RecordingTransaction)
+        boolean evictsCursors = awaitedBytes + transactions.getReservedBytes() > getLimitBytes() + heapBytes / 5;
+        var largest = evictablesByAccount.entrySet().stream()
+                .filter(entry -> evictsCursors || entry.getValue().eviction() == Eviction.AT_LIMIT)
                 .max(Comparator.comparingLong(entry -> entry.getValue().byteCount()));
         largest.ifPresent(entry -> {
-            reservationsByOwner.remove(entry.getKey());
-            terminateSession(entry.getValue().client(), entry.getValue().byteCount());
+            evictablesByAccount.remove(entry.getKey());
+            entry.getValue()
+                    .owner()
+                    .terminateSession(createEvictionError(entry.getValue().byteCount()));
         });
         return largest.isPresent();
     }
 
-    private void terminateSession(ClientContext client, long reservedBytes) {
-        SessionActivity session = site.sessions.findSession(client.getProcessId());
-        if (session != null) {
-            session.control.terminate(new SqlException(
-                            SqlState.OUT_OF_MEMORY,
-                            "terminating connection: a large commit needs the heap of this transaction, reservedBytes="
-                                    + reservedBytes)
-                    .withHint("Retry the transaction. Run fewer large ones at once, or raise memory.budget."));
-        }
+    private static SqlException createEvictionError(long reservedBytes) {
+        return new SqlException(
+                        SqlState.OUT_OF_MEMORY,
+                        "terminating connection: a large commit needs the heap of this transaction, reservedBytes="
+                                + reservedBytes)
+                .withHint("Retry the transaction. Run fewer large ones at once, or raise memory.budget.");
     }
 
     /** The rest is for the sessions, the caches, the broadcast and the garbage collector. */

@@ -10,7 +10,6 @@ import dev.ordo.session.portal.SessionObjects;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SessionStatement;
-import dev.ordo.sql.ast.WithClause;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
@@ -39,14 +38,10 @@ public final class BoundQueries {
         if (portal.statement.command() == null
                 && sql != null
                 && sql.getStatement() instanceof Query query
-                && !hasModification(query.with())) {
+                && !LockingCursors.hasModification(query.with())) {
             removeClosedPortals();
             portals.add(portal);
         }
-    }
-
-    public static boolean hasModification(@Nullable WithClause with) {
-        return with != null && with.expressions().stream().anyMatch(table -> !(table.statement() instanceof Query));
     }
 
     private void removeClosedPortals() {

@@ -143,7 +143,7 @@ public final class ChangeSender {
         this.slots = slots;
         this.lease = lease;
         this.command = command;
-        this.memory = context.engine.createMemoryReservation();
+        this.memory = context.engine.openMemoryAccount();
         synchronized (SEEK_LOCK) {
             seekStartPosition();
         }

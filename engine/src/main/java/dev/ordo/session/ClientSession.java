@@ -25,6 +25,7 @@ import dev.ordo.sql.type.TextFormat;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.activity.SessionActivity;
+import dev.ordo.transaction.retry.StatementSuspension;
 import dev.ordo.transaction.statement.ParameterLabels;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -98,12 +99,6 @@ public final class ClientSession implements AutoCloseable {
         this.runner = new PortalRunner(context, block, commands, statementCount);
         context.isReplication = isReplication;
         this.replication = isReplication ? new ReplicationCommands(context, block) : null;
-    }
-
-    /** Returns whether {@code error} says that a schema change has altered a prepared statement's columns. */
-    public static boolean isResultTypeChange(SqlException error) {
-        return error.state() == SqlState.FEATURE_NOT_SUPPORTED
-                && error.getMessage().equals(PreparedSql.RESULT_TYPE_CHANGE_MESSAGE);
     }
 
     /** Handles Query. */
@@ -490,6 +485,8 @@ public final class ClientSession implements AutoCloseable {
             suspension = operation.run(mode);
         } catch (WouldBlockException e) {
             suspension = Suspension.WORKER;
+        } catch (StatementSuspension e) {
+            suspension = new Suspension.Completion(e.future);
         } catch (SqlException e) {
             CompletableFuture<?> visibility = operation instanceof DelayedError ? null : block.confirmDuplicate(e);
             if (visibility != null) {
@@ -526,10 +523,7 @@ public final class ClientSession implements AutoCloseable {
     private @Nullable Suspension endRequest(BlockingMode mode) {
         Suspension pending = block.getState() == TransactionBlock.State.IMPLICIT ? block.commit(mode) : null;
         if (pending == null) {
-            pending = block.awaitLockRelease();
-        }
-        if (pending == null) {
-            pending = block.awaitSequenceSkips();
+            pending = block.awaitCleanup();
         }
         if (pending == null) {
             writeReadyForQuery();

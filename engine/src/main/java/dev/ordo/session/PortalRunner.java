@@ -189,7 +189,7 @@ final class PortalRunner {
         Transaction transaction = block.beginStatement();
         boolean endsTransaction = portal.isLastOfRequest && block.getState() == TransactionBlock.State.IMPLICIT;
         if (endsTransaction || !LockingCursors.mayExceedRowCount(sql, maxRowCount)) {
-            portal.setResult(transaction.execute(sql, portal.parameters, portal.allowsNewColumns, mode));
+            portal.setResult(transaction.executeOrSuspend(sql, portal.parameters, portal.allowsNewColumns, mode));
             return;
         }
         if (mode == BlockingMode.NON_BLOCKING) {

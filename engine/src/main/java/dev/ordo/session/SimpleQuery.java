@@ -1,9 +1,8 @@
 package dev.ordo.session;
 
-import dev.ordo.session.block.RepeatableOperation;
 import dev.ordo.session.block.TransactionBlock;
 import dev.ordo.session.command.OnlineSchemaChange;
-import dev.ordo.session.command.SchemaChangeRetry;
+import dev.ordo.session.command.RepeatableDdl;
 import dev.ordo.session.command.ScriptStatement;
 import dev.ordo.session.command.StatementPreparer;
 import dev.ordo.session.context.SessionContext;
@@ -34,7 +33,7 @@ final class SimpleQuery {
     private boolean isDdlScript;
 
     /** Null unless the first statement is such DDL. */
-    private @Nullable SchemaChangeRetry retry;
+    private @Nullable RepeatableDdl ddlScript;
 
     SimpleQuery(
             String text,
@@ -72,7 +71,10 @@ final class SimpleQuery {
             statementIndex++;
             portal = null;
             if (isDdlScript && statementIndex == statements.size()) {
-                allowRetry(statements, Objects.requireNonNull(retry));
+                Objects.requireNonNull(ddlScript)
+                        .recordAttempt(
+                                statements.stream().map(ScriptStatement::text).toList(), block.getTransaction());
+                block.setRepeatableWork(ddlScript, 0);
             }
             if (writer.isFull()) {
                 block.releaseOutput();
@@ -80,37 +82,6 @@ final class SimpleQuery {
             }
         }
         return null;
-    }
-
-    /** Lets the commit run script again if it loses to another schema change. */
-    private void allowRetry(List<ScriptStatement> script, SchemaChangeRetry retry) {
-        retry.recordAttempt(block.getTransaction());
-        block.setRepeatableOperation(new RepeatableOperation(
-                attempt -> {
-                    context.resumeStatement();
-                    try {
-                        for (ScriptStatement statement : script) {
-                            context.checkInterrupted();
-                            attempt.execute(
-                                    attempt.prepare(statement.text(), List.of(), BlockingMode.BLOCKING),
-                                    Portal.NO_PARAMETERS,
-                                    BlockingMode.BLOCKING);
-                        }
-                    } finally {
-                        context.endStatement();
-                    }
-                    retry.recordAttempt(attempt);
-                },
-                _ -> retry.canRetry(),
-                () -> {
-                    retry.ticket.recordConflict();
-                    context.resumeStatement();
-                    try {
-                        return block.awaitSchemaChangeTurn(retry.ticket);
-                    } finally {
-                        context.endStatement();
-                    }
-                }));
     }
 
     private @Nullable Suspension runStatement(ScriptStatement parsed, boolean isLast, BlockingMode mode) {
@@ -128,8 +99,8 @@ final class SimpleQuery {
                     && sql != null
                     && OnlineSchemaChange.createDriver(sql) != null;
             if (isDdlScript && statementIndex == 0) {
-                retry = new SchemaChangeRetry(context.engine);
-                portal.schemaChangeTicket = retry.ticket;
+                ddlScript = new RepeatableDdl(context, true);
+                portal.schemaChangeTicket = ddlScript.findTicket();
             }
             portal.isLastOfRequest = isLast;
             portal.allowsNewColumns = statement.command() == null;

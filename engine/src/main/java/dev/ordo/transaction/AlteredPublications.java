@@ -1,6 +1,5 @@
 package dev.ordo.transaction;
 
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.Publication;
@@ -25,7 +24,6 @@ final class AlteredPublications {
     /** A consumer of oldPublication continues with publication, which has its oid or its name. */
     private record Alteration(Publication oldPublication, Publication publication) {}
 
-    private final SiteServices site;
     private final RecordingTransaction transaction;
     private final Catalog newCatalog;
     private final List<Alteration> alterations = new ArrayList<>();
@@ -37,8 +35,7 @@ final class AlteredPublications {
     /** The catalog of the last examined write. */
     private Catalog currentCatalog;
 
-    AlteredPublications(SiteServices site, RecordingTransaction transaction, Catalog oldCatalog, Catalog newCatalog) {
-        this.site = site;
+    AlteredPublications(RecordingTransaction transaction, Catalog oldCatalog, Catalog newCatalog) {
         this.transaction = transaction;
         this.newCatalog = newCatalog;
         this.currentCatalog = oldCatalog;
@@ -58,7 +55,7 @@ final class AlteredPublications {
             return;
         }
         indexTables();
-        CatalogHistory history = new CatalogHistory(site, transaction);
+        CatalogHistory history = new CatalogHistory(transaction);
         RewriteMarker rewrite = null;
         for (Write write : transaction.getWrites(0, transaction.getWriteCount())) {
             int storageId = TableWatches.getStorageId(write.key());

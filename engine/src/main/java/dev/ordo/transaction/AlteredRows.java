@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Table;
@@ -8,7 +9,6 @@ import dev.ordo.statemachine.Write;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.transaction.record.RecordingTransaction;
-import dev.ordo.transaction.statement.OriginContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,7 +29,7 @@ final class AlteredRows {
      */
     static @Nullable List<Write> orderWrites(
             RecordingTransaction transaction,
-            OriginContext context,
+            ExecutionContext context,
             Table oldTable,
             Table table,
             List<Publication> publications) {

@@ -1,20 +1,20 @@
 package dev.ordo.transaction;
 
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.snapshot.LocalDatabase;
 
 /** Reconstructs the intermediate catalogs of a transaction from its writes. */
 final class CatalogHistory {
-    private final SiteServices site;
+    private final LocalDatabase database;
     private final BufferedTransaction state;
 
-    CatalogHistory(SiteServices site, RecordingTransaction transaction) {
-        this.site = site;
+    CatalogHistory(RecordingTransaction transaction) {
+        this.database = transaction.database;
         this.state = new BufferedTransaction(transaction.getSnapshot(), BlockingMode.BLOCKING);
     }
 
@@ -33,6 +33,6 @@ final class CatalogHistory {
 
     /** Returns the catalog after the applied writes. The last one must not be that of an object, which precedes its version. */
     Catalog loadCatalog() {
-        return site.catalogStore.load(state);
+        return database.loadCatalog(state);
     }
 }

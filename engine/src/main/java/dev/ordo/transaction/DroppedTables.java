@@ -1,6 +1,5 @@
 package dev.ordo.transaction;
 
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
@@ -60,7 +59,6 @@ final class DroppedTables {
         }
     }
 
-    private final SiteServices site;
     private final RecordingTransaction transaction;
     private final Catalog oldCatalog;
     private final Catalog newCatalog;
@@ -78,13 +76,7 @@ final class DroppedTables {
     /** By table oid, whether the previous definition decodes the rows that are written under currentCatalog. */
     private final Map<Integer, Boolean> formatMatchesByOid = new HashMap<>();
 
-    DroppedTables(
-            SiteServices site,
-            RecordingTransaction transaction,
-            Catalog oldCatalog,
-            Catalog newCatalog,
-            int clusterVersion) {
-        this.site = site;
+    DroppedTables(RecordingTransaction transaction, Catalog oldCatalog, Catalog newCatalog, int clusterVersion) {
         this.transaction = transaction;
         this.oldCatalog = oldCatalog;
         this.newCatalog = newCatalog;
@@ -131,7 +123,8 @@ final class DroppedTables {
                 .forEach(table -> writes.add(new Write(
                         Marker.EMPTIED.createKey(table.previous.table().oid()), null, null)));
         return writes.isEmpty()
-                        || (site.stateMachine.getCapturedTables() == null && HeapLimit.requireNoSlot(transaction))
+                        || (transaction.database.stateMachine.getCapturedTables() == null
+                                && HeapLimit.requireNoSlot(transaction))
                 ? List.of()
                 : writes;
     }
@@ -147,7 +140,7 @@ final class DroppedTables {
     }
 
     private void examineWrites() {
-        CatalogHistory history = new CatalogHistory(site, transaction);
+        CatalogHistory history = new CatalogHistory(transaction);
         RewriteMarker rewrite = null;
         for (Write write : transaction.getWrites(0, transaction.getWriteCount())) {
             history.applyWrite(write);

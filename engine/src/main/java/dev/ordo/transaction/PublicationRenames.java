@@ -1,6 +1,5 @@
 package dev.ordo.transaction;
 
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.error.SqlException;
@@ -14,12 +13,12 @@ public final class PublicationRenames {
     private PublicationRenames() {}
 
     /** Throws 55000 if transaction renames a publication beside a slot, before the cluster has {@link PublicationHistory}. */
-    public static void checkRecordable(SiteServices site, RecordingTransaction transaction) {
+    public static void checkRecordable(RecordingTransaction transaction) {
         if (!transaction.hasStructuralWrites()
-                || site.stateMachine.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+                || transaction.database.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
             return;
         }
-        Catalog newCatalog = site.catalogStore.load(transaction);
+        Catalog newCatalog = transaction.database.loadCatalog(transaction);
         for (Publication old : transaction.loadCommittedCatalog().getObjects(Publication.class)) {
             if (newCatalog.findObject(old.oid()) instanceof Publication current
                     && !current.name().equals(old.name())

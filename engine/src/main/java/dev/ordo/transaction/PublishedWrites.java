@@ -1,8 +1,9 @@
 package dev.ordo.transaction;
 
 import com.google.common.collect.Streams;
-import dev.ordo.engine.SiteServices;
 import dev.ordo.memory.MemoryAccount;
+import dev.ordo.memory.SiteMemory;
+import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Publication;
@@ -21,9 +22,9 @@ import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.transaction.client.SystemClient;
 import dev.ordo.transaction.commit.HeapLimit;
 import dev.ordo.transaction.record.RecordingTransaction;
-import dev.ordo.transaction.statement.OriginContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -38,9 +39,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Prepares the writes of a transaction with DDL, TRUNCATE or setval for the change stream. */
 public final class PublishedWrites {
-    private final SiteServices site;
+    private final SiteMemory siteMemory;
     private final RecordingTransaction transaction;
-    private final OriginContext context;
+    private final ExecutionContext context;
     private final int clusterVersion;
     private final Catalog oldCatalog;
     private final Catalog newCatalog;
@@ -50,38 +51,34 @@ public final class PublishedWrites {
 
     private final List<Table> truncatedTables = new ArrayList<>();
 
-    public PublishedWrites(Connection connection, RecordingTransaction transaction) {
-        this.site = connection.site;
-        this.context = new OriginContext(connection);
+    public PublishedWrites(ExecutionContext context, SiteMemory siteMemory, RecordingTransaction transaction) {
+        this.siteMemory = siteMemory;
+        this.context = context;
         this.transaction = transaction;
-        this.clusterVersion = site.stateMachine.getClusterVersion();
+        this.clusterVersion = transaction.database.getClusterVersion();
         this.oldCatalog = transaction.loadCommittedCatalog();
-        this.newCatalog = site.catalogStore.load(transaction);
+        this.newCatalog = transaction.database.loadCatalog(transaction);
     }
 
     /** Returns whether {@link #prepareWrites} may read far more rows than transaction has. */
-    static boolean mayReadTables(SiteServices site, RecordingTransaction transaction) {
-        return transaction.hasStructuralWrites() && site.stateMachine.getCapturedTables() != null;
+    public static boolean mayReadTables(RecordingTransaction transaction) {
+        return transaction.hasStructuralWrites() && transaction.database.stateMachine.getCapturedTables() != null;
     }
 
     /** Marks the rewritten tables, and names the unaltered ones as those whose writes keep their order. Throws 0A000 if a consumer could not follow. */
     public void prepareWrites() {
-        try {
-            transaction.setReadMode(BlockingMode.BLOCKING);
-            new AlteredPublications(site, transaction, oldCatalog, newCatalog).checkWrites();
-            transaction.droppedTableWrites =
-                    new DroppedTables(site, transaction, oldCatalog, newCatalog, clusterVersion).listWrites();
-            markTables();
-        } finally {
-            site.memory.release(context.takeReservedByteCount());
-        }
+        transaction.setReadMode(BlockingMode.BLOCKING);
+        new AlteredPublications(transaction, oldCatalog, newCatalog).checkWrites();
+        transaction.droppedTableWrites =
+                new DroppedTables(transaction, oldCatalog, newCatalog, clusterVersion).listWrites();
+        markTables();
     }
 
     private void markTables() {
         transaction.orderedStorageIds = new HashSet<>();
         transaction.orderedWrites = new ArrayList<>();
-        Set<Integer> previousDefinitionOids = new RedefinedTables(site, transaction, oldCatalog, newCatalog)
-                .selectPreviousDefinitions(clusterVersion);
+        Set<Integer> previousDefinitionOids =
+                new RedefinedTables(transaction, oldCatalog, newCatalog).selectPreviousDefinitions(clusterVersion);
         for (PublishedTable published : PublishedTable.listAll(newCatalog)) {
             Table table = published.table();
             if (oldCatalog.findObject(table.oid()) instanceof Table oldTable) {
@@ -115,7 +112,7 @@ public final class PublishedWrites {
             }
         }
         if (clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION) {
-            ReferencingTables referencing = new ReferencingTables(site, transaction, oldCatalog, newCatalog);
+            ReferencingTables referencing = new ReferencingTables(transaction, oldCatalog, newCatalog);
             rekeyedTables.forEach(table -> referencing.addTables(table, true));
             truncatedTables.forEach(table -> referencing.addTables(table, false));
             referencing.resentTables.forEach(this::resendRows);
@@ -225,7 +222,7 @@ public final class PublishedWrites {
         if (newCatalog.getReferencingKeys(table.oid()).isEmpty() && UpdateOrder.canResendRows(publications)) {
             return null;
         }
-        MemoryAccount memory = new MemoryAccount(site.memory);
+        MemoryAccount memory = new MemoryAccount(siteMemory, SystemClient.INSTANCE, SiteMemory.Eviction.NEVER);
         try {
             return difference.orderWrites(changedKeys, memory);
         } finally {

@@ -1,6 +1,5 @@
 package dev.ordo.transaction;
 
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.EnumDefinition;
@@ -38,13 +37,11 @@ import org.jspecify.annotations.Nullable;
  * a subscriber resolves the name to the wrong object either before or after its own DDL.
  */
 final class RedefinedTables {
-    private final SiteServices site;
     private final RecordingTransaction transaction;
     private final Catalog oldCatalog;
     private final Catalog newCatalog;
 
-    RedefinedTables(SiteServices site, RecordingTransaction transaction, Catalog oldCatalog, Catalog newCatalog) {
-        this.site = site;
+    RedefinedTables(RecordingTransaction transaction, Catalog oldCatalog, Catalog newCatalog) {
         this.transaction = transaction;
         this.oldCatalog = oldCatalog;
         this.newCatalog = newCatalog;
@@ -178,7 +175,7 @@ final class RedefinedTables {
             redefinitionsByStorageId.put(redefinition.oldTable.storageId(), redefinition);
             redefinitionsByStorageId.put(redefinition.table.storageId(), redefinition);
         }
-        CatalogHistory history = new CatalogHistory(site, transaction);
+        CatalogHistory history = new CatalogHistory(transaction);
         RewriteMarker rewrite = null;
         for (Write write : transaction.getWrites(0, transaction.getWriteCount())) {
             history.applyWrite(write);

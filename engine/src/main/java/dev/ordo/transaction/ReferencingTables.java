@@ -1,6 +1,5 @@
 package dev.ordo.transaction;
 
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Publication;
@@ -27,7 +26,6 @@ import java.util.function.BiConsumer;
 
 /** Lets the change stream truncate the published tables that refer to a truncated one, as a subscriber demands. */
 final class ReferencingTables {
-    private final SiteServices site;
     private final RecordingTransaction transaction;
     private final Catalog oldCatalog;
     private final Catalog newCatalog;
@@ -36,8 +34,7 @@ final class ReferencingTables {
     /** The tables whose rows the caller must send again. */
     final List<Table> resentTables = new ArrayList<>();
 
-    ReferencingTables(SiteServices site, RecordingTransaction transaction, Catalog oldCatalog, Catalog newCatalog) {
-        this.site = site;
+    ReferencingTables(RecordingTransaction transaction, Catalog oldCatalog, Catalog newCatalog) {
         this.transaction = transaction;
         this.oldCatalog = oldCatalog;
         this.newCatalog = newCatalog;
@@ -70,7 +67,9 @@ final class ReferencingTables {
             transaction.delete(Marker.EMPTIED.createKey(table.oid()));
             return true;
         }
-        if (mayResend && (site.stateMachine.getCapturedTables() != null || !HeapLimit.requireNoSlot(transaction))) {
+        if (mayResend
+                && (transaction.database.stateMachine.getCapturedTables() != null
+                        || !HeapLimit.requireNoSlot(transaction))) {
             resentTables.add(table);
             return true;
         }

@@ -2,14 +2,12 @@ package dev.ordo.transaction;
 
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Lsns;
-import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.HeapSizeTable;
@@ -31,10 +29,10 @@ public final class ReplicationSlots {
     private static final Pattern SLOT_NAME = Pattern.compile("[a-z0-9_]{1,63}");
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private final SiteServices site;
+    private final SlotServices site;
     private final ClientContext client;
 
-    public ReplicationSlots(SiteServices site, ClientContext client) {
+    public ReplicationSlots(SlotServices site, ClientContext client) {
         this.site = site;
         this.client = client;
     }
@@ -53,9 +51,9 @@ public final class ReplicationSlots {
 
     /** Returns the site's latest state, which the caller closes. */
     public SharedSnapshot acquireSnapshot() {
-        Snapshot snapshot = site.store.acquireSnapshot();
+        Snapshot snapshot = site.database().store.acquireSnapshot();
         try {
-            site.confirmation.requireConfirmed(snapshot.getSeqno(), BlockingMode.BLOCKING);
+            site.confirmation().requireConfirmed(snapshot.getSeqno(), BlockingMode.BLOCKING);
         } catch (SqlException e) {
             snapshot.close();
             throw e;
@@ -64,19 +62,20 @@ public final class ReplicationSlots {
     }
 
     public Catalog loadCatalog(Snapshot snapshot) {
-        return site.catalogStore.load(new BufferedTransaction(snapshot, BlockingMode.BLOCKING));
+        return site.database().loadCatalog(snapshot, BlockingMode.BLOCKING);
     }
 
     /** Drops the slots of {@link StateMachine#getUnsafeSlotNames}. It runs on the scheduler. */
-    public static void dropUnsafeSlots(SiteServices site) {
-        if (site.stateMachine.getUnsafeSlotNames().isEmpty() || !site.lease.isCurrent()) {
+    public static void dropUnsafeSlots(SlotServices site) {
+        if (site.database().stateMachine.getUnsafeSlotNames().isEmpty()
+                || !site.lease().isCurrent()) {
             return;
         }
-        try (Snapshot snapshot = site.store.acquireSnapshot()) {
+        try (Snapshot snapshot = site.database().store.acquireSnapshot()) {
             for (SlotTable.Slot slot : SlotTable.read(snapshot).getSlots()) {
-                if (site.stateMachine.getUnsafeSlotNames().contains(slot.name())) {
-                    site.submitter.send(
-                            new Message.ChangeSlot(SlotTable.Action.DROP, slot.name(), slot.ownerToken(), 0));
+                if (site.database().stateMachine.getUnsafeSlotNames().contains(slot.name())) {
+                    site.submitter()
+                            .send(new Message.ChangeSlot(SlotTable.Action.DROP, slot.name(), slot.ownerToken(), 0));
                 }
             }
         }
@@ -84,13 +83,13 @@ public final class ReplicationSlots {
 
     /** Returns the position after the last transaction that this site has applied. */
     public long readEndPosition() {
-        try (Snapshot snapshot = site.store.acquireSnapshot()) {
+        try (Snapshot snapshot = site.database().store.acquireSnapshot()) {
             return StreamLog.readEndPosition(snapshot);
         }
     }
 
     public CompletableFuture<Void> createTimer(long delayNanos) {
-        return Futures.createTimed(site.scheduler, site.scheduler.getNanoTime() + delayNanos);
+        return Futures.createTimed(site.scheduler(), site.scheduler().getNanoTime() + delayNanos);
     }
 
     /** Creates a slot at the end of the stream. The caller releases the lease. */
@@ -105,9 +104,9 @@ public final class ReplicationSlots {
             throw SqlException.unsupported("the output plugin " + pluginName).withHint("Use " + PLUGIN_NAME + ".");
         }
         applyMessage(new Message.Barrier());
-        long token = site.nextRandomLong();
-        try (Snapshot snapshot = site.store.acquireSnapshot()) {
-            if (site.stateMachine.getCapturedTables() == null) {
+        long token = site.random().nextLong();
+        try (Snapshot snapshot = site.database().store.acquireSnapshot()) {
+            if (site.database().stateMachine.getCapturedTables() == null) {
                 new CapturedTables(loadCatalog(snapshot))
                         .checkDefinitionSize(snapshot, HeapSizeTable.findSmallestHeap(snapshot));
             }
@@ -121,18 +120,18 @@ public final class ReplicationSlots {
     /** Takes a free slot for a stream from startPosition. The caller releases the lease. */
     public SlotLease acquireSlot(String name, long startPosition) {
         ReusedPositions.checkPosition(awaitFreeSlot(name, false), startPosition);
-        if (site.stateMachine.getUnsafeSlotNames().contains(name)) {
+        if (site.database().stateMachine.getUnsafeSlotNames().contains(name)) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "replication slot \"%s\" is being dropped after the recovery from a lost majority".formatted(name));
         }
-        return startLease(new SlotLease(site, name, false, site.nextRandomLong()), SlotTable.Action.ACQUIRE);
+        return startLease(new SlotLease(site, name, false, site.random().nextLong()), SlotTable.Action.ACQUIRE);
     }
 
     /** As {@link #acquireSlot}, for the lease of this session's temporary slot. */
     public SlotLease acquireTemporarySlot(SlotLease lease, long startPosition) {
         if (!lease.hasStreamed) {
-            try (Snapshot snapshot = site.store.acquireSnapshot()) {
+            try (Snapshot snapshot = site.database().store.acquireSnapshot()) {
                 ReusedPositions.checkPosition(lease.readSlot(snapshot), startPosition);
             }
             lease.hasStreamed = true;
@@ -148,7 +147,8 @@ public final class ReplicationSlots {
 
     public void dropSlot(String name, boolean waitsForConsumer) {
         awaitFreeSlot(name, waitsForConsumer);
-        applyMessage(new Message.ChangeSlot(SlotTable.Action.DROP, name, site.nextRandomLong(), 0));
+        applyMessage(new Message.ChangeSlot(
+                SlotTable.Action.DROP, name, site.random().nextLong(), 0));
     }
 
     /** Confirms position for a free slot, and returns the slot's new position. */
@@ -162,13 +162,13 @@ public final class ReplicationSlots {
                     "cannot advance replication slot to %s, minimum is %s"
                             .formatted(Lsns.format(position), Lsns.format(confirmedPosition)));
         }
-        long token = site.nextRandomLong();
+        long token = site.random().nextLong();
         applyMessage(new Message.ChangeSlot(
                 SlotTable.Action.ADVANCE,
                 name,
                 ReusedPositions.isMarked(slot) ? ReusedPositions.markToken(token) : token,
                 position));
-        try (Snapshot snapshot = site.store.acquireSnapshot()) {
+        try (Snapshot snapshot = site.database().store.acquireSnapshot()) {
             return SlotTable.read(snapshot).getSlot(name).confirmedPosition();
         }
     }
@@ -182,20 +182,20 @@ public final class ReplicationSlots {
     /** Waits out the lease of a consumer whose site has failed. Without waitsForConsumer, a renewal ends the wait. */
     private SlotTable.Slot awaitFreeSlot(String name, boolean waitsForConsumer) {
         applyMessage(new Message.Barrier());
-        long changeSeqno = site.stateMachine.getSlotChangeSeqno(name);
-        long startNanos = site.scheduler.getNanoTime();
+        long changeSeqno = site.database().stateMachine.getSlotChangeSeqno(name);
+        long startNanos = site.scheduler().getNanoTime();
         long changeNanos = startNanos;
         while (true) {
-            try (Snapshot snapshot = site.store.acquireSnapshot()) {
+            try (Snapshot snapshot = site.database().store.acquireSnapshot()) {
                 SlotTable.Slot slot = SlotTable.read(snapshot).getSlot(name);
                 // The ordered time stands still while the median of the sites' last clocks does, so it cannot time a
                 // lease alone.
-                if (site.stateMachine.getSlotChangeSeqno(name) != changeSeqno) {
-                    changeSeqno = site.stateMachine.getSlotChangeSeqno(name);
-                    changeNanos = site.scheduler.getNanoTime();
+                if (site.database().stateMachine.getSlotChangeSeqno(name) != changeSeqno) {
+                    changeSeqno = site.database().stateMachine.getSlotChangeSeqno(name);
+                    changeNanos = site.scheduler().getNanoTime();
                 } else if (!slot.isTemporary()
-                        && site.lease.isCurrent()
-                        && site.scheduler.getNanoTime() - changeNanos
+                        && site.lease().isCurrent()
+                        && site.scheduler().getNanoTime() - changeNanos
                                 > TimeUnit.MILLISECONDS.toNanos(SlotTable.LEASE_MILLIS)) {
                     applyMessage(new Message.ChangeSlot(SlotTable.Action.RELEASE, name, slot.ownerToken(), 0));
                     return slot;
@@ -205,7 +205,7 @@ public final class ReplicationSlots {
                 if (!slot.isActive(ClusterRecord.read(snapshot, BlockingMode.BLOCKING)
                                 .getOrderedTimeMillis())
                         || (!waitsForConsumer && (isRenewed || slot.isTemporary()))
-                        || !site.lease.isCurrent()) {
+                        || !site.lease().isCurrent()) {
                     return slot;
                 }
             }
@@ -215,12 +215,12 @@ public final class ReplicationSlots {
     }
 
     void applyMessage(Message message) {
-        checkPrivilege(site.readLatest(BlockingMode.BLOCKING, site.catalogStore::load));
-        if (site.stateMachine.getClusterVersion() < Publication.MIN_CLUSTER_VERSION) {
+        checkPrivilege(site.database().loadLatestCatalog(BlockingMode.BLOCKING));
+        if (site.database().getClusterVersion() < Publication.MIN_CLUSTER_VERSION) {
             throw SqlException.unsupported(
                     "a replication slot below cluster version " + Publication.MIN_CLUSTER_VERSION);
         }
-        Submitter.Delivery delivery = site.submitter.submit(message).join();
+        Submitter.Delivery delivery = site.submitter().submit(message).join();
         if (isSafeToRepeat(message)) {
             Futures.getOutcome(delivery);
         } else {

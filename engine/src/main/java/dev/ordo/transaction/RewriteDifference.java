@@ -4,6 +4,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import dev.ordo.memory.MemoryAccount;
+import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Table;
@@ -20,7 +21,6 @@ import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.RecordingTransaction;
-import dev.ordo.transaction.statement.OriginContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -53,7 +53,7 @@ final class RewriteDifference {
 
     RewriteDifference(
             RecordingTransaction transaction,
-            OriginContext context,
+            ExecutionContext context,
             Table oldTable,
             Table table,
             List<Publication> publications) {

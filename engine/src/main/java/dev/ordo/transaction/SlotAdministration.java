@@ -1,6 +1,6 @@
 package dev.ordo.transaction;
 
-import dev.ordo.engine.SiteServices;
+import dev.ordo.engine.system.SiteCall;
 import dev.ordo.engine.system.SiteFunctions;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.SiteObjects;
@@ -15,6 +15,7 @@ import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StreamLog;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.record.StatementAttempt;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,11 @@ public final class SlotAdministration {
 
     private static final long MIN_RETENTION_BYTES = 1 << 20;
 
-    private SlotAdministration() {}
+    private final SlotServices site;
+
+    public SlotAdministration(SlotServices site) {
+        this.site = site;
+    }
 
     public static void addFunctions(SiteFunctions functions) {
         for (List<SqlType> types :
@@ -54,20 +59,20 @@ public final class SlotAdministration {
                     createResultType("lsn"),
                     SlotAdministration::createSlot);
         }
-        functions.add("pg_drop_replication_slot", List.of(Types.NAME), Types.VOID, (arguments, connection) -> {
-            openSlots(connection).dropSlot((String) arguments[0], false);
+        functions.add("pg_drop_replication_slot", List.of(Types.NAME), Types.VOID, (arguments, call) -> {
+            openSlots(call).dropSlot((String) arguments[0], false);
             return SiteFunctions.VOID;
         });
         functions.add(
                 "pg_replication_slot_advance",
                 List.of(Types.NAME, Types.PG_LSN),
                 createResultType("end_lsn"),
-                (arguments, connection) -> List.of(
-                        arguments[0], openSlots(connection).advanceSlot((String) arguments[0], (Long) arguments[1])));
+                (arguments, call) ->
+                        List.of(arguments[0], openSlots(call).advanceSlot((String) arguments[0], (Long) arguments[1])));
         for (String name : List.of("pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_last_wal_receive_lsn")) {
-            functions.register(
+            functions.add(
                     new SiteObjects.Function(name, List.of(), Types.PG_LSN, false),
-                    (_, context) -> context.readStreamPosition());
+                    (_, call) -> readStreamPosition(call));
         }
         functions.add(
                 new SiteObjects.Function("ordo_set_stream_retention", List.of(Types.INT8), Types.VOID, true),
@@ -79,36 +84,36 @@ public final class SlotAdministration {
                 List.of(new SqlType.Field("slot_name", Types.NAME), new SqlType.Field(positionName, Types.PG_LSN)));
     }
 
-    private static ReplicationSlots openSlots(Connection connection) {
-        return new ReplicationSlots(connection.site, connection.client);
+    private static ReplicationSlots openSlots(SiteCall call) {
+        return new ReplicationSlots(call.handlers().slots().site, call.getClient());
     }
 
-    private static Object createSlot(Object[] arguments, Connection connection) {
+    private static Object createSlot(Object[] arguments, SiteCall call) {
         if (arguments.length > 2 && (Boolean) arguments[2]) {
             throw SqlException.unsupported("a temporary slot outside a replication connection");
         }
-        SlotLease lease = openSlots(connection).createSlot((String) arguments[0], (String) arguments[1], false);
-        try (Snapshot snapshot = connection.site.store.acquireSnapshot()) {
+        SlotLease lease = openSlots(call).createSlot((String) arguments[0], (String) arguments[1], false);
+        try (Snapshot snapshot = call.handlers().slots().site.database().store.acquireSnapshot()) {
             return List.of(arguments[0], lease.readSlot(snapshot).confirmedPosition());
         } finally {
             lease.releaseSlot().join();
         }
     }
 
-    private static Object setRetention(Object[] arguments, Connection connection) {
+    private static Object setRetention(Object[] arguments, SiteCall call) {
         long byteCount = (Long) arguments[0];
         if (byteCount < MIN_RETENTION_BYTES) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "bytes=%d is below minBytes=%d".formatted(byteCount, MIN_RETENTION_BYTES));
         }
-        openSlots(connection).applyMessage(new Message.SetStreamRetention(byteCount));
+        openSlots(call).applyMessage(new Message.SetStreamRetention(byteCount));
         return SiteFunctions.VOID;
     }
 
-    public static List<@Nullable Object[]> readRows(SiteServices site) {
+    public List<@Nullable Object[]> readRows() {
         List<@Nullable Object[]> rows = new ArrayList<>();
-        try (Snapshot snapshot = site.store.acquireSnapshot()) {
+        try (Snapshot snapshot = site.database().store.acquireSnapshot()) {
             SlotTable table = SlotTable.read(snapshot);
             long endPosition = StreamLog.readEndPosition(snapshot);
             long nowMillis = ClusterRecord.read(snapshot, BlockingMode.BLOCKING).getOrderedTimeMillis();
@@ -132,5 +137,18 @@ public final class SlotAdministration {
             }
         }
         return rows;
+    }
+
+    /** Returns the latest position before which the transaction sees every commit, so that a consumer can stream the rest. */
+    private static long readStreamPosition(SiteCall call) {
+        StatementAttempt attempt = call.context().getAttempt();
+        if (attempt.findRecording() != null) {
+            attempt.getRecording().tryMoveSnapshot(BlockingMode.BLOCKING);
+        }
+        Snapshot snapshot = attempt.findSnapshot();
+        // The slots' positions, with which a monitor compares this one, are those of the latest state.
+        return snapshot != null && !attempt.hasReadSlots
+                ? StreamLog.readEndPosition(snapshot)
+                : openSlots(call).readEndPosition();
     }
 }

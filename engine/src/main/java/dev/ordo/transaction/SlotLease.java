@@ -1,6 +1,5 @@
 package dev.ordo.transaction;
 
-import dev.ordo.engine.SiteServices;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.storage.StoreReader;
@@ -15,7 +14,7 @@ public final class SlotLease {
     /** Groups confirmations in quick succession. Any other is sent at once, because a failure of the site loses an unsent one. */
     private static final long MIN_CONFIRMATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private final SiteServices site;
+    private final SlotServices site;
     private final String slotName;
     private final boolean isTemporary;
     private final long ownerToken;
@@ -28,7 +27,7 @@ public final class SlotLease {
     private boolean isConfirmationScheduled;
     private @Nullable CompletableFuture<?> release;
 
-    SlotLease(SiteServices site, String slotName, boolean isTemporary, long ownerToken) {
+    SlotLease(SlotServices site, String slotName, boolean isTemporary, long ownerToken) {
         this.site = site;
         this.slotName = slotName;
         this.isTemporary = isTemporary;
@@ -60,7 +59,7 @@ public final class SlotLease {
     /** Frees the slot, or drops a temporary one. The future never fails: a lease also ends by itself. */
     public synchronized CompletableFuture<?> releaseSlot() {
         if (release == null) {
-            release = site.submitter.submit(createMessage(SlotTable.Action.RELEASE));
+            release = site.submitter().submit(createMessage(SlotTable.Action.RELEASE));
         }
         return release;
     }
@@ -70,7 +69,7 @@ public final class SlotLease {
     }
 
     void scheduleRenewal() {
-        site.scheduler.schedule(this::renewLease, TimeUnit.MILLISECONDS.toNanos(RENEWAL_INTERVAL_MILLIS));
+        site.scheduler().schedule(this::renewLease, TimeUnit.MILLISECONDS.toNanos(RENEWAL_INTERVAL_MILLIS));
     }
 
     private synchronized void renewLease() {
@@ -82,15 +81,15 @@ public final class SlotLease {
     private synchronized void sendConfirmation() {
         isConfirmationScheduled = confirmedPosition > submittedPosition && trySendRenewal();
         if (isConfirmationScheduled) {
-            site.scheduler.schedule(this::sendConfirmation, MIN_CONFIRMATION_INTERVAL_NANOS);
+            site.scheduler().schedule(this::sendConfirmation, MIN_CONFIRMATION_INTERVAL_NANOS);
         }
     }
 
     private boolean trySendRenewal() {
-        if (release != null || site.lease.isRevoked()) {
+        if (release != null || site.lease().isRevoked()) {
             return false;
         }
-        site.submitter.send(createMessage(SlotTable.Action.RENEW));
+        site.submitter().send(createMessage(SlotTable.Action.RENEW));
         submittedPosition = confirmedPosition;
         return true;
     }

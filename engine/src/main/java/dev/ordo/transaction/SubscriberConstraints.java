@@ -2,6 +2,7 @@ package dev.ordo.transaction;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.SyntaxTrees;
@@ -21,7 +22,6 @@ import dev.ordo.sql.type.Values;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.RecordingTransaction;
-import dev.ordo.transaction.statement.OriginContext;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -56,10 +56,10 @@ final class SubscriberConstraints {
     private final Set<Integer> compatibleColumnIds = new HashSet<>();
 
     /** oldTable is table as the transaction found it. */
-    SubscriberConstraints(RecordingTransaction transaction, OriginContext context, Table oldTable, Table table) {
+    SubscriberConstraints(RecordingTransaction transaction, ExecutionContext context, Table oldTable, Table table) {
         this.oldTable = oldTable;
         this.table = table;
-        SqlEngine engine = context.getConnection().site.sqlEngine;
+        SqlEngine engine = transaction.database.sqlEngine;
         oldConstraints = new RowConstraints(
                 engine, oldTable, new BufferedTransaction(transaction.getSnapshot(), BlockingMode.BLOCKING), context);
         newConstraints = new RowConstraints(engine, table, transaction, context);

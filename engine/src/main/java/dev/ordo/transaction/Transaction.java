@@ -1,45 +1,37 @@
 package dev.ordo.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ordo.coordinator.commit.Futures;
-import dev.ordo.engine.SiteServices;
-import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
-import dev.ordo.sql.PlannedExecution;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.expression.RowVersions;
-import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
-import dev.ordo.statemachine.CommitGuards;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.RequestTable;
 import dev.ordo.storage.BlockingMode;
-import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.SnapshotExpiredException;
-import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.client.ReadConsistency;
 import dev.ordo.transaction.client.TransactionOptions;
-import dev.ordo.transaction.commit.DiskFullGuard;
-import dev.ordo.transaction.readset.RangeValidation;
+import dev.ordo.transaction.participant.CommitResult;
+import dev.ordo.transaction.participant.RollbackCause;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.record.RecordingTransaction;
-import dev.ordo.transaction.record.SnapshotAdvance;
-import dev.ordo.transaction.retry.StatementAbort;
-import dev.ordo.transaction.snapshot.ReadGate;
+import dev.ordo.transaction.sequence.SequenceParticipant;
+import dev.ordo.transaction.snapshot.LocalDatabase;
 import dev.ordo.transaction.snapshot.SharedSnapshot;
 import dev.ordo.transaction.snapshot.UnconfirmedSnapshot;
 import dev.ordo.transaction.statement.ContinuedStatement;
 import dev.ordo.transaction.statement.OriginContext;
+import dev.ordo.transaction.statement.Reexecution;
 import dev.ordo.transaction.statement.ReplayableCursor;
-import dev.ordo.transaction.statement.StatementExecutor;
+import dev.ordo.transaction.statement.SessionState;
+import dev.ordo.transaction.statement.TransactionSavepoint;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,77 +50,68 @@ public final class Transaction {
         T run(KeyValueTransaction transaction, ExecutionContext context);
     }
 
-    private static final long MAX_REPETITION_NANOS = TimeUnit.SECONDS.toNanos(10);
-    private static final long MAX_AGE_NANOS = TimeUnit.HOURS.toNanos(1);
+    /** The only statement of a transaction: an update without side effects, whose result is still held. */
+    record SoleStatement(StatementCall call, QueryResult result, boolean isSchemaChange) {}
 
-    private final Connection connection;
-    private final SiteServices site;
-    private final ReadGate gate;
-    private final DiskFullGuard growthGate = new DiskFullGuard();
-    private final OriginContext context;
-    private final StatementExecutor executor;
-    private TransactionOptions options;
+    final TransactionState state;
+    private final StatementLoop statements;
+    private @Nullable SoleStatement soleStatement;
+    private @Nullable CommitPreparation preparation;
+    private boolean isDetached;
 
-    /** Null before the first statement, and after the end. */
-    private @Nullable RecordingTransaction recording;
-
-    private long snapshotSeqno;
-    private long snapshotNanos;
-    private @Nullable SnapshotAdvance advance;
-    private boolean hasRequestedWatches;
-    private boolean hasSavepoints;
-    private boolean isExecutionFinished;
-
-    /** The error of {@link #finishExecution}, which becomes that of the commit. */
-    private @Nullable SqlException finishFailure;
-
-    /** Null unless the transaction is one statement that can run again. */
-    private @Nullable StatementRetry retry;
-
-    /** Whether the snapshot was taken without a lease. A later lease does not make it current. */
-    private boolean isSnapshotStale;
-
-    private boolean isEnded;
-
-    /** Whether DML has run, even on no row. Other statements count only by their writes. */
-    private boolean hasRunUpdate;
-
-    private boolean expectsUpdate;
-
-    /** Null, or what {@link #rollback} does for the sequences of a submitted commit. */
-    private @Nullable Runnable sequenceRollback;
-
-    /** Null, or the submitted execution that {@link #tryRepeatAfterAbort} may repeat. */
-    private @Nullable RecordingTransaction repeatableCommit;
-
-    private @Nullable Long firstAbortNanos;
-
-    Transaction(Connection connection, TransactionOptions options) {
-        this.connection = connection;
-        this.site = connection.site;
-        this.options = options;
-        this.gate = new ReadGate(connection);
-        this.context = new OriginContext(connection);
-        this.executor = new StatementExecutor(site, context);
+    Transaction(TransactionServices services, SessionState session, TransactionOptions options) {
+        this.state = new TransactionState(services, session, options);
+        this.statements = new StatementLoop(state);
     }
 
     public TransactionOptions getOptions() {
-        return options;
+        return state.options;
+    }
+
+    /** Replaces the options. After the first statement, only a change to read-only, or of an unused request id, is allowed. */
+    public void setOptions(TransactionOptions newOptions) {
+        if (state.recording != null && !newOptions.equals(state.options)) {
+            state.options.checkChange(newOptions, hasRunUpdate());
+            state.recording.setWriteForbidden(newOptions.isReadOnly());
+        }
+        state.options = newOptions;
+    }
+
+    /** Restores the options of a savepoint. It throws if they demand a newer snapshot than the transaction has taken since. */
+    public void restoreOptions(TransactionOptions restored) {
+        boolean isSnapshotSufficient = restored.minSeqno() <= Math.max(state.options.minSeqno(), getSnapshotSeqno())
+                && (restored.consistency() == state.options.consistency()
+                        || (restored.consistency() != ReadConsistency.STRICT && !state.isSnapshotStale));
+        if (isSnapshotSufficient) {
+            state.options = restored;
+        }
+        restoreReadOnlyMode(restored.isReadOnly());
+        setOptions(restored);
+    }
+
+    /** Restores the mode that the transaction had at a savepoint. */
+    public void restoreReadOnlyMode(boolean isReadOnly) {
+        TransactionOptions options = state.options;
+        state.options =
+                new TransactionOptions(options.consistency(), options.minSeqno(), options.requestId(), isReadOnly);
+        if (state.recording != null) {
+            state.recording.setWriteForbidden(isReadOnly);
+        }
     }
 
     /** Returns whether a statement has run, so that the snapshot is fixed. */
     public boolean hasSnapshot() {
-        return recording != null;
+        return state.recording != null;
     }
 
     /** Returns the seqno of the snapshot, or 0 before the first statement. */
     public long getSnapshotSeqno() {
-        return snapshotSeqno;
+        return state.getSnapshotSeqno();
     }
 
     /** Throws if it is too late for {@link #importSnapshot}. */
     public void checkNoSnapshot() {
-        if (recording != null) {
+        if (hasSnapshot()) {
             throw new SqlException(
                     SqlState.ACTIVE_SQL_TRANSACTION, "a snapshot must be set before the transaction's first query");
         }
@@ -137,60 +120,58 @@ public final class Transaction {
     /** Makes the transaction a holder of snapshot, and run on it. */
     public void importSnapshot(SharedSnapshot snapshot) {
         checkNoSnapshot();
-        snapshotSeqno = snapshot.getSeqno();
-        snapshotNanos = site.scheduler.getNanoTime();
-        advance = new SnapshotAdvance(site, snapshotNanos);
         snapshot.addHolder();
-        startRecording(snapshot, snapshot, BlockingMode.BLOCKING).pinSnapshot();
+        state.startRecording(snapshot, snapshot, state.services.getNanoTime()).pinSnapshot();
     }
 
-    /** Returns whether the transaction has written anything. */
     public boolean hasWrites() {
-        return recording != null && recording.getWriteCount() > 0;
+        return state.hasWrites();
     }
 
     /** Returns whether it has read more than the catalog. */
     public boolean hasReadRows() {
-        return recording != null && recording.hasReadRows();
+        return state.recording != null && state.recording.hasReadRows();
     }
 
     /** As {@link #hasReadRows}, but empty ranges and absent keys do not count, such as those of a new table's index build. */
     public boolean hasFoundRows() {
-        return recording != null && recording.hasFoundRows();
+        return state.recording != null && state.recording.hasFoundRows();
     }
 
-    /** Returns an estimate of the heap that it holds outside the site's budget for transactions. */
+    /** Returns an estimate of the heap that it holds outside the site's pool for transactions. */
     public long getUnreservedBytes() {
-        return executor.getHeldByteCount() + (recording == null ? 0 : recording.getUnreservedByteCount());
+        return state.executor.steps.getHeldByteCount()
+                + (state.recording == null ? 0 : state.recording.footprint.getUnreservedBytes());
     }
 
     /** Returns the number of keys written so far. */
     public int getWriteCount() {
-        return recording == null ? 0 : recording.getWriteCount();
+        return state.recording == null ? 0 : state.recording.getWriteCount();
     }
 
     /** Returns the total size of the keys and values written so far. */
     public long getWriteBytes() {
-        return recording == null ? 0 : recording.getWriteByteCount();
+        return state.recording == null ? 0 : state.recording.getWriteByteCount();
     }
 
     /** Returns whether it has written, or run DML. Only such a transaction uses its request id. */
     public boolean hasRunUpdate() {
-        return hasRunUpdate || hasWrites();
+        return state.hasRunUpdate();
     }
 
     /** Makes reads refuse a request id that has an outcome too, before they show a retry its own earlier effects. */
     public void expectUpdate() {
-        expectsUpdate = true;
+        state.expectsUpdate = true;
     }
 
-    /** Replaces the options. After the first statement, only a change to read-only, or of an unused request id, is allowed. */
-    public void setOptions(TransactionOptions newOptions) {
-        if (recording != null && !newOptions.equals(options)) {
-            options.checkChange(newOptions, hasRunUpdate());
-            recording.setWriteForbidden(newOptions.isReadOnly());
-        }
-        options = newOptions;
+    /** Returns the value of {@code now()}. */
+    public long getTimestamp() {
+        return state.context.getTransactionTimestamp();
+    }
+
+    /** Sets the value of {@code now()}, for a transaction that continues a block. */
+    public void inheritTimestamp(long transactionTimestamp) {
+        state.context.setTransactionTimestamp(transactionTimestamp);
     }
 
     /**
@@ -199,177 +180,183 @@ public final class Transaction {
      * 3 s, and never fails: if the wait was in vain, the statement fails with 25006 or 57P03.
      */
     public CompletableFuture<Void> awaitReady() {
-        return gate.awaitOpen(options, hasFinalSnapshot());
+        return state.gate.awaitOpen(state.options, state.hasFinalSnapshot());
     }
 
-    private boolean hasFinalSnapshot() {
-        return recording != null && !gate.hasNewIdentity();
+    /** Throws unless the site may send more rows of an earlier result. It marks them if they are stale. */
+    public void checkFetchAllowed() {
+        if (state.gate.checkOpen(state.options, true, false) || state.isSnapshotStale) {
+            sendStaleWarning(getSnapshotSeqno());
+        }
+    }
+
+    /** Returns whether the site's latest state has all commits that a first statement would have to see. */
+    public boolean isLatestStateCurrent() {
+        return state.gate.isOpen(state.options, state.hasFinalSnapshot());
+    }
+
+    /** Throws unless the site may report on its latest state. It marks the answer if it is stale. */
+    public void checkLatestStateReadable() {
+        if (state.gate.checkOpen(state.options, state.hasFinalSnapshot(), false)) {
+            sendStaleWarning(state.services.getDatabase().store.getPublishedSeqno());
+        }
+    }
+
+    private void sendStaleWarning(long seqno) {
+        state.context.client.sendStaleWarning(state.services.lease().createStaleWarning(seqno));
+    }
+
+    /** Makes a strict transaction wait for a new barrier, unless its snapshot is taken. */
+    public void expireBarrier() {
+        if (state.recording == null && state.submitted == null && !state.isEnded) {
+            state.gate.expireBarrier();
+        }
+    }
+
+    /** Records that the client has received, or may have received, the results of all statements so far. */
+    public void markResultsReceived() {
+        state.gate.resetWait();
+        expireBarrier();
+        soleStatement = null;
+        if (state.recording != null) {
+            state.recording.markResultsReceived();
+        }
     }
 
     /** Moves the snapshot as the next statement would after the grant of a lock, which may change {@link #findCatalog}. */
     public void refreshCatalog(BlockingMode mode) {
-        if (recording != null) {
-            catchUpWithLocks(mode);
+        if (hasSnapshot()) {
+            state.catchUpWithLocks(mode);
         }
     }
 
     /** Returns the catalog that the transaction's statements have seen and changed, or null before the first. */
     public @Nullable Catalog findCatalog() {
-        RecordingTransaction current = recording;
+        RecordingTransaction current = state.recording;
         if (current == null) {
             return null;
         }
         current.setReadMode(BlockingMode.BLOCKING); // The last statement has loaded this version.
         try {
-            return site.catalogStore.load(ForwardingTransaction.withUnrecordedReads(current));
+            return current.loadCurrentCatalog();
         } catch (SnapshotExpiredException e) {
-            throw StatementExecutor.createSnapshotExpiredError(e);
+            throw LocalDatabase.createSnapshotExpiredError(e);
         }
     }
 
     /** Prepares a statement against the catalog that this transaction sees. Only an error after a savepoint fixes the snapshot. */
     public PreparedSql prepare(String text, List<? extends @Nullable SqlType> declaredTypes, BlockingMode mode) {
-        Operation<PreparedSql> operation = (transaction, sqlContext) ->
-                site.sqlEngine.prepareForClient(text, declaredTypes, transaction, sqlContext);
-        RecordingTransaction current = recording == null ? null : catchUpWithLocks(mode);
-        boolean isConfirmed = isStateConfirmed();
+        LocalDatabase database = state.services.getDatabase();
+        OriginContext context = state.context;
+        RecordingTransaction current = hasSnapshot() ? state.catchUpWithLocks(mode) : null;
+        boolean isConfirmed = state.isStateConfirmed();
         try {
-            if (current != null) {
-                return executor.runGuarded(current, mode, () -> operation.run(current, context));
-            }
-            return site.readLatest(mode, transaction -> {
-                context.beginStatement(transaction, mode);
-                return operation.run(transaction, context);
-            });
+            return current != null
+                    ? state.executor.runAttempt(
+                            current,
+                            mode,
+                            () -> database.sqlEngine.prepareForClient(text, declaredTypes, current, context))
+                    : database.readLatest(
+                            mode,
+                            latest -> context.runDetached(
+                                    latest,
+                                    mode,
+                                    _ -> database.sqlEngine.prepareForClient(text, declaredTypes, latest, context)));
         } catch (SqlException e) {
-            if (current == null && hasSavepoints) {
+            if (current == null && state.hasSavepoints) {
                 // The transaction can outlive the error, so its read of the catalog must be certified.
-                enterStatement(false, mode);
+                state.enterStatement(false, mode);
                 return prepare(text, declaredTypes, mode);
             }
             // Any other error may stem from an outdated catalog.
             if (!e.code().equals(SqlState.SYNTAX_ERROR.code())) {
                 if (current == null) {
-                    gate.checkOpen(options, false, false);
+                    state.gate.checkOpen(state.options, false, false);
                 }
                 if (!isConfirmed) {
                     throw UnconfirmedSnapshot.createRefusal();
                 }
             }
             throw e;
-        } finally {
-            site.memory.release(context.takeReservedByteCount());
         }
     }
 
     /**
      * Executes a statement. Its result counts as held, and may be replaced by replay, until {@link
-     * #markResultsReceived}. The caller must not modify parameters afterwards.
+     * #markResultsReceived}. The caller must not modify parameters afterwards. On an event loop, a statement that
+     * waits for a lock throws {@link StatementSuspension}.
      */
     public QueryResult execute(PreparedSql statement, @Nullable Object[] parameters, BlockingMode mode) {
-        return execute(statement, parameters, false, mode);
+        return execute(new StatementCall(statement, parameters, false, false, false), mode);
     }
 
-    /** With allowsNewColumns, {@link QueryResult#getColumns} may differ in any way from the columns of prepared. */
-    public QueryResult execute(
-            PreparedSql prepared, @Nullable Object[] parameters, boolean allowsNewColumns, BlockingMode mode) {
-        if (mode == BlockingMode.NON_BLOCKING && (prepared.isDdl() || site.longStatements.contains(prepared))) {
-            throw WouldBlockException.INSTANCE;
-        }
-        QueryResult result;
-        try {
-            result = admitAndRun(prepared, parameters, allowsNewColumns, !prepared.isReadOnly(), mode);
-        } finally {
-            context.effects.endStatement();
-        }
-        RecordingTransaction current = Objects.requireNonNull(recording);
-        snapshotSeqno = current.getSnapshotSeqno();
-        PreparedSql statement = result.getStatement();
-        boolean isUpdate = !statement.isReadOnly();
-        if (isUpdate && current.getStepCount() == 0 && result.isBuffered() && context.isRepeatable()) {
-            // The session repeats DDL by itself, and a statement that has read rows may have lost to their writers.
-            boolean isSchemaChange = current.hasStructuralWrites()
-                    && !current.hasReadRows()
-                    && !statement.isDdl()
-                    && !connection.rangeReservations.hasClaims();
-            retry = new StatementRetry(
-                    connection, statement, parameters, allowsNewColumns, result, snapshotNanos, isSchemaChange);
-        }
-        if (context.modifications.hasRunModification(statement.getStatement())) {
-            recordModification(current);
-        }
-        if (isUpdate) {
-            growthGate.recordUpdate(result.isBuffered() ? result.getCommandTag() : "");
-        }
-        executor.completeStatement(statement, parameters, current, result);
-        return result;
+    /**
+     * As {@link #execute}, but it throws {@link StatementSuspension} on a worker too. With allowsNewColumns, {@link
+     * QueryResult#getColumns} may differ in any way from the columns of statement.
+     */
+    public QueryResult executeOrSuspend(
+            PreparedSql statement, @Nullable Object[] parameters, boolean allowsNewColumns, BlockingMode mode) {
+        return execute(new StatementCall(statement, parameters, allowsNewColumns, false, true), mode);
     }
 
     /** As {@link #execute}, but returns null and leaves no trace if query may write, or would act outside the transaction. */
     public @Nullable QueryResult tryExecuteWithoutEffects(
             PreparedSql query, @Nullable Object[] parameters, boolean allowsNewColumns, BlockingMode mode) {
-        context.setEffectsForbidden(true);
         try {
-            return query.isReadOnly() ? execute(query, parameters, allowsNewColumns, mode) : null;
+            return query.isReadOnly()
+                    ? execute(new StatementCall(query, parameters, allowsNewColumns, true, false), mode)
+                    : null;
         } catch (WouldBlockException e) {
             if (mode == BlockingMode.NON_BLOCKING) {
                 throw e;
             }
+            statements.endStatement();
             return null;
-        } finally {
-            context.setEffectsForbidden(false);
         }
     }
 
-    /** A query whose current plan may write is admitted again, as an update, before it runs. So is one that restarts. */
-    private QueryResult admitAndRun(
-            PreparedSql prepared,
-            @Nullable Object[] parameters,
-            boolean allowsNewColumns,
-            boolean isUpdate,
-            BlockingMode mode) {
-        RecordingTransaction current = admitStatement(isUpdate, mode);
-        QueryResult result = executor.<@Nullable QueryResult>runGuarded(current, mode, () -> {
-            PlannedExecution planned = executor.planStatement(prepared, allowsNewColumns, current);
-            return isUpdate || planned.getStatement().isReadOnly() ? runAttempt(planned, parameters, current) : null;
-        });
-        return result != null ? result : admitAndRun(prepared, parameters, allowsNewColumns, true, mode);
+    QueryResult execute(StatementCall call, BlockingMode mode) {
+        if (mode == BlockingMode.NON_BLOCKING
+                && (call.statement().isDdl() || state.services.longStatements().contains(call.statement()))) {
+            throw WouldBlockException.INSTANCE;
+        }
+        soleStatement = null;
+        QueryResult result = statements.execute(call, mode);
+        RecordingTransaction current = requireNonNull(state.recording);
+        PreparedSql statement = result.getStatement();
+        if (!statement.isReadOnly()
+                && current.getStepCount() == 1
+                && result.isBuffered()
+                && state.executor.isRepeatable()) {
+            // The session repeats DDL by itself, and a statement that has read rows may have lost to their writers.
+            boolean isSchemaChange = current.hasStructuralWrites()
+                    && !current.hasReadRows()
+                    && !statement.isDdl()
+                    && !hasClaimedSequenceRange();
+            soleStatement = new SoleStatement(call, result, isSchemaChange);
+        }
+        return result;
     }
 
-    /** Returns null if the statement must restart, on a snapshot that has the writes of a lock's previous holder. */
-    private @Nullable QueryResult runAttempt(
-            PlannedExecution planned, @Nullable Object[] parameters, RecordingTransaction current) {
-        context.setRunningStatement(planned.getStatement());
-        context.effects.beginAttempt();
-        try {
-            QueryResult result = runOnCurrentCandidates(planned, parameters, current);
-            context.effects.checkNoticesRepeated();
-            connection.rangeReservations.endStatement(current);
-            return result;
-        } catch (WouldBlockException e) {
-            context.lockVisibility.namedObjects.removeLastStatement();
-            throw e;
-        } catch (StatementAbort e) {
-            if (!context.effects.abortAttempt(e)) {
-                throw e;
-            }
-            current.undoStatement();
-            context.undoStatement();
-            context.lockVisibility.namedObjects.removeLastStatement();
-            context.lockVisibility.requireCatchUp();
-            return null;
-        }
+    private boolean hasClaimedSequenceRange() {
+        SequenceParticipant sequences = state.context.participants.find(SequenceParticipant.class);
+        return sequences != null && sequences.hasClaimedRange();
+    }
+
+    /** Ends a statement that was to be called again, because its caller has failed meanwhile. */
+    public void cancelStatement() {
+        statements.endStatement();
+    }
+
+    /** Returns what lets plainResult, that of the last statement, replace a cursor on the same query in replay. */
+    public ReplayableCursor createReplayableCursor(QueryResult plainResult) {
+        return new ReplayableCursor(requireNonNull(state.recording), plainResult);
     }
 
     /** Opens a query on the transaction's present state. Unlike {@link #execute}, it computes no row yet. */
     public QueryResult declareVolatileCursor(
             PreparedSql query, @Nullable Object[] parameters, boolean allowsNewColumns, BlockingMode mode) {
         return declareVolatileCursor(query, parameters, allowsNewColumns, null, mode);
-    }
-
-    /** Returns what lets plainResult, that of the last statement, replace a cursor on the same query in replay. */
-    public ReplayableCursor createReplayableCursor(QueryResult plainResult) {
-        return new ReplayableCursor(Objects.requireNonNull(recording), plainResult);
     }
 
     /** With replayable, the cursor does not prevent the replay of the transaction. */
@@ -379,485 +366,174 @@ public final class Transaction {
             boolean allowsNewColumns,
             @Nullable ReplayableCursor replayable,
             BlockingMode mode) {
-        QueryResult result = executor.declareVolatileCursor(
-                query, parameters, allowsNewColumns, replayable, admitStatement(!query.isReadOnly(), mode), mode);
-        if (!result.getStatement().isReadOnly()) {
-            growthGate.recordUpdate("");
-        }
+        soleStatement = null;
+        QueryResult result = state.executor.declareVolatileCursor(
+                query,
+                parameters,
+                allowsNewColumns,
+                replayable,
+                statements.admitStatement(!query.isReadOnly(), mode),
+                mode);
+        state.mayGrow |= !result.getStatement().isReadOnly();
         return result;
     }
 
-    private RecordingTransaction admitStatement(boolean isUpdate, BlockingMode mode) {
-        RecordingTransaction current = enterStatement(isUpdate, mode);
-        if (isUpdate && !options.isReadOnly() && current.getWriteCount() == 0) {
-            site.admission.checkFirstWrite();
-        }
-        retry = null;
-        return current;
-    }
-
-    /** Returns whether the statements so far have the same results on the latest snapshot, which then replaces theirs. */
-    private boolean tryReexecute() {
-        RecordingTransaction replacement = executor.tryReexecute(Objects.requireNonNull(recording));
-        recording = replacement != null ? replacement : recording;
-        snapshotSeqno = recording.getSnapshotSeqno();
-        return replacement != null;
-    }
-
-    private RecordingTransaction catchUpWithLocks(BlockingMode mode) {
-        try {
-            context.lockVisibility.catchUp(Objects.requireNonNull(recording), mode, this::tryReexecute);
-        } catch (SnapshotExpiredException e) {
-            throw StatementExecutor.createSnapshotExpiredError(e);
-        }
-        snapshotSeqno = Objects.requireNonNull(recording).getSnapshotSeqno();
-        return recording;
-    }
-
     /**
-     * Runs an operation such as COPY, a step of an index build or SET CONSTRAINTS. It is certified and never replayed.
+     * Runs an operation such as COPY, a step of an index build or SET CONSTRAINTS. It is certified, and neither replayed nor restarted.
      * An object that it returns, such as a {@code RowInserter}, may be used only inside later operations.
      */
     public <T extends @Nullable Object> T runOperation(Operation<T> operation, boolean isUpdate, BlockingMode mode) {
-        RecordingTransaction current = enterStatement(isUpdate, mode);
-        retry = null;
-        T result = executor.runGuarded(current, mode, () -> operation.run(current, context));
+        RecordingTransaction current = state.enterStatement(isUpdate, mode);
+        soleStatement = null;
+        T result = state.executor.runAttempt(current, mode, () -> operation.run(current, state.context));
         if (isUpdate) {
-            recordModification(current);
-            growthGate.recordUpdate("");
+            state.recordModification(current);
+            state.mayGrow = true;
         }
         current.endStep(null, "it is a COPY or another utility command");
+        statements.endStatement();
         return result;
     }
 
     /** As {@link #runOperation}, for an update that is one of several which make up statement. */
     public <T extends @Nullable Object> T continueOperation(ContinuedStatement statement, Operation<T> operation) {
         return runOperation(
-                (keyspace, _) -> context.continueStatement(statement, () -> operation.run(keyspace, context)),
+                (keyspace, context) ->
+                        state.context.continueStatement(statement, () -> operation.run(keyspace, context)),
                 true,
                 BlockingMode.BLOCKING);
     }
 
-    /** Throws unless the site may send more rows of an earlier result. It marks them if they are stale. */
-    public void checkFetchAllowed() {
-        if (gate.checkOpen(options, true, false) || isSnapshotStale) {
-            connection.client.sendStaleWarning(site.lease.createStaleWarning(snapshotSeqno));
-        }
-    }
-
-    /** Returns whether the site's latest state has all commits that a first statement would have to see. */
-    public boolean isLatestStateCurrent() {
-        return gate.isOpen(options, hasFinalSnapshot());
-    }
-
-    /** Throws unless the site may report on its latest state. It marks the answer if it is stale. */
-    public void checkLatestStateReadable() {
-        if (gate.checkOpen(options, hasFinalSnapshot(), false)) {
-            connection.client.sendStaleWarning(site.lease.createStaleWarning(site.store.getPublishedSeqno()));
-        }
-    }
-
-    /** As {@link ReadGate#expireBarrier}, unless the snapshot is taken. */
-    public void expireBarrier() {
-        if (recording == null && !isEnded) {
-            gate.expireBarrier();
-        }
-    }
-
-    /** Records that the client has received, or may have received, the results of all statements so far. */
-    public void markResultsReceived() {
-        gate.resetWait();
-        expireBarrier();
-        retry = null;
-        if (recording != null) {
-            recording.markResultsReceived();
-        }
-    }
-
     /** Returns whether the rows of versions, a value of {@link RowVersions}, are unchanged. It may block. */
     public boolean hasRowVersions(Object versions) {
-        RecordingTransaction current = recording;
+        RecordingTransaction current = state.recording;
         return current == null
                 || !hasWrites()
-                || executor.runGuarded(current, BlockingMode.BLOCKING, () -> RowVersions.areCurrent(versions, current));
-    }
-
-    /** Returns the effect of SET CONSTRAINTS so far. */
-    public DeferredConstraints.Modes getConstraintModes() {
-        return context.getConstraintModes();
-    }
-
-    /** Restores the options of a savepoint. It throws if they demand a newer snapshot than the transaction has taken since. */
-    public void restoreOptions(TransactionOptions restored) {
-        boolean isSnapshotSufficient = restored.minSeqno() <= Math.max(options.minSeqno(), snapshotSeqno)
-                && (restored.consistency() == options.consistency()
-                        || (restored.consistency() != ReadConsistency.STRICT && !isSnapshotStale));
-        if (isSnapshotSufficient) {
-            options = restored;
-        }
-        restoreReadOnlyMode(restored.isReadOnly());
-        setOptions(restored);
-    }
-
-    /** Returns the value of {@code now()}. */
-    public long getTimestamp() {
-        return context.getTransactionTimestamp();
-    }
-
-    /** Sets the value of {@code now()}, for a transaction that continues a block. */
-    public void inheritTimestamp(long transactionTimestamp) {
-        context.setTransactionTimestamp(transactionTimestamp);
-    }
-
-    /** Restores the mode that the transaction had at a savepoint. */
-    public void restoreReadOnlyMode(boolean isReadOnly) {
-        options = new TransactionOptions(options.consistency(), options.minSeqno(), options.requestId(), isReadOnly);
-        if (recording != null) {
-            recording.setWriteForbidden(isReadOnly);
-        }
-    }
-
-    public void restoreConstraintModes(DeferredConstraints.Modes modes) {
-        context.restoreConstraintModes(modes);
+                || state.executor.runAttempt(
+                        current, BlockingMode.BLOCKING, () -> RowVersions.areCurrent(versions, current));
     }
 
     /** Returns a savepoint, which needs no release. */
-    public int createSavepoint() {
-        hasSavepoints = true;
-        return recording == null ? 0 : recording.getStepCount();
+    public TransactionSavepoint createSavepoint() {
+        state.hasSavepoints = true;
+        state.enlistSessionLocks();
+        return new TransactionSavepoint(state.context, state.recording);
     }
 
-    /** Undoes the writes made since savepoint. What was read stays in the read set. */
-    public void rollbackToSavepoint(int savepoint) {
-        if (recording != null) {
-            recording.rollbackToStep(savepoint);
+    /** Undoes the writes made since savepoint, and rolls back the participants. What was read stays in the read set. */
+    public void rollbackToSavepoint(TransactionSavepoint savepoint) {
+        statements.endStatement();
+        if (state.recording != null) {
+            state.recording.rollbackToStep(savepoint.stepCount);
         }
+        state.enlistSessionLocks();
+        savepoint.restoreState(state.context, state.recording, RollbackCause.SAVEPOINT);
     }
 
-    /**
-     * Call it before {@link #commit}, until the future is complete at once. It has the tables watched in which the
-     * transaction has read large ranges. The future never fails.
-     */
+    /** Lets the transaction, which has only read, outlive later ones of its connection. Those release the locks that it takes. */
+    public void detach() {
+        isDetached = true;
+    }
+
+    /** Ends the transaction and returns its result, unless its commit has to go through the order. */
+    public @Nullable CommitResult tryCommitLocally() {
+        if (preparation != null || state.needsOrder()) {
+            return null;
+        }
+        CommitResult result = new CommitResult.ReadOnly(getSnapshotSeqno());
+        complete(result);
+        return result;
+    }
+
+    /** Call it before {@link #commit}, until the future is complete at once. The future never fails. */
     public CompletableFuture<Void> prepareCommit(BlockingMode mode) {
-        finishExecution(mode);
-        RecordingTransaction current = recording;
-        if (current == null || finishFailure != null || !needsOrder() || !RangeValidation.isNeeded(site, current)) {
-            return Futures.DONE;
-        }
-        if (mode == BlockingMode.NON_BLOCKING) {
-            throw WouldBlockException.INSTANCE;
-        }
-        if (hasRequestedWatches || !site.lease.isCurrent()) {
-            return Futures.DONE;
-        }
-        hasRequestedWatches = true;
-        try {
-            return gate.countWait(new RangeValidation(site, current).requestWatches());
-        } catch (SnapshotExpiredException e) {
-            finishFailure = StatementExecutor.createSnapshotExpiredError(e);
-            return Futures.DONE;
-        }
+        return state.needsOrder() ? getPreparation().requestWatches(mode) : Futures.DONE;
     }
 
     /**
-     * Commits, and ends the transaction unless it throws {@link WouldBlockException}. The future yields the seqno of
-     * the commit, or that of the snapshot if nothing was written, and is already complete in that case. It fails with
-     * a {@link SqlException}, or with another exception if nothing was submitted. After success, see {@link QueryResult#getReplayedResult} for the held results.
+     * Commits without the retries of a {@link CommitLoop}, and ends the transaction unless it throws {@link WouldBlockException}. The
+     * future yields {@link CommitResult.Success#seqno}, or fails with a {@link SqlException}. The transaction ends on the thread that
+     * completes the future.
      */
     public CompletableFuture<Long> commit(BlockingMode mode) {
-        finishExecution(mode);
-        if (finishFailure != null) {
-            rollback();
-            return CompletableFuture.failedFuture(finishFailure);
+        if (tryCommitLocally() != null) {
+            return CompletableFuture.completedFuture(getSnapshotSeqno());
         }
-        RecordingTransaction current = recording;
-        if (current == null || !needsOrder()) {
-            rollback();
-            return CompletableFuture.completedFuture(snapshotSeqno);
-        }
-        List<Message.SkipSequenceValues> skips;
-        List<Runnable> creationUndos;
-        CompletableFuture<Long> outcome;
-        try {
-            if (mode == BlockingMode.NON_BLOCKING
-                    && (current.isLarge() || PublishedWrites.mayReadTables(site, current))) {
-                throw WouldBlockException.INSTANCE;
-            }
-            skips = current.privateSequences.listRollbackSkips();
-            creationUndos = current.privateSequences.listCreationUndos();
-            growthGate.checkCommit(site.cluster);
-            context.checkLocksEnforced();
-            // Replay finds the role by its name, which may denote another role by now.
-            connection.client.checkRole(site.readLatest(mode, site.catalogStore::load));
-
-            if (hasSavepoints) {
-                current.conflictReport.recordSavepoint();
-            }
-            CommitGuards guards = connection.createGuards(getUsedRequestId());
-            boolean mayRepeat = retry == null && hasWrites() && executor.mayRepeatAfterAbort(current);
-            if (mayRepeat) {
-                current.retainCatalog();
-            }
-            outcome = site.committer.commit(
-                    current,
-                    context.getTransactionTimestamp(),
-                    getRequestKey(),
-                    mayRepeat ? guards.withoutReleases() : guards,
-                    connection,
-                    gate);
-            repeatableCommit = mayRepeat ? current : null;
-        } catch (WouldBlockException e) {
-            throw e;
-        } catch (RuntimeException e) {
-            rollback();
-            return CompletableFuture.failedFuture(
-                    e instanceof SnapshotExpiredException expired
-                            ? StatementExecutor.createSnapshotExpiredError(expired)
-                            : e);
-        }
-        if (!skips.isEmpty() || !creationUndos.isEmpty()) {
-            sequenceRollback = () -> {
-                connection.skipSequenceValues(skips, outcome.handle((_, failure) -> failure != null));
-                if (outcome.isCompletedExceptionally()) {
-                    creationUndos.forEach(Runnable::run);
-                }
-            };
-        }
-        recording = null;
-        isEnded = true;
-        return outcome;
+        CompletableFuture<Long> seqno = new CompletableFuture<>();
+        Futures.whenDone(
+                submit(false, mode),
+                result -> {
+                    complete(result);
+                    if (result instanceof CommitResult.Success success) {
+                        seqno.complete(success.seqno());
+                    } else {
+                        seqno.completeExceptionally(((CommitResult.Failure) result).error());
+                    }
+                },
+                seqno::completeExceptionally);
+        return seqno;
     }
 
-    public boolean mayRepeatAfterAbort() {
-        return repeatableCommit != null;
+    /** Ends the transaction without effect, unless it has ended or its commit is submitted. */
+    public void rollback() {
+        if (state.submitted == null) {
+            complete(CommitResult.Discarded.ROLLED_BACK);
+        }
     }
 
-    /**
-     * Call it only after the commit has failed with 40001. If the schema has changed, and the statements still have the same results,
-     * it returns true, and the transaction is ready for another {@link #commit}. It may block.
-     */
-    public boolean tryRepeatAfterAbort() {
-        RecordingTransaction aborted = Objects.requireNonNull(repeatableCommit);
-        repeatableCommit = null;
-        long nowNanos = site.scheduler.getNanoTime();
-        firstAbortNanos = Objects.requireNonNullElse(firstAbortNanos, nowNanos);
-        if (nowNanos - firstAbortNanos > MAX_REPETITION_NANOS
-                || !site.lease.isCurrent()
-                || !executor.needsReexecution(aborted, BlockingMode.BLOCKING)) {
-            return false;
-        }
-        try {
-            recording = executor.tryReexecute(aborted);
-        } catch (SqlException _) {
-            return false; // The commit's own error stands.
-        }
-        if (recording == null) {
-            return false;
-        }
-        snapshotSeqno = recording.getSnapshotSeqno();
-        isEnded = false;
-        isExecutionFinished = false;
-        gate.resetWait();
-        return true;
+    private CommitPreparation getPreparation() {
+        preparation = preparation != null ? preparation : new CommitPreparation(state);
+        return preparation;
     }
 
-    /** Does the reads that are left at COMMIT, so that the read set is complete. A second call does nothing more. */
-    private void finishExecution(BlockingMode mode) {
-        if (recording == null || isExecutionFinished || !needsOrder()) {
+    /** Submits the commit. Pass the result to {@link #complete}. With mayReexecute, {@link #tryReexecute} may follow an abort. */
+    CompletableFuture<CommitResult> submit(boolean mayReexecute, BlockingMode mode) {
+        return getPreparation().submit(mayReexecute, mode);
+    }
+
+    /** Ends the transaction with result, unless it has ended. */
+    void complete(CommitResult result) {
+        if (state.isEnded) {
             return;
         }
+        state.isEnded = true;
         try {
-            if (hasWrites() && executor.needsReexecution(recording, mode)) {
-                if (mode == BlockingMode.NON_BLOCKING) {
-                    throw WouldBlockException.INSTANCE;
-                }
-                tryReexecute();
+            statements.endStatement();
+            state.endExecution(result);
+        } finally {
+            if (!isDetached) {
+                state.enlistSessionLocks();
+                state.context.participants.releaseResources();
+                state.context.participants.complete(result);
             }
-            RecordingTransaction current = Objects.requireNonNull(recording);
-            executor.closeStreamingResults();
-            current.closeCursors(0);
-            if (hasWrites()) {
-                current.setGrantSnapshot(null); // Certification covers the remaining reads.
-            } else if (options.requestId() != null && !hasRunUpdate()) {
-                current.disableReplay("it has not used its request id, without which replay must not write");
-            }
-            if (context.hasDeferredChecks()) {
-                if (mode == BlockingMode.NON_BLOCKING && current.isLarge()) {
-                    throw WouldBlockException.INSTANCE;
-                }
-                executor.runGuarded(current, mode, () -> checkDeferredConstraints(current));
-                current.endStep(null, "it is the check of a deferred constraint");
-            }
-        } catch (SqlException e) {
-            finishFailure = e;
-        } catch (SnapshotExpiredException e) {
-            finishFailure = StatementExecutor.createSnapshotExpiredError(e);
-        }
-        isExecutionFinished = true;
-    }
-
-    /** Returns null unless the transaction is one statement without side effects, whose result is still held. */
-    public @Nullable StatementRetry findRetry() {
-        return retry;
-    }
-
-    /** Continues the request of aborted, which has taken durationNanos so far. */
-    public void continueRequest(Transaction aborted, long durationNanos) {
-        gate.continueRequest(aborted.gate, durationNanos);
-    }
-
-    /** Ends the transaction without effect, unless it has ended or is committing. Call it after a failed commit too. */
-    public void rollback() {
-        isEnded = true;
-        executor.closeStreamingResults();
-        if (sequenceRollback != null) {
-            sequenceRollback.run();
-            sequenceRollback = null;
-        }
-        if (recording != null) {
-            connection.skipSequenceValues(
-                    recording.privateSequences.listRollbackSkips(), CompletableFuture.completedFuture(true));
-            recording.privateSequences.listCreationUndos().forEach(Runnable::run);
-            recording.releaseSnapshot();
-            recording.releaseResources();
-            recording = null;
         }
     }
 
-    private boolean checkDeferredConstraints(RecordingTransaction current) {
-        site.sqlEngine.checkDeferredConstraints(current, context, true);
+    @Nullable
+    SoleStatement findSoleStatement() {
+        return soleStatement;
+    }
+
+    boolean isReexecutable() {
+        return state.submitted != null && getPreparation().isReexecutable();
+    }
+
+    /** After a conflict, returns whether the schema has changed and the statements still have the same results. It can then be submitted again. */
+    boolean tryReexecute() {
+        if (!Reexecution.isNeededToCommit(requireNonNull(state.submitted), BlockingMode.BLOCKING)
+                || !state.tryReexecute()) {
+            return false;
+        }
+        preparation = null;
+        state.gate.resetWait();
         return true;
     }
 
-    /** A lock's holder that read an older snapshot is certified or replayed, even without writes. */
-    private boolean needsOrder() {
-        return hasWrites()
-                || getUsedRequestId() != null
-                || (recording != null
-                        && !options.isReadOnly()
-                        && context.lockVisibility.missesPredecessor(recording)
-                        && connection.getTransactionLockCount() > 0);
-    }
-
-    /** Notes that the step that is about to end has run DML. */
-    private void recordModification(RecordingTransaction current) {
-        hasRunUpdate = true;
-        if (options.requestId() != null) {
-            current.requestIdSteps.set(current.getStepCount());
-        }
-    }
-
-    private @Nullable String getUsedRequestId() {
-        return hasRunUpdate() ? options.requestId() : null;
-    }
-
-    private void checkRequestUnused(RecordingTransaction current, BlockingMode mode) {
-        if (!options.isReadOnly()) {
-            context.requestIdCheck.checkUnused(options.requestId(), current.getSnapshot(), mode);
-        }
-    }
-
-    private byte @Nullable [] getRequestKey() {
-        String requestId = getUsedRequestId();
-        return requestId == null ? null : RequestTable.createRequestKey(connection.client.getUserName(), requestId);
-    }
-
-    /** Checks that the site may answer, and takes the snapshot if this is the first statement. */
-    private RecordingTransaction enterStatement(boolean isUpdate, BlockingMode mode) {
-        try {
-            return refreshSnapshot(isUpdate, mode);
-        } catch (SnapshotExpiredException e) {
-            throw StatementExecutor.createSnapshotExpiredError(e);
-        }
-    }
-
-    private RecordingTransaction refreshSnapshot(boolean isUpdate, BlockingMode mode) {
-        if (isEnded) {
-            throw new IllegalStateException("the transaction has ended");
-        }
-        long nowNanos = site.scheduler.getNanoTime();
-        boolean isStale = gate.checkOpen(options, hasFinalSnapshot(), isUpdate);
-        RecordingTransaction current = recording;
-        if (current == null) {
-            current = takeSnapshot(mode);
-            snapshotNanos = nowNanos;
-            isSnapshotStale = isStale;
-            advance = new SnapshotAdvance(site, nowNanos);
-            if (isStale) {
-                current.pinSnapshot();
-            }
-        } else if (nowNanos - snapshotNanos > MAX_AGE_NANOS) {
-            throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "transaction aborted: its snapshot is older than maxAgeSeconds=%d; split the transaction"
-                            .formatted(TimeUnit.NANOSECONDS.toSeconds(MAX_AGE_NANOS)));
-        }
-        current = catchUpWithLocks(mode);
-        if (gate.hasNewIdentity() && !isStale && !isSnapshotStale) {
-            long requiredSeqno = site.store.getPublishedSeqno();
-            advanceSnapshot(current, mode);
-            if (current.getSnapshotSeqno() < requiredSeqno) {
-                gate.refuseLateClientId(current.hasReadRows());
-            }
-        }
-        gate.recordIdentity();
-        if ((isUpdate || hasWrites()) && Objects.requireNonNull(advance).isDue(nowNanos)) {
-            advanceSnapshot(current, mode);
-        }
-        if (isUpdate || expectsUpdate || hasRunUpdate()) {
-            checkRequestUnused(current, mode);
-        }
-        if (isStale || isSnapshotStale) {
-            context.setStaleWarning(site.lease.createStaleWarning(snapshotSeqno));
-        }
-        return current;
-    }
-
-    private void advanceSnapshot(RecordingTransaction current, BlockingMode mode) {
-        if (!executor.hasStreamingResults() && Objects.requireNonNull(advance).tryAdvance(current, mode)) {
-            snapshotSeqno = current.getSnapshotSeqno();
-            checkRequestUnused(current, mode);
-        }
-    }
-
-    private boolean isStateConfirmed() {
-        return site.lease.hasHeldLease() || options.minSeqno() == UnconfirmedSnapshot.ANY_SEQNO;
-    }
-
-    private RecordingTransaction takeSnapshot(BlockingMode mode) {
-        boolean isConfirmed = isStateConfirmed();
-        Snapshot snapshot = site.store.acquireSnapshot();
-
-        snapshotSeqno = snapshot.getSeqno();
-        return startRecording(snapshot, isConfirmed ? snapshot : new UnconfirmedSnapshot(snapshot), mode);
-    }
-
-    private RecordingTransaction startRecording(Snapshot snapshot, StoreReader reader, BlockingMode mode) {
-        // The end of an earlier savepoint may end the read-only mode.
-        recording = new RecordingTransaction(
-                site, connection.client, snapshot, reader, mode, options.isReadOnly() && !hasSavepoints);
-        recording.setWriteForbidden(options.isReadOnly());
-        return recording;
-    }
-
-    /** Runs statement, and again on the latest state if its SKIP LOCKED has met rows that are newer than the snapshot. */
-    private QueryResult runOnCurrentCandidates(
-            PlannedExecution planned, @Nullable Object[] parameters, RecordingTransaction current) {
-        QueryResult result = executor.runStatement(planned, parameters, current);
-        if (!current.hasOutdatedCandidates()
-                || !result.isBuffered()
-                || !context.isRepeatable()
-                || !Objects.requireNonNull(advance).isPossible(current)) {
-            return result;
-        }
-        BlockingMode mode = current.getReadMode();
-        current.undoStatement();
-        context.undoStatement();
-        current.beginStatement(mode);
-        context.beginStatement(current, mode);
-        // Planning reads the catalog's version, so the snapshot does not advance beyond a schema change.
-        PlannedExecution repetition = executor.planStatement(planned.getStatement(), false, current);
-        advanceSnapshot(current, mode);
-        return executor.runStatement(repetition, parameters, current);
+    /** Ends this aborted transaction, and returns the next attempt of its request, which has waited for waitedNanos so far. */
+    Transaction beginSuccessor(long waitedNanos) {
+        complete(CommitResult.Discarded.SUPERSEDED);
+        Transaction successor = new Transaction(state.services, state.context.session, state.options);
+        successor.state.gate.continueRequest(state.gate, waitedNanos);
+        return successor;
     }
 }

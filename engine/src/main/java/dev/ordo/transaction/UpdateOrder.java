@@ -9,13 +9,13 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
+import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
 import dev.ordo.transaction.record.RecordingTransaction;
-import dev.ordo.transaction.statement.OriginContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,7 +72,7 @@ final class UpdateOrder {
     private final List<Write> cyclicUpdates = new ArrayList<>();
 
     /** oldTable is table as the transaction found it. */
-    UpdateOrder(RecordingTransaction transaction, OriginContext context, Table oldTable, Table table) {
+    UpdateOrder(RecordingTransaction transaction, ExecutionContext context, Table oldTable, Table table) {
         this.constraints = new SubscriberConstraints(transaction, context, oldTable, table);
         this.transaction = transaction;
         this.oldTable = oldTable;

@@ -165,7 +165,7 @@ class SiteProtectionTest {
                 "replace(repeat('x', 2000), 'x', repeat('y', value + 1000))"
             })
     void chargesLargeValueToMemoryBudget(String expression) {
-        MemoryPool memory = cluster.getSite(1).engine.openConnection(client).site.memory;
+        MemoryPool memory = cluster.getSite(1).engine.getMemory().transactions;
         MemoryBudgets.reserveAll(memory);
 
         assertThat(catchError(() -> client.run("SELECT length(" + expression + ") FROM counters"))

@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
-import dev.ordo.engine.SiteServices;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Step;
 import dev.ordo.statemachine.Write;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.transaction.client.ClientContext;
-import dev.ordo.transaction.client.SystemClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -26,20 +24,20 @@ class SiteMemoryTest {
 
     private final VirtualCluster cluster = new VirtualCluster(1);
     private final TestClient client = cluster.connect(1);
-    private final SiteServices site = cluster.getSite(1).engine.openConnection(SystemClient.INSTANCE).site;
+    private final SiteMemory memory = cluster.getSite(1).engine.getMemory();
 
     @Test
     void growthWaitsForArrivingChunksButNotForAbandonedOnes() {
         client.run("SELECT 1");
-        site.heapBudget.heapBytes = 4 << 20;
+        memory.heapBytes = 4 << 20;
         Step chunk = new Step(null, List.of(), List.of(new Write(new byte[] {2}, new byte[1 << 20], null)));
         cluster.apply(new Message.Chunk(1, 0, chunk.encode()));
 
-        assertThat(site.heapBudget.awaitCapacity(512 << 10, CANCELLED_CLIENT)).isTrue();
-        assertThatThrownBy(() -> site.heapBudget.awaitCapacity(1536 << 10, CANCELLED_CLIENT))
+        assertThat(memory.awaitCapacity(512 << 10, CANCELLED_CLIENT)).isTrue();
+        assertThatThrownBy(() -> memory.awaitCapacity(1536 << 10, CANCELLED_CLIENT))
                 .isInstanceOf(CancellationException.class);
         cluster.runFor(Duration.ofSeconds(20));
-        assertThat(site.heapBudget.awaitCapacity(1536 << 10, CANCELLED_CLIENT)).isTrue();
+        assertThat(memory.awaitCapacity(1536 << 10, CANCELLED_CLIENT)).isTrue();
     }
 
     @Test
@@ -47,9 +45,9 @@ class SiteMemoryTest {
         client.run("CREATE TABLE notes (body text)");
         client.execute("INSERT INTO notes SELECT repeat('x', 10000) FROM generate_series(1, 200)");
         CompletableFuture<Long> commit = client.startCommit();
-        assertThat(site.memory.getReservedBytes()).isPositive();
+        assertThat(memory.transactions.getReservedBytes()).isPositive();
 
-        cluster.runUntil(() -> site.memory.getReservedBytes() == 0);
+        cluster.runUntil(() -> memory.transactions.getReservedBytes() == 0);
         assertThat(commit).isNotDone();
     }
 }

@@ -16,7 +16,6 @@ import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
-import dev.ordo.transaction.client.SystemClient;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -137,14 +136,14 @@ public final class LocalEngine implements AutoCloseable {
 
     /** Reserves all but byteCount of the site's budget for transactions. */
     public void limitMemory(long byteCount) {
-        MemoryPool memory = engine.openConnection(SystemClient.INSTANCE).site.memory;
+        MemoryPool memory = engine.getMemory().transactions;
         MemoryBudgets.reserveAll(memory);
         memory.release(byteCount);
     }
 
     /** Makes the site's shared heap budget assume heapBytes. */
     public void setHeapBytes(long heapBytes) {
-        engine.openConnection(SystemClient.INSTANCE).site.heapBudget.heapBytes = heapBytes;
+        engine.getMemory().heapBytes = heapBytes;
     }
 
     /** Makes the site lose its majority, and so its lease. */

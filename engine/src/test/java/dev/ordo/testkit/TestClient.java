@@ -10,10 +10,12 @@ import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.CommitLoop;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.client.SystemClient;
 import dev.ordo.transaction.client.TransactionOptions;
+import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.request.RequestResolver;
 import java.util.ArrayList;
@@ -40,12 +42,14 @@ public final class TestClient extends SystemClient {
     public DateOrder dateOrder = DateOrder.MDY;
 
     private final VirtualCluster cluster;
+    private final Engine engine;
     private final Connection connection;
     private Transaction transaction;
 
     TestClient(VirtualCluster cluster, Engine engine, String identity) {
         super(identity);
         this.cluster = cluster;
+        this.engine = engine;
         this.connection = engine.openConnection(this);
     }
 
@@ -162,12 +166,24 @@ public final class TestClient extends SystemClient {
         return cluster.await(startCommit());
     }
 
+    /** Commits as a session does, with the retries of a {@link CommitLoop}. */
+    public CommitResult commitWithRetries(boolean isAutocommit) throws Exception {
+        CommitLoop loop = CommitLoop.forStatements(getTransaction(), isAutocommit);
+        transaction = null;
+        return runOnWorker(() -> {
+            for (var wait = loop.run(BlockingMode.BLOCKING); wait != null; wait = loop.run(BlockingMode.BLOCKING)) {
+                wait.join();
+            }
+            return loop.getResult();
+        });
+    }
+
     public boolean resolveRequest(String requestId) {
         return resolveRequest(requestId, Long.MAX_VALUE);
     }
 
     public boolean resolveRequest(String requestId, long maxAgeSeconds) {
-        RequestResolver resolver = new RequestResolver(connection);
+        RequestResolver resolver = connection.createRequestResolver();
         cluster.await(resolver.awaitLease());
         return cluster.await(resolver.resolve(requestId, maxAgeSeconds));
     }
@@ -190,6 +206,6 @@ public final class TestClient extends SystemClient {
     }
 
     public MemoryPool getSiteMemory() {
-        return connection.site.memory;
+        return engine.getMemory().transactions;
     }
 }

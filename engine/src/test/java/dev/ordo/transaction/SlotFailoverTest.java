@@ -74,7 +74,7 @@ class SlotFailoverTest {
     private long confirmNewTransaction() {
         TestClient client = cluster.connect(1);
         client.run("CREATE PUBLICATION everything FOR ALL TABLES");
-        SlotLease lease = new SlotLease(site.engine.openConnection(client).site, "slot", false, 1);
+        SlotLease lease = new SlotLease(site.engine.getSlotServices(), "slot", false, 1);
         cluster.apply(lease.createMessage(SlotTable.Action.CREATE));
         client.run("CREATE TABLE notes AS SELECT 1 AS id");
         long position = StreamLog.readEndPosition(site.store.getWriter());

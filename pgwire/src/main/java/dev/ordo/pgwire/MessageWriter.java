@@ -1,8 +1,8 @@
 package dev.ordo.pgwire;
 
-import dev.ordo.session.ClientSession;
 import dev.ordo.session.output.Formats;
 import dev.ordo.session.output.ResponseWriter;
+import dev.ordo.session.portal.PreparedStatement;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.WireFormat;
@@ -312,7 +312,7 @@ public final class MessageWriter implements ResponseWriter {
         writeField('c', report.columnName());
         writeField('n', report.constraintName());
         // Drivers recognize a statement that they must prepare again by the name of PostgreSQL's routine.
-        writeField('R', ClientSession.isResultTypeChange(report) ? "RevalidateCachedQuery" : null);
+        writeField('R', PreparedStatement.isResultTypeChange(report) ? "RevalidateCachedQuery" : null);
         buffer.writeByte(0);
         endMessage(start);
     }

@@ -68,7 +68,7 @@ class ChangeSenderTest extends ServerFixture {
         runTransactions(
                 "CREATE TABLE readings (id int PRIMARY KEY, speeds numeric[])",
                 "INSERT INTO readings SELECT 1, array_agg(1e-16000) FROM generate_series(1, 300)");
-        MemoryAccount otherUse = server.engine.getEngine().createMemoryReservation();
+        MemoryAccount otherUse = server.engine.getEngine().openMemoryAccount();
         otherUse.resize(Runtime.getRuntime().maxMemory() / 2 - (16 << 20));
         startStream("sales");
         assertThat(readTransaction()).containsExactly("E:53200");

@@ -15,6 +15,7 @@ import dev.ordo.transaction.client.ReadConsistency;
 import dev.ordo.transaction.client.SystemClient;
 import dev.ordo.transaction.client.TransactionOptions;
 import dev.ordo.transaction.record.QueryResult;
+import dev.ordo.transaction.statement.TransactionSavepoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -226,7 +227,7 @@ final class SqlClient {
         }
 
         private void executeNextOperation() {
-            int savepoint = transaction.createSavepoint();
+            TransactionSavepoint savepoint = transaction.createSavepoint();
             if (attempt.isCheckout && results.size() == 1) {
                 EscrowCheckout.computeWrite(attempt);
             }

@@ -1,6 +1,6 @@
 package dev.ordo.engine.system;
 
-import dev.ordo.engine.SiteServices;
+import dev.ordo.coordinator.Scheduler;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.catalog.Catalog;
@@ -10,16 +10,20 @@ import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.Hashes;
 import dev.ordo.storage.BlockingMode;
-import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.activity.SessionActivity;
+import dev.ordo.transaction.activity.SessionRegistry;
 import dev.ordo.transaction.activity.StatementStatistics;
+import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The site's sessions and statements, as one caller may see and interrupt them. */
-final class ActivityRelations {
+/** The site's sessions and statements, as each caller may see and interrupt them. */
+public record ActivityRelations(
+        LocalDatabase database, Scheduler scheduler, SessionRegistry sessions, StatementStatistics statements) {
     static final String ACTIVITY = "pg_stat_activity";
     static final String STATEMENTS = "pg_stat_statements";
 
@@ -63,23 +67,21 @@ final class ActivityRelations {
     private static final String HIDDEN_QUERY = "<insufficient privilege>";
     private static final double NANOS_PER_MILLISECOND = 1e6;
 
-    private final SiteServices site;
-    private final boolean isAdministrator;
-    private final int userOid;
-
-    ActivityRelations(Connection connection) {
-        site = connection.site;
-        Catalog catalog = site.readLatest(BlockingMode.BLOCKING, site.catalogStore::load);
-        connection.client.checkRole(catalog);
-        isAdministrator = catalog.getRole(connection.client.getRoleName()).isSuperuser();
-        userOid = catalog.getRole(connection.client.getEffectiveUserName()).oid();
+    /** Returns a test of whether caller may access the sessions and statements of the user with an oid. */
+    private IntPredicate createAccessTest(ClientContext caller) {
+        Catalog catalog = database.loadLatestCatalog(BlockingMode.BLOCKING);
+        caller.checkRole(catalog);
+        boolean isAdministrator = catalog.getRole(caller.getRoleName()).isSuperuser();
+        int userOid = catalog.getRole(caller.getEffectiveUserName()).oid();
+        return ownerOid -> isAdministrator || ownerOid == userOid;
     }
 
-    List<@Nullable Object[]> readSessions() {
+    List<@Nullable Object[]> readSessions(ClientContext caller) {
+        IntPredicate mayAccess = createAccessTest(caller);
         List<@Nullable Object[]> rows = new ArrayList<>();
-        for (SessionActivity session : site.sessions.listSessions()) {
+        for (SessionActivity session : sessions.listSessions()) {
             SessionActivity.Identity identity = session.identity;
-            boolean isVisible = mayAccess(identity.userOid());
+            boolean isVisible = mayAccess.test(identity.userOid());
             SessionActivity.WaitEvent wait =
                     session.isActive ? session.waitEvent : SessionActivity.WaitEvent.CLIENT_READ;
             rows.add(new @Nullable Object[] {
@@ -97,7 +99,7 @@ final class ActivityRelations {
                 isVisible && wait != null ? wait.type() : null,
                 isVisible && wait != null ? wait.name() : null,
                 isVisible ? session.describeState() : null,
-                isVisible ? site.sessions.getHeldBytes(session) : null,
+                isVisible ? sessions.getHeldBytes(session) : null,
                 isVisible ? session.query : HIDDEN_QUERY,
                 "client backend"
             });
@@ -105,14 +107,15 @@ final class ActivityRelations {
         return rows;
     }
 
-    List<@Nullable Object[]> readStatements() {
+    List<@Nullable Object[]> readStatements(ClientContext caller) {
+        IntPredicate mayAccess = createAccessTest(caller);
         List<@Nullable Object[]> rows = new ArrayList<>();
-        for (StatementStatistics.Entry entry : site.statements.listEntries()) {
+        for (StatementStatistics.Entry entry : statements.listEntries()) {
             long callCount = entry.callCount.sum();
             if (callCount == 0) {
                 continue;
             }
-            boolean isVisible = mayAccess(entry.key.userOid());
+            boolean isVisible = mayAccess.test(entry.key.userOid());
             double executionMillis = entry.executionNanos.sum() / NANOS_PER_MILLISECOND;
             rows.add(new @Nullable Object[] {
                 (long) entry.key.userOid(),
@@ -133,9 +136,10 @@ final class ActivityRelations {
     }
 
     /** Returns the control of a session at this site, or null. Throws if the caller may not interrupt it. */
-    SessionActivity.@Nullable Control findControl(int processId) {
-        SessionActivity session = site.sessions.findSession(processId);
-        if (session != null && !mayAccess(session.identity.userOid())) {
+    SessionActivity.@Nullable Control findControl(int processId, ClientContext caller) {
+        IntPredicate mayAccess = createAccessTest(caller);
+        SessionActivity session = sessions.findSession(processId);
+        if (session != null && !mayAccess.test(session.identity.userOid())) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
                     "only an administrator can interrupt another user's session: pid=" + processId);
@@ -143,13 +147,9 @@ final class ActivityRelations {
         return session == null ? null : session.control;
     }
 
-    private boolean mayAccess(int ownerOid) {
-        return isAdministrator || ownerOid == userOid;
-    }
-
     private @Nullable Long toTimestamp(long nanos) {
         return nanos == 0
                 ? null
-                : DateTimes.fromUnixMicros(site.scheduler.getWallClockMicros() - (System.nanoTime() - nanos) / 1000);
+                : DateTimes.fromUnixMicros(scheduler.getWallClockMicros() - (System.nanoTime() - nanos) / 1000);
     }
 }

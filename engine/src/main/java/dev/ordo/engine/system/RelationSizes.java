@@ -1,6 +1,5 @@
 package dev.ordo.engine.system;
 
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
@@ -11,17 +10,18 @@ import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.snapshot.LocalDatabase;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the space that committed tables and indexes take at this site. */
-record RelationSizes(SiteServices site) {
+public record RelationSizes(LocalDatabase database) {
     /** The store's estimate counts whole blocks and omits recent writes, so smaller ranges are scanned. */
     private static final int MAX_SCANNED_BYTES = 32 << 20;
 
     /** Returns null if there is no relation with oid. */
     @Nullable
     Long estimateRelation(int oid, boolean includesRelation, boolean includesIndexes) {
-        Catalog catalog = site.readLatest(BlockingMode.BLOCKING, site.catalogStore::load);
+        Catalog catalog = database.loadLatestCatalog(BlockingMode.BLOCKING);
         if (catalog.findIndex(oid) instanceof TableIndex(Table table, Index index)) {
             return includesRelation ? estimateIndex(table, index) : 0;
         }
@@ -53,7 +53,7 @@ record RelationSizes(SiteServices site) {
 
     private long estimateRange(byte[] from, byte[] to) {
         long byteCount = 0;
-        try (Snapshot snapshot = site.store.acquireSnapshot();
+        try (Snapshot snapshot = database.store.acquireSnapshot();
                 Cursor rows = snapshot.scan(from, to, false, BlockingMode.BLOCKING)) {
             while (byteCount < MAX_SCANNED_BYTES && rows.next()) {
                 byteCount += (long) rows.getKey().length + rows.getValue().length;
@@ -61,6 +61,6 @@ record RelationSizes(SiteServices site) {
         }
         return byteCount < MAX_SCANNED_BYTES
                 ? byteCount
-                : Math.max(byteCount, site.store.estimateStoredBytes(from, to));
+                : Math.max(byteCount, database.store.estimateStoredBytes(from, to));
     }
 }

@@ -1,7 +1,9 @@
 package dev.ordo.engine.system;
 
 import dev.ordo.coordinator.commit.Futures;
-import dev.ordo.engine.SiteServices;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.coordinator.consistency.PeerProgress;
+import dev.ordo.coordinator.consistency.ReplicaRuns;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.error.SqlException;
@@ -11,12 +13,14 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The functions {@code ordo_add_replica} and {@code ordo_remove_replica}, and the view {@code ordo_replicas}. */
-final class ReplicaAdministration {
+public record ReplicaAdministration(
+        int localSiteId, LocalDatabase database, Submitter submitter, ReplicaRuns replicas, PeerProgress progress) {
     static final String RELATION_NAME = "ordo_replicas";
     static final SiteObjects.Relation RELATION = new SiteObjects.Relation(
             RELATION_NAME,
@@ -27,22 +31,20 @@ final class ReplicaAdministration {
                     new ResultColumn("site_id", Types.INT4),
                     new ResultColumn("applied_seqno", Types.INT8)));
 
-    private ReplicaAdministration() {}
-
     /** Returns a confirmation for the operator. Blocks for a round of the order. */
-    static String setMembership(SiteServices site, int replicaId, boolean isMember) {
+    String setMembership(int replicaId, boolean isMember) {
         if (!ReplicaTable.isReplicaId(replicaId)) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "replica id %d is not between %d and %d"
                             .formatted(replicaId, ReplicaTable.MIN_REPLICA_ID, ReplicaTable.MAX_REPLICA_ID));
         }
-        if (site.stateMachine.getClusterVersion() < ReplicaTable.MIN_CLUSTER_VERSION) {
+        if (database.getClusterVersion() < ReplicaTable.MIN_CLUSTER_VERSION) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "replicas need clusterVersion=%d; upgrade all sites".formatted(ReplicaTable.MIN_CLUSTER_VERSION));
         }
-        Outcome outcome = Futures.getChangeOutcome(site.submitter
+        Outcome outcome = Futures.getChangeOutcome(submitter
                 .submit(new Message.SetReplicaMembership(replicaId, isMember))
                 .join());
         if (!((Outcome.Answer) outcome).value()) {
@@ -55,18 +57,18 @@ final class ReplicaAdministration {
         return "replica %d is %s".formatted(replicaId, isMember ? "added" : "removed");
     }
 
-    static List<@Nullable Object[]> readRows(SiteServices site) {
+    List<@Nullable Object[]> readRows() {
         List<@Nullable Object[]> rows = new ArrayList<>();
-        try (Snapshot snapshot = site.store.acquireSnapshot()) {
+        try (Snapshot snapshot = database.store.acquireSnapshot()) {
             for (ReplicaTable.Row row : ReplicaTable.readAll(snapshot)) {
-                long siteId = site.replicas.getSiteId(row.id());
+                long siteId = replicas.getSiteId(row.id());
                 if (row.isMember()) {
                     rows.add(new @Nullable Object[] {
                         (long) row.id(),
                         row.isRunning(),
-                        row.id() == site.config.siteId(),
+                        row.id() == localSiteId,
                         siteId == 0 ? null : siteId,
-                        siteId == 0 ? null : site.progress.getAppliedSeqno(row.id())
+                        siteId == 0 ? null : progress.getAppliedSeqno(row.id())
                     });
                 }
             }

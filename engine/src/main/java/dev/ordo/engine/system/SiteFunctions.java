@@ -1,55 +1,38 @@
 package dev.ordo.engine.system;
 
-import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.admission.WorkerWaits;
-import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.AdvisoryLockTable;
-import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.Outcome;
-import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.SlotAdministration;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.lock.AdvisoryLocks;
-import dev.ordo.transaction.request.RequestResolver;
 import dev.ordo.transaction.statement.OriginContext;
+import dev.ordo.transaction.statement.SiteCalls;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL functions that depend on the session or the site. They run on a worker, and are never replayed. */
 public final class SiteFunctions {
     public static final String VOID = "";
-    private static final long SLEEP_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-    private static final long MIN_REQUEST_RETENTION_SECONDS = 10;
 
     @FunctionalInterface
     public interface Body {
         @Nullable
-        Object call(Object[] arguments, Connection connection);
-    }
-
-    /** The body of a function that needs the calling transaction. */
-    @FunctionalInterface
-    public interface TransactionBody {
-        @Nullable
-        Object call(Object[] arguments, OriginContext context);
+        Object call(Object[] arguments, SiteCall call);
     }
 
     private final List<SiteObjects.Function> signatures = new ArrayList<>();
-    private final Map<String, TransactionBody> bodiesByName = new HashMap<>();
+    private final Map<String, Body> bodiesByName = new HashMap<>();
 
     public SiteFunctions(List<SiteFunction> extraFunctions) {
         addSessionFunctions();
@@ -61,11 +44,11 @@ public final class SiteFunctions {
         addSizeFunctions();
         addClusterFunctions();
         SlotAdministration.addFunctions(this);
-        register(
+        add(
                 new SiteObjects.Function("pg_current_xact_id", List.of(), Types.XID8, false),
-                (_, context) -> context.getTransactionId());
+                (_, call) -> call.context().getTransactionId());
         for (SiteFunction function : extraFunctions) {
-            add(function.signature(), (arguments, connection) -> function.body().call(arguments, connection.client));
+            add(function.signature(), (arguments, call) -> function.body().call(arguments, call.getClient()));
         }
     }
 
@@ -73,8 +56,20 @@ public final class SiteFunctions {
         return new SiteObjects(SiteRelations.SIGNATURES, List.copyOf(signatures));
     }
 
-    public @Nullable Object call(String name, Object[] arguments, OriginContext context) {
-        return Objects.requireNonNull(bodiesByName.get(name), name).call(arguments, context);
+    /** Returns the functions and views of the site that has handlers. */
+    public SiteCalls bindHandlers(SystemHandlers handlers) {
+        return new SiteCalls() {
+            @Override
+            public @Nullable Object callFunction(String name, Object[] arguments, OriginContext context) {
+                return Objects.requireNonNull(bodiesByName.get(name), name)
+                        .call(arguments, new SiteCall(context, handlers));
+            }
+
+            @Override
+            public List<@Nullable Object[]> readRelation(String name, OriginContext context) {
+                return handlers.relations().readRows(name, new SiteCall(context, handlers));
+            }
+        };
     }
 
     private void addSizeFunctions() {
@@ -86,7 +81,7 @@ public final class SiteFunctions {
                 "pg_database_size",
                 List.of(Types.NAME),
                 Types.INT8,
-                (arguments, connection) -> new RelationSizes(connection.site).estimateDatabase((String) arguments[0]));
+                (arguments, call) -> call.handlers().sizes().estimateDatabase((String) arguments[0]));
     }
 
     private void addSizeFunction(String name, boolean includesRelation, boolean includesIndexes) {
@@ -94,58 +89,63 @@ public final class SiteFunctions {
                 name,
                 List.of(Types.REGCLASS),
                 Types.INT8,
-                (arguments, connection) -> new RelationSizes(connection.site)
+                (arguments, call) -> call.handlers()
+                        .sizes()
                         .estimateRelation(((Long) arguments[0]).intValue(), includesRelation, includesIndexes));
     }
 
     private void addSessionFunctions() {
-        bodiesByName.put(SiteObjects.CHECK_ROLE_SETTING, (arguments, context) -> {
-            context.getConnection().client.checkRoleSetting((String) arguments[0], (String) arguments[1]);
+        bodiesByName.put(SiteObjects.CHECK_ROLE_SETTING, (arguments, call) -> {
+            call.getClient().checkRoleSetting((String) arguments[0], (String) arguments[1]);
             return VOID;
         });
         add("current_setting", List.of(Types.TEXT), Types.TEXT, SiteFunctions::getSetting);
         add("current_setting", List.of(Types.TEXT, Types.BOOL), Types.TEXT, SiteFunctions::getSetting);
         bodiesByName.put(
                 SiteObjects.RESET_CONFIG,
-                (arguments, context) -> context.getConnection()
-                        .client
-                        .changeSetting((String) arguments[0], null, (Boolean) arguments[1]));
+                (arguments, call) ->
+                        call.getClient().changeSetting((String) arguments[0], null, (Boolean) arguments[1]));
         add(
                 SiteObjects.SET_CONFIG,
                 List.of(Types.TEXT, Types.TEXT, Types.BOOL),
                 Types.TEXT,
-                (arguments, connection) -> connection.client.changeSetting(
-                        (String) arguments[0], (String) arguments[1], (Boolean) arguments[2]));
+                (arguments, call) -> call.getClient()
+                        .changeSetting((String) arguments[0], (String) arguments[1], (Boolean) arguments[2]));
         add(
                 "version",
                 List.of(),
                 Types.TEXT,
-                (_, connection) -> "PostgreSQL " + connection.client.findSetting("server_version"));
-        add("session_user", List.of(), Types.NAME, (_, connection) -> connection.client.getUserName());
-        add("pg_backend_pid", List.of(), Types.INT4, (_, connection) -> (long) connection.client.getProcessId());
-        add("pg_is_in_recovery", List.of(), Types.BOOL, (_, connection) -> !connection.site.lease.isCurrent());
-        add("pg_sleep", List.of(Types.FLOAT8), Types.VOID, (arguments, connection) -> {
-            WorkerWaits.runWait(() -> sleep((Double) arguments[0], connection));
+                (_, call) -> "PostgreSQL " + call.getClient().findSetting("server_version"));
+        add("session_user", List.of(), Types.NAME, (_, call) -> call.getClient().getUserName());
+        add("pg_backend_pid", List.of(), Types.INT4, (_, call) ->
+                (long) call.getClient().getProcessId());
+        add(
+                "pg_is_in_recovery",
+                List.of(),
+                Types.BOOL,
+                (_, call) -> !call.handlers().cluster().isSiteCurrent());
+        add("pg_sleep", List.of(Types.FLOAT8), Types.VOID, (arguments, call) -> {
+            WorkerWaits.runWait(() -> call.handlers().cluster().sleep((Double) arguments[0], call.getClient()));
             return VOID;
         });
-        add("pg_advisory_unlock_all", List.of(), Types.VOID, (_, connection) -> {
-            connection.getLocks().releaseSessionLocks();
+        add("pg_advisory_unlock_all", List.of(), Types.VOID, (_, call) -> {
+            call.context().session.getLocks().releaseSessionLocks();
             return VOID;
         });
     }
 
     private void addLockFunctions(List<SqlType> keyTypes, boolean isShared) {
         String suffix = isShared ? "_shared" : "";
-        register(new SiteObjects.Function("pg_advisory_lock" + suffix, keyTypes, Types.VOID, false), (key, context) -> {
-            context.acquireLock(createSessionLock(key, isShared), true);
+        add(new SiteObjects.Function("pg_advisory_lock" + suffix, keyTypes, Types.VOID, false), (key, call) -> {
+            acquireSessionLock(key, isShared, true, call.context());
             return VOID;
         });
-        register(
+        add(
                 new SiteObjects.Function("pg_try_advisory_lock" + suffix, keyTypes, Types.BOOL, false),
-                (key, context) -> context.acquireLock(createSessionLock(key, isShared), false));
-        register(
+                (key, call) -> acquireSessionLock(key, isShared, false, call.context()));
+        add(
                 new SiteObjects.Function("pg_advisory_unlock" + suffix, keyTypes, Types.BOOL, false),
-                (key, context) -> context.releaseLock(createSessionLock(key, isShared)));
+                (key, call) -> call.context().getLocks().releaseLock(createSessionLock(key, isShared)));
     }
 
     private void addActivityFunctions() {
@@ -154,23 +154,24 @@ public final class SiteFunctions {
                 "pg_terminate_backend",
                 control -> control.terminate(new SqlException(
                         SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command")));
-        add(new SiteObjects.Function("pg_stat_statements_reset", List.of(), Types.VOID, true), (_, connection) -> {
-            connection.site.statements.reset();
+        add(new SiteObjects.Function("pg_stat_statements_reset", List.of(), Types.VOID, true), (_, call) -> {
+            call.handlers().activity().statements().reset();
             return VOID;
         });
     }
 
     private void addInterruptFunction(String name, Consumer<SessionActivity.Control> action) {
-        add(name, List.of(Types.INT4), Types.BOOL, (arguments, connection) -> {
+        add(name, List.of(Types.INT4), Types.BOOL, (arguments, call) -> {
             int processId = ((Long) arguments[0]).intValue();
-            SessionActivity.Control control = new ActivityRelations(connection).findControl(processId);
+            SessionActivity.Control control = call.handlers().activity().findControl(processId, call.getClient());
             if (control != null) {
                 action.accept(control);
             } else {
-                connection.client.sendNotice(
-                        "WARNING",
-                        new SqlException(
-                                SqlState.WARNING, "pid=%d is not a session of this site".formatted(processId)));
+                call.getClient()
+                        .sendNotice(
+                                "WARNING",
+                                new SqlException(
+                                        SqlState.WARNING, "pid=%d is not a session of this site".formatted(processId)));
             }
             return control != null;
         });
@@ -179,18 +180,19 @@ public final class SiteFunctions {
     private void addClusterFunctions() {
         add("ordo_resolve_request", List.of(Types.TEXT), Types.TEXT, SiteFunctions::resolveRequest);
         add("ordo_resolve_request", List.of(Types.TEXT, Types.INT4), Types.TEXT, SiteFunctions::resolveRequest);
-        add(
-                new SiteObjects.Function("ordo_set_replay", List.of(Types.BOOL), Types.VOID, true),
-                (arguments, connection) -> {
-                    apply(new Message.SetReplay((Boolean) arguments[0]), connection);
-                    return VOID;
-                });
+        add(new SiteObjects.Function("ordo_set_replay", List.of(Types.BOOL), Types.VOID, true), (arguments, call) -> {
+            call.handlers().cluster().applyMessage(new Message.SetReplay((Boolean) arguments[0]));
+            return VOID;
+        });
         add(
                 new SiteObjects.Function("ordo_finalize_upgrade", List.of(), Types.INT4, true),
-                (_, connection) -> finalizeUpgrade(connection));
+                (_, call) -> call.handlers().cluster().finalizeUpgrade());
         add(
                 new SiteObjects.Function("ordo_set_request_retention", List.of(Types.INT4), Types.VOID, true),
-                SiteFunctions::setRequestRetention);
+                (arguments, call) -> {
+                    call.handlers().cluster().setRequestRetention((Long) arguments[0]);
+                    return VOID;
+                });
         addReplicaFunction("ordo_add_replica", true);
         addReplicaFunction("ordo_remove_replica", false);
     }
@@ -198,8 +200,8 @@ public final class SiteFunctions {
     private void addReplicaFunction(String name, boolean isMember) {
         add(
                 new SiteObjects.Function(name, List.of(Types.INT4), Types.TEXT, true),
-                (arguments, connection) -> ReplicaAdministration.setMembership(
-                        connection.site, ((Long) arguments[0]).intValue(), isMember));
+                (arguments, call) ->
+                        call.handlers().replicas().setMembership(((Long) arguments[0]).intValue(), isMember));
     }
 
     public void add(String name, List<SqlType> argumentTypes, SqlType resultType, Body body) {
@@ -207,16 +209,12 @@ public final class SiteFunctions {
     }
 
     public void add(SiteObjects.Function signature, Body body) {
-        register(signature, (arguments, context) -> body.call(arguments, context.getConnection()));
-    }
-
-    public void register(SiteObjects.Function signature, TransactionBody body) {
         signatures.add(signature);
         bodiesByName.put(signature.name(), body);
     }
 
-    private static @Nullable Object getSetting(Object[] arguments, Connection connection) {
-        String value = connection.client.findSetting((String) arguments[0]);
+    private static @Nullable Object getSetting(Object[] arguments, SiteCall call) {
+        String value = call.getClient().findSetting((String) arguments[0]);
         if (value == null && (arguments.length == 1 || !(Boolean) arguments[1])) {
             throw new SqlException(
                     SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + arguments[0] + "\"");
@@ -224,58 +222,18 @@ public final class SiteFunctions {
         return value;
     }
 
-    private static long finalizeUpgrade(Connection connection) {
-        int version = ClusterRecord.SUPPORTED_VERSION;
-        if (connection.site.stateMachine.getClusterVersion() < Message.FinalizeUpgrade.MIN_CLUSTER_VERSION
-                || !((Outcome.Answer) apply(new Message.FinalizeUpgrade(version), connection)).value()) {
-            throw new SqlException(
-                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "not all sites support clusterVersion=" + version)
-                    .withHint("Upgrade or remove the sites for which ordo status shows an earlier release.");
-        }
-        return version;
-    }
-
-    private static Object setRequestRetention(Object[] arguments, Connection connection) {
-        long seconds = (Long) arguments[0];
-        if (seconds < MIN_REQUEST_RETENTION_SECONDS) {
-            throw new SqlException(
-                    SqlState.INVALID_PARAMETER_VALUE,
-                    "seconds=%d is below minSeconds=%d".formatted(seconds, MIN_REQUEST_RETENTION_SECONDS));
-        }
-        apply(new Message.SetRequestRetention(seconds), connection);
-        return VOID;
-    }
-
     private static AdvisoryLocks.Lock createSessionLock(Object[] key, boolean isShared) {
         return new AdvisoryLocks.Lock(AdvisoryLockTable.computeLockId(key), isShared, AdvisoryLocks.Scope.SESSION);
     }
 
-    private static Object resolveRequest(Object[] arguments, Connection connection) {
-        RequestResolver resolver = new RequestResolver(connection);
-        Futures.getResult(resolver.awaitLease());
+    private static boolean acquireSessionLock(Object[] key, boolean isShared, boolean waits, OriginContext context) {
+        return context.getLocks().acquireLock(createSessionLock(key, isShared), waits, context.getAttempt());
+    }
+
+    private static Object resolveRequest(Object[] arguments, SiteCall call) {
         long maxAgeSeconds = arguments.length == 1 ? Long.MAX_VALUE : (Long) arguments[1];
-        if (Futures.getResult(resolver.resolve((String) arguments[0], maxAgeSeconds))) {
-            return "committed";
-        }
-        return resolver.haveRolesChanged() ? resolveRequest(arguments, connection) : "aborted";
-    }
-
-    private static Outcome apply(Message message, Connection connection) {
-        return Futures.getChangeOutcome(
-                connection.site.submitter.submit(message).join());
-    }
-
-    private static void sleep(double seconds, Connection connection) {
-        Scheduler scheduler = connection.site.scheduler;
-        long startNanos = scheduler.getNanoTime();
-        long durationNanos = (long) (seconds * 1e9);
-        for (long elapsedNanos = 0; elapsedNanos < durationNanos; elapsedNanos = scheduler.getNanoTime() - startNanos) {
-            connection.client.checkInterrupted();
-            CompletableFuture<Void> slice = new CompletableFuture<>();
-            scheduler.schedule(
-                    () -> Futures.complete(slice), Math.min(durationNanos - elapsedNanos, SLEEP_SLICE_NANOS));
-            slice.join();
-        }
+        return call.handlers().cluster().resolveRequest((String) arguments[0], maxAgeSeconds, call.context().session)
+                ? "committed"
+                : "aborted";
     }
 }

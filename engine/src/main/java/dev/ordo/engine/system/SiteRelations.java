@@ -2,9 +2,10 @@ package dev.ordo.engine.system;
 
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Counters;
+import dev.ordo.coordinator.admission.AdmissionControl;
+import dev.ordo.coordinator.consistency.PeerProgress;
 import dev.ordo.coordinator.contention.HotRow;
 import dev.ordo.coordinator.contention.HotRows;
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.catalog.Role;
@@ -15,6 +16,8 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.SlotAdministration;
 import dev.ordo.transaction.activity.StatementTexts;
+import dev.ordo.transaction.commit.ContendedKeys;
+import dev.ordo.transaction.snapshot.LocalDatabase;
 import dev.ordo.transaction.statement.OriginContext;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +26,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The views {@code ordo_sites}, {@code ordo_hot_rows} and {@code ordo_statistics}: what the local site knows. */
-public final class SiteRelations {
+public record SiteRelations(
+        int localSiteId,
+        LocalDatabase database,
+        Cluster cluster,
+        PeerProgress progress,
+        HotRows hotRows,
+        Counters counters,
+        AdmissionControl admission) {
     private static final String SITES = "ordo_sites";
     private static final String PREPARED_STATEMENTS = "pg_prepared_statements";
     private static final String HOT_ROWS = "ordo_hot_rows";
@@ -65,27 +75,26 @@ public final class SiteRelations {
             SlotAdministration.RELATION,
             ReplicaAdministration.RELATION);
 
-    private SiteRelations() {}
-
-    public static List<@Nullable Object[]> readRows(String name, OriginContext context) {
-        SiteServices site = context.getConnection().site;
+    List<@Nullable Object[]> readRows(String name, SiteCall call) {
+        call.context().getAttempt().hasReadSlots |= name.equals(SlotAdministration.RELATION_NAME);
         return switch (name) {
-            case PREPARED_STATEMENTS -> context.getConnection().client.listPreparedStatements();
-            case ActivityRelations.ACTIVITY -> new ActivityRelations(context.getConnection()).readSessions();
-            case ActivityRelations.STATEMENTS -> new ActivityRelations(context.getConnection()).readStatements();
-            case ReplicaAdministration.RELATION_NAME -> ReplicaAdministration.readRows(site);
-            case SlotAdministration.RELATION_NAME -> SlotAdministration.readRows(site);
-            case SITES -> readSites(site);
-            case HOT_ROWS -> readHotRows(site, context);
-            case STATISTICS -> readStatistics(site);
+            case PREPARED_STATEMENTS -> call.getClient().listPreparedStatements();
+            case ActivityRelations.ACTIVITY -> call.handlers().activity().readSessions(call.getClient());
+            case ActivityRelations.STATEMENTS -> call.handlers().activity().readStatements(call.getClient());
+            case ReplicaAdministration.RELATION_NAME ->
+                call.handlers().replicas().readRows();
+            case SlotAdministration.RELATION_NAME -> call.handlers().slots().readRows();
+            case SITES -> readSites();
+            case HOT_ROWS -> readHotRows(call.context());
+            case STATISTICS -> readStatistics();
             default -> throw new IllegalArgumentException("unknown site relation: name=" + name);
         };
     }
 
-    private static List<@Nullable Object[]> readSites(SiteServices site) {
-        List<Cluster.Site> members = site.cluster.getSites();
+    private List<@Nullable Object[]> readSites() {
+        List<Cluster.Site> members = cluster.getSites();
         long[] appliedSeqnos = members.stream()
-                .mapToLong(member -> site.progress.getAppliedSeqno(member.id()))
+                .mapToLong(member -> progress.getAppliedSeqno(member.id()))
                 .toArray();
         long highestSeqno = Arrays.stream(appliedSeqnos).max().orElse(0);
         List<@Nullable Object[]> rows = new ArrayList<>();
@@ -97,7 +106,7 @@ public final class SiteRelations {
                 member.name(),
                 member.state(),
                 member.isSequencer(),
-                member.id() == site.config.siteId(),
+                member.id() == localSiteId,
                 isKnown ? appliedSeqnos[index] : null,
                 isKnown ? highestSeqno - appliedSeqnos[index] : null
             });
@@ -106,14 +115,14 @@ public final class SiteRelations {
     }
 
     /** Keys are table data, so only an administrator sees them. */
-    private static List<@Nullable Object[]> readHotRows(SiteServices site, OriginContext context) {
-        Role role =
-                site.readLatest(BlockingMode.BLOCKING, site.catalogStore::load).findRole(context.getRoleName());
+    private List<@Nullable Object[]> readHotRows(OriginContext context) {
+        ContendedKeys keys = new ContendedKeys(database, context);
+        Role role = database.loadLatestCatalog(BlockingMode.BLOCKING).findRole(context.getRoleName());
         boolean showsKeys = role != null && role.isSuperuser();
         List<@Nullable Object[]> rows = new ArrayList<>();
-        for (HotRows.Activity activity : site.hotRows.listActivities()) {
+        for (HotRows.Activity activity : hotRows.listActivities()) {
             HotRows.Row row = activity.total();
-            KeyDescription key = site.describeKey(row.key());
+            KeyDescription key = keys.describeKey(row.key());
             HotRows.Contender contender = showsKeys ? row.contender() : null;
             rows.add(new @Nullable Object[] {
                 key.tableName(),
@@ -132,21 +141,21 @@ public final class SiteRelations {
         return rows;
     }
 
-    public static List<HotRow> describeHotRows(SiteServices site, Stream<HotRows.Row> rows) {
+    public static List<HotRow> describeHotRows(ContendedKeys keys, Stream<HotRows.Row> rows) {
         return rows.map(row -> {
-                    KeyDescription key = site.describeKey(row.key());
+                    KeyDescription key = keys.describeKey(row.key());
                     return new HotRow(
                             key.tableName(), key.keyText(), row.replayCount(), row.abortCount(), row.earlyAbortCount());
                 })
                 .toList();
     }
 
-    private static List<@Nullable Object[]> readStatistics(SiteServices site) {
+    private List<@Nullable Object[]> readStatistics() {
         ClusterRecord record;
-        try (Snapshot snapshot = site.store.acquireSnapshot()) {
+        try (Snapshot snapshot = database.store.acquireSnapshot()) {
             record = ClusterRecord.read(snapshot, BlockingMode.BLOCKING);
         }
-        Counters counters = site.counters;
+
         return List.<@Nullable Object[]>of(
                 createRow("certified", counters.certified.sum()),
                 createRow("replayed", counters.replayed.sum()),
@@ -156,7 +165,7 @@ public final class SiteRelations {
                 createRow("cut_off_refusals", counters.cutOffRefusals.sum()),
                 createRow("unknown_outcomes", counters.unknownOutcomes.sum()),
                 createRow("attachment_waits", counters.attachmentWaits.sum()),
-                createRow("in_flight", site.admission.getInFlightCount()),
+                createRow("in_flight", admission.getInFlightCount()),
                 createRow("cluster_version", record.getClusterVersion()),
                 createRow("replay_enabled", record.isReplayEnabled() ? 1 : 0),
                 createRow("request_retention_seconds", record.getRequestRetentionSeconds()));

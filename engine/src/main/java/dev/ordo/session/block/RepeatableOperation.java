@@ -1,66 +1,27 @@
 package dev.ordo.session.block;
 
-import dev.ordo.memory.MemoryAccount;
-import dev.ordo.session.output.Suspension;
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.transaction.RepeatableWork;
 import dev.ordo.transaction.Transaction;
-import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import dev.ordo.transaction.retry.RetryPolicy;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** An update without a result that ends a transaction. It may conflict with any change of the catalog. */
-public final class RepeatableOperation {
-    private static final int MAX_ATTEMPT_COUNT = 500;
-
-    private final Consumer<Transaction> work;
-    private final IntPredicate allowsAttempt;
-    private final Supplier<@Nullable Suspension> turnWait;
-    private int attemptCount;
-    private @Nullable MemoryAccount reservation;
-
-    public RepeatableOperation(Transaction.Operation<Boolean> operation, long transactionTimestamp) {
-        this(
-                transaction -> {
-                    transaction.inheritTimestamp(transactionTimestamp);
-                    transaction.runOperation(operation, true, BlockingMode.BLOCKING);
-                },
-                attemptCount -> attemptCount < MAX_ATTEMPT_COUNT,
-                () -> null);
+/** The end of a COPY in a transaction block: an update without a result, which may conflict with any change of the catalog. */
+public record RepeatableOperation(Transaction.Operation<Boolean> operation, long transactionTimestamp)
+        implements RepeatableWork {
+    void runIn(Transaction transaction) {
+        transaction.inheritTimestamp(transactionTimestamp);
+        transaction.runOperation(operation, true, BlockingMode.BLOCKING);
     }
 
-    /** allowsAttempt gets the number of attempts so far. turnWait implements {@link #awaitTurn}. */
-    public RepeatableOperation(
-            Consumer<Transaction> work, IntPredicate allowsAttempt, Supplier<@Nullable Suspension> turnWait) {
-        this.turnWait = turnWait;
-        this.work = work;
-        this.allowsAttempt = allowsAttempt;
+    @Override
+    public boolean allowsRetry(Transaction aborted, int attemptCount) {
+        return RetryPolicy.COPY_IN_BLOCK.allowsRetry(attemptCount);
     }
 
-    /** Reserves byteCount for the inputs that the operation retains, until {@link #releaseMemory}. */
-    public void reserveMemory(MemoryAccount inputReservation, long byteCount) {
-        inputReservation.resize(byteCount);
-        reservation = inputReservation;
-    }
-
-    void releaseMemory() {
-        if (reservation != null) {
-            reservation.resize(0);
-        }
-    }
-
-    boolean canRetry() {
-        return allowsAttempt.test(attemptCount);
-    }
-
-    /** Returns null if the attempt after a conflict may begin now. */
-    @Nullable
-    Suspension awaitTurn() {
-        return turnWait.get();
-    }
-
-    void runAttempt(Transaction transaction) {
-        attemptCount++;
-        work.accept(transaction);
+    @Override
+    public boolean runAgain(Transaction aborted, Supplier<Transaction> successor) {
+        runIn(successor.get());
+        return true;
     }
 }

@@ -1,16 +1,15 @@
 package dev.ordo.session.block;
 
-import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.contention.SchemaChangeQueue;
-import dev.ordo.session.ClientSession;
+import dev.ordo.memory.MemoryAccount;
 import dev.ordo.session.context.SessionContext;
 import dev.ordo.session.output.Suspension;
 import dev.ordo.session.portal.Portal;
+import dev.ordo.session.portal.PreparedStatement;
 import dev.ordo.session.portal.SessionObjects;
 import dev.ordo.session.settings.SessionSettings;
 import dev.ordo.session.settings.Setting;
 import dev.ordo.session.settings.SettingValues;
-import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement;
@@ -19,13 +18,13 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.transaction.CommitLoop;
 import dev.ordo.transaction.Connection;
-import dev.ordo.transaction.StatementRetry;
+import dev.ordo.transaction.RepeatableWork;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.client.TransactionOptions;
-import java.util.ArrayList;
+import dev.ordo.transaction.participant.CommitResult;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -52,18 +51,6 @@ public final class TransactionBlock {
         }
     }
 
-    private record Savepoint(
-            String name,
-            long sequence,
-            long cumulativeBytes,
-            int engineSavepoint,
-            int lockCount,
-            SessionSettings.Checkpoint settings,
-            DeferredConstraints.Modes constraintModes) {}
-
-    private static final int MAX_SAVEPOINT_COUNT = 100_000;
-    private static final int SAVEPOINT_BYTES = 200;
-
     public final HeldResults heldResults;
     public final CommitReport commitReport = new CommitReport();
     public final SessionValueContext valueContext;
@@ -71,9 +58,13 @@ public final class TransactionBlock {
     private final SessionContext context;
     private final SessionObjects objects;
     private final Connection connection;
-    private final List<Savepoint> savepoints = new ArrayList<>();
+    private final Savepoints savepoints;
+
+    /** The inputs that {@link #repeatableWork} retains. */
+    private final MemoryAccount repeatableInputs;
+
     private State state = State.IMPLICIT;
-    private long savepointSequence;
+
     private @Nullable Transaction transaction;
 
     /** The values from which the options of {@link #transaction} were derived. */
@@ -92,7 +83,7 @@ public final class TransactionBlock {
     private @Nullable QualifiedName truncatedTable;
 
     /** The only work of the engine's transaction, if it can run again after a conflict at COMMIT. */
-    private @Nullable RepeatableOperation repeatableOperation;
+    private @Nullable RepeatableWork repeatableWork;
 
     /** Null unless the engine's transaction began with a schema change that the session can repeat. */
     private SchemaChangeQueue.@Nullable Ticket schemaChangeTicket;
@@ -100,12 +91,14 @@ public final class TransactionBlock {
     /** Whether the engine's transaction is ending in the middle of the client's. */
     private boolean isEndingPart;
 
-    private @Nullable CompletableFuture<Long> outcome;
-    private @Nullable StatementRetry retry;
+    /** Null unless an update is committing. */
+    private @Nullable CommitLoop commitLoop;
 
     public TransactionBlock(SessionContext context, SessionObjects objects) {
         this.context = context;
         this.objects = objects;
+        this.savepoints = new Savepoints(context);
+        this.repeatableInputs = context.engine.openMemoryAccount();
         this.connection = context.engine.openConnection(context);
         this.heldResults = new HeldResults(context.writer, objects, context.settings);
         this.valueContext = new SessionValueContext(context, this);
@@ -117,16 +110,16 @@ public final class TransactionBlock {
 
     /** Returns whether a block has begun or a statement has run. Parse alone opens nothing. */
     public boolean isOpen() {
-        return state != State.IMPLICIT || outcome != null || (transaction != null && transaction.hasSnapshot());
+        return state != State.IMPLICIT || commitLoop != null || (transaction != null && transaction.hasSnapshot());
     }
 
     public @Nullable Transaction findWritingTransaction() {
-        return transaction != null && outcome == null && transaction.hasWrites() ? transaction : null;
+        return transaction != null && !hasSubmittedCommit() && transaction.hasWrites() ? transaction : null;
     }
 
     /** Returns whether the transaction has a snapshot, and its commit has not begun. */
     boolean isReadingSnapshot() {
-        return transaction != null && outcome == null && transaction.hasSnapshot();
+        return transaction != null && !hasSubmittedCommit() && transaction.hasSnapshot();
     }
 
     /** Returns the catalog that the next statement sees: the transaction's, or the latest before its first statement. */
@@ -174,33 +167,31 @@ public final class TransactionBlock {
 
     /** Runs operation as the first work of the engine's transaction. Call it on a worker. */
     public void runRepeatableOperation(RepeatableOperation operation) {
-        operation.runAttempt(beginStatement());
-        setRepeatableOperation(operation);
+        operation.runIn(beginStatement());
+        setRepeatableWork(operation, 0);
     }
 
-    /** Unless it is null, operation has the effect of all work of the engine's transaction. */
-    public void setRepeatableOperation(@Nullable RepeatableOperation operation) {
-        if (repeatableOperation != null) {
-            repeatableOperation.releaseMemory();
-        }
-        repeatableOperation = operation;
+    /** Unless it is null, work has the effect of all statements of the engine's transaction, and retains inputBytes. It may throw 53200. */
+    public void setRepeatableWork(@Nullable RepeatableWork work, long inputBytes) {
+        repeatableInputs.resize(inputBytes);
+        repeatableWork = work;
     }
 
     /** Returns the heap that the transaction holds outside the site's budget for transactions. */
     public long estimateBytes() {
-        return getSavepointBytes() + (transaction == null ? 0 : transaction.getUnreservedBytes());
-    }
-
-    private long getSavepointBytes() {
-        return savepoints.isEmpty() ? 0 : savepoints.getLast().cumulativeBytes();
+        return savepoints.estimateBytes() + (transaction == null ? 0 : transaction.getUnreservedBytes());
     }
 
     public boolean isCommittingOrHoldingLocks() {
-        return outcome != null || connection.holdsLocks();
+        return hasSubmittedCommit() || connection.holdsLocks();
+    }
+
+    private boolean hasSubmittedCommit() {
+        return commitLoop != null && commitLoop.hasSubmitted();
     }
 
     public long getSavepointSequence() {
-        return savepointSequence;
+        return savepoints.getLastSequence();
     }
 
     /** Returns the engine's transaction, with the options that the settings give now. */
@@ -220,7 +211,7 @@ public final class TransactionBlock {
     public Transaction beginStatement() {
         statementValues = context.settings.getValues();
         truncatedTable = null;
-        setRepeatableOperation(null);
+        setRepeatableWork(null, 0);
         Transaction current = getTransaction();
         if (state != State.IMPLICIT) {
             current.expectUpdate();
@@ -231,7 +222,9 @@ public final class TransactionBlock {
     /** Hands the engine's transaction, which has only read, to the caller. Later statements get a new one. */
     public Transaction detachTransaction() {
         Transaction detached = getTransaction();
+        detached.detach();
         transaction = null;
+        getTransaction(); // It releases the locks of detached.
         return detached;
     }
 
@@ -270,7 +263,8 @@ public final class TransactionBlock {
 
     /** Returns null if more rows of cursor, which has started, may be sent now. */
     public @Nullable Suspension awaitFetch(Portal cursor) {
-        Transaction owner = cursor.ownTransaction != null ? cursor.ownTransaction : getTransaction();
+        Transaction current = getTransaction(); // It releases the locks that a held cursor takes.
+        Transaction owner = cursor.ownTransaction != null ? cursor.ownTransaction : current;
         Suspension suspension = awaitSite(owner);
         if (suspension == null) {
             if (cursor.ownTransaction != null) {
@@ -288,16 +282,10 @@ public final class TransactionBlock {
         }
     }
 
-    /** Returns null once other sessions can take the advisory locks that this one has released. */
-    public @Nullable Suspension awaitLockRelease() {
-        CompletableFuture<?> release = connection.awaitLockRelease();
-        return release.isDone() ? null : new Suspension.Completion(release);
-    }
-
-    /** Returns null once {@link Connection#awaitSequenceSkips} is complete. */
-    public @Nullable Suspension awaitSequenceSkips() {
-        CompletableFuture<?> skips = connection.awaitSequenceSkips();
-        return skips.isDone() ? null : new Suspension.Completion(skips);
+    /** Returns null once {@link Connection#awaitCleanup} is complete. */
+    public @Nullable Suspension awaitCleanup() {
+        CompletableFuture<?> cleanup = connection.awaitCleanup();
+        return cleanup.isDone() ? null : new Suspension.Completion(cleanup);
     }
 
     private @Nullable Suspension awaitSite(Transaction waiter) {
@@ -355,168 +343,67 @@ public final class TransactionBlock {
         return commit(mode, true);
     }
 
-    private @Nullable Suspension commit(BlockingMode mode, boolean allowsRetry) {
-        if (outcome == null) {
+    private @Nullable Suspension commit(BlockingMode mode, boolean repeatsStatements) {
+        if (commitLoop == null) {
             objects.closeTransactionPortals();
-            if (transaction == null) {
+            if (transaction == null || (!transaction.hasRunUpdate() && transaction.tryCommitLocally() != null)) {
                 endTransaction(true);
                 return null;
             }
-            consumesRequestId |= transaction.hasRunUpdate();
             if (transaction.hasWrites()) {
                 context.tracker.beginCommit();
             }
-            CompletableFuture<Void> turn = awaitOtherSites(transaction);
-            CompletableFuture<Void> preparation = turn.isDone() ? transaction.prepareCommit(mode) : turn;
-            if (!preparation.isDone()) {
-                return new Suspension.Completion(preparation);
+            commitLoop = createCommitLoop(transaction, repeatsStatements);
+        }
+        CommitLoop loop = commitLoop;
+        try {
+            CompletableFuture<?> wait = loop.run(mode);
+            if (wait != null) {
+                return new Suspension.Completion(wait);
             }
-            boolean isUpdate = transaction.hasRunUpdate() || transaction.hasWrites();
-            outcome = transaction.commit(mode);
-            if (isUpdate) {
+        } finally {
+            if (loop.mayHaveCommitted()) {
                 commitReport.recordSubmission();
+            } else if (loop.isUpdate()) {
+                commitReport.reset();
             }
         }
-        if (!outcome.isDone()) {
-            return new Suspension.Completion(outcome);
-        }
-        if (outcome.isCompletedExceptionally()) {
-            commitReport.reset();
-        }
-        RepeatableOperation operation = repeatableOperation;
-        if (operation != null
-                && operation.canRetry()
-                && isConflict(outcome)
-                && context.settings.getValues().equals(statementValues)) {
-            if (mode == BlockingMode.NON_BLOCKING) {
-                return Suspension.WORKER;
-            }
-            Suspension turn = repeatOperation(operation);
-            return turn != null ? turn : commit(mode);
-        }
-        if (allowsRetry && canRetry(outcome)) {
-            if (mode == BlockingMode.NON_BLOCKING) {
-                return Suspension.WORKER;
-            }
-            Suspension turn = awaitRetryTurn();
-            if (turn != null) {
-                return turn;
-            }
-            if (!isConflict(outcome) || startRetry()) {
-                return commit(mode);
-            }
-        }
-        if (allowsRetry && isConflict(outcome) && transaction != null && transaction.mayRepeatAfterAbort()) {
-            if (mode == BlockingMode.NON_BLOCKING) {
-                return Suspension.WORKER;
-            }
-            if (transaction.tryRepeatAfterAbort()) {
-                outcome = null;
-                return Suspension.WORKER;
-            }
-        }
-        context.tracker.endCommit(
-                !outcome.isCompletedExceptionally(),
-                !outcome.isCompletedExceptionally() && connection.wasReplayed(outcome.resultNow()));
-        if (outcome.isCompletedExceptionally()) {
-            Throwable failure = outcome.exceptionNow();
+        consumesRequestId |= loop.isUpdate();
+        reportResult(loop.getResult());
+        return null;
+    }
 
+    private CommitLoop createCommitLoop(Transaction committing, boolean repeatsStatements) {
+        boolean hasSameSettings = context.settings.getValues().equals(statementValues);
+        if (repeatableWork != null && hasSameSettings) {
+            return new CommitLoop(committing, repeatableWork);
+        }
+        return repeatsStatements
+                ? CommitLoop.forStatements(committing, state == State.IMPLICIT && hasSameSettings)
+                : new CommitLoop(committing, null);
+    }
+
+    /** Ends the transaction, and makes the held output agree with result. It throws the error of a failure. */
+    private void reportResult(CommitResult result) {
+        context.tracker.endCommit(result instanceof CommitResult.Success, result instanceof CommitResult.Replayed);
+        if (result instanceof CommitResult.Failure failure) {
             if (state == State.IMPLICIT) {
                 heldResults.retractLastResponse();
-                consumesRequestId &= !(failure instanceof SqlException error && isRetriedByDriver(error));
+                consumesRequestId &= !isRetriedByDriver(failure.error());
             }
-            if (!(failure instanceof SqlException error) || error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+            if (failure instanceof CommitResult.Unknown) {
                 heldResults.retractAllResults(); // It may commit through replay, with other results.
             }
             discardTransaction();
-            throw failure instanceof SqlException error ? error : new IllegalStateException(failure);
+            throw failure.error();
         }
-        consumesRequestId &= !connection.hasLeftRequestId(outcome.resultNow());
+        consumesRequestId &= !(result instanceof CommitResult.Replayed replayed
+                && replayed.outcome().leavesRequestId());
         try {
-            if (retry != null) {
-                retry.replaceHeldResult();
-            }
             heldResults.replaceReplayed(valueContext, context);
         } finally {
             endTransaction(true);
         }
-        return null;
-    }
-
-    /** Returns null once the aborted transaction has a successor, or a new outcome. */
-    private @Nullable Suspension repeatOperation(RepeatableOperation operation) {
-        try {
-            Suspension turn = operation.awaitTurn();
-            if (turn != null) {
-                return turn;
-            }
-            Transaction aborted = Objects.requireNonNull(transaction);
-            Transaction attempt = connection.beginTransaction(aborted.getOptions());
-            attempt.continueRequest(aborted, 0);
-            transaction = attempt;
-            outcome = null;
-            operation.runAttempt(attempt);
-        } catch (SqlException e) {
-            outcome = CompletableFuture.failedFuture(e);
-            setRepeatableOperation(null);
-        }
-        return null;
-    }
-
-    private static boolean isConflict(CompletableFuture<Long> completed) {
-        return completed.isCompletedExceptionally()
-                && completed.exceptionNow() instanceof SqlException error
-                && error.state() == SqlState.SERIALIZATION_FAILURE;
-    }
-
-    private boolean canRetry(CompletableFuture<Long> completed) {
-        return state == State.IMPLICIT
-                && isConflict(completed)
-                && transaction != null
-                && transaction.findRetry() != null
-                && context.settings.getValues().equals(statementValues);
-    }
-
-    /** That a statement such as setval changes the schema is known only after its first attempt has run. */
-    private CompletableFuture<Void> awaitOtherSites(Transaction attempt) {
-        StatementRetry first = state == State.IMPLICIT && retry == null ? attempt.findRetry() : null;
-        SchemaChangeQueue.Ticket ticket = first == null ? null : first.findTicket();
-        return ticket == null ? Futures.DONE : ticket.awaitOtherSites();
-    }
-
-    /** Returns null if the aborted transaction's retry may begin now, or an interruption has replaced its outcome. */
-    private @Nullable Suspension awaitRetryTurn() {
-        retry = retry != null
-                ? retry
-                : Objects.requireNonNull(Objects.requireNonNull(transaction).findRetry());
-        SchemaChangeQueue.Ticket ticket = retry.findTicket();
-        if (ticket == null) {
-            return null;
-        }
-        ticket.recordConflict();
-        try {
-            return awaitSchemaChangeTurn(ticket);
-        } catch (SqlException e) {
-            outcome = CompletableFuture.failedFuture(e);
-            return null;
-        }
-    }
-
-    /** Returns whether the aborted transaction has a successor, or a new outcome. */
-    private boolean startRetry() {
-        Transaction aborted = Objects.requireNonNull(transaction);
-        try {
-            Transaction attempt = Objects.requireNonNull(retry).startAttempt(aborted);
-            if (attempt == null) {
-                return false;
-            }
-            consumesRequestId = false; // The commit of attempt decides that anew.
-            transaction = attempt;
-            outcome = null;
-        } catch (SqlException e) {
-            outcome = CompletableFuture.failedFuture(e);
-        }
-        return true;
     }
 
     /** As {@link #commit}, in the middle of a statement: the settings stay in effect, and a block continues. */
@@ -550,7 +437,9 @@ public final class TransactionBlock {
 
     private void discardTransaction() {
         objects.closeTransactionPortals();
-        if (transaction != null) {
+        if (commitLoop != null) {
+            commitLoop.abandon();
+        } else if (transaction != null) {
             transaction.rollback();
         }
         endTransaction(false);
@@ -578,25 +467,27 @@ public final class TransactionBlock {
                 context.settings.setTransactionReadOnly(isReadOnly);
                 chainedReadOnly = isReadOnly;
             }
+        } else if (transaction != null) {
+            transaction.cancelStatement();
         }
         state = State.FAILED;
     }
 
     /** pgjdbc prepares the statement again and retries by itself after these errors, and so needs the request id. */
     private static boolean isRetriedByDriver(SqlException error) {
-        return ClientSession.isResultTypeChange(error) || error.state() == SqlState.INVALID_SQL_STATEMENT_NAME;
+        return PreparedStatement.isResultTypeChange(error) || error.state() == SqlState.INVALID_SQL_STATEMENT_NAME;
     }
 
     private void endTransaction(boolean isCommit) {
         truncatedTable = null;
-        setRepeatableOperation(null);
+        setRepeatableWork(null, 0);
         if (schemaChangeTicket != null) {
             schemaChangeTicket.leaveQueue(isCommit);
             schemaChangeTicket = null;
         }
         if (isEndingPart) {
             transaction = null;
-            outcome = null;
+            commitLoop = null;
             return;
         }
         // A request id that set_config() supplied after a read-only transaction had begun is for the next one.
@@ -605,14 +496,14 @@ public final class TransactionBlock {
                 : context.settings.getValues().get(Setting.REQUEST_ID);
         context.settings.endTransaction(isCommit);
         context.tracker.endTransaction();
-        connection.releaseTransactionLocks(0);
+
         if (consumesRequestId && requestId != null) {
             context.settings.consumeRequestId(requestId);
         }
         state = State.IMPLICIT;
         transaction = null;
-        outcome = null;
-        retry = null;
+        commitLoop = null;
+
         chainedReadOnly = null;
         consumesRequestId = false;
         savepoints.clear();
@@ -621,35 +512,12 @@ public final class TransactionBlock {
 
     public void createSavepoint(String name) {
         checkInBlock("SAVEPOINT");
-        if (savepoints.size() >= MAX_SAVEPOINT_COUNT) {
-            throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the transaction exceeds maxSavepointCount=" + MAX_SAVEPOINT_COUNT);
-        }
-        SessionSettings.Checkpoint settings = context.settings.createCheckpoint();
-        boolean sharesSettings =
-                !savepoints.isEmpty() && savepoints.getLast().settings().equals(settings);
-        long cumulativeBytes = getSavepointBytes()
-                + SAVEPOINT_BYTES
-                + (sharesSettings
-                        ? 0
-                        : settings.current().getByteCount() + settings.session().getByteCount());
-        context.memory.checkLimit("savepoints", cumulativeBytes);
-        savepoints.add(new Savepoint(
-                name,
-                ++savepointSequence,
-                cumulativeBytes,
-                getTransaction().createSavepoint(),
-                connection.getTransactionLockCount(),
-                settings,
-                getTransaction().getConstraintModes()));
+        savepoints.addSavepoint(name, getTransaction());
     }
 
     public void releaseSavepoint(String name) {
         checkInBlock("RELEASE SAVEPOINT");
-        List<Savepoint> released = savepoints.subList(findSavepointIndex(name), savepoints.size());
-        context.settings.restoreAccessMode(released.getFirst().settings());
-        released.clear();
+        context.settings.restoreAccessMode(savepoints.removeSavepoint(name).settings());
         if (transaction != null) {
             transaction.restoreReadOnlyMode(context.settings.isTransactionReadOnly());
         }
@@ -657,27 +525,14 @@ public final class TransactionBlock {
 
     public void rollbackToSavepoint(String name) {
         checkInBlock("ROLLBACK TO SAVEPOINT");
-        savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
-        Savepoint savepoint = savepoints.getLast();
+        Savepoints.Entry savepoint = savepoints.truncateTo(name);
         objects.closePortalsSince(savepoint.sequence());
         context.settings.restoreValues(savepoint.settings());
         if (transaction != null) {
             transaction.restoreOptions(createOptions());
         }
-        getTransaction().rollbackToSavepoint(savepoint.engineSavepoint());
-        connection.releaseTransactionLocks(savepoint.lockCount());
-        getTransaction().restoreConstraintModes(savepoint.constraintModes());
+        getTransaction().rollbackToSavepoint(savepoint.position());
         state = State.IN_BLOCK;
-    }
-
-    private int findSavepointIndex(String name) {
-        for (int index = savepoints.size() - 1; index >= 0; index--) {
-            if (savepoints.get(index).name().equals(name)) {
-                return index;
-            }
-        }
-        throw new SqlException(
-                SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"%s\" does not exist".formatted(name));
     }
 
     public void discardSequenceValues() {

@@ -36,7 +36,7 @@ public final class CopyCommands {
         this.context = context;
         this.block = block;
         this.preparer = preparer;
-        this.bufferReservation = context.engine.createMemoryReservation();
+        this.bufferReservation = context.engine.openMemoryAccount();
     }
 
     /** Sets the result of {@code portal}. Call it again after each suspension. */
@@ -96,7 +96,7 @@ public final class CopyCommands {
             throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "COPY query must have a RETURNING clause");
         }
         StatementPreparer.checkNoParameters(query.getParameterTypes());
-        QueryResult result = block.beginStatement().execute(query, Portal.NO_PARAMETERS, true, mode);
+        QueryResult result = block.beginStatement().executeOrSuspend(query, Portal.NO_PARAMETERS, true, mode);
         portal.setResult(result);
         List<ResultColumn> columns = result.getColumns();
         CopyOptions options = CopyOptions.parse(copy.options(), ResultColumn.listNames(columns), false);

@@ -31,6 +31,7 @@ import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
+import dev.ordo.transaction.retry.RetryPolicy;
 import dev.ordo.transaction.statement.ContinuedStatement;
 import java.util.Arrays;
 import java.util.List;
@@ -57,14 +58,6 @@ public final class CopyLoad {
 
     private static final long MIN_PART_BYTES = 512 << 10;
     private static final int PART_KEY_COUNT = 50_000;
-
-    /** A part conflicts with every change of the catalog, such as the start and the end of a staged load. */
-    private static final int MAX_PART_ATTEMPTS = 16;
-
-    private static final int MAX_PART_ATTEMPTS_IN_BLOCK = 500;
-
-    /** At least a minute of delays. */
-    private static final int MAX_PART_REFUSALS = 600;
 
     private static final int INTERRUPT_CHECK_INTERVAL_ROWS = 256;
 
@@ -221,9 +214,8 @@ public final class CopyLoad {
         RepeatableOperation operation = new RepeatableOperation(
                 (keyspace, sqlContext) -> repeatLoad(table, keyspace, sqlContext),
                 block.getTransaction().getTimestamp());
-        operation.reserveMemory(context.engine.createMemoryReservation(), getBufferBytes());
+        block.setRepeatableWork(operation, getBufferBytes());
         inserter = null;
-        block.setRepeatableOperation(operation);
     }
 
     private boolean repeatLoad(Table table, KeyValueTransaction keyspace, ExecutionContext sqlContext) {
@@ -425,7 +417,8 @@ public final class CopyLoad {
             if (canAwaitAdmission(e)) {
                 delay = Suspension.createOverloadDelay();
             } else if (e.state() != SqlState.SERIALIZATION_FAILURE
-                    || ++partAttemptCount == (isInBlock ? MAX_PART_ATTEMPTS_IN_BLOCK : MAX_PART_ATTEMPTS)) {
+                    || !(isInBlock ? RetryPolicy.COPY_IN_BLOCK : RetryPolicy.COPY_PART)
+                            .allowsRetry(++partAttemptCount)) {
                 throw e;
             }
             hasInsertedAllRows = false;
@@ -442,7 +435,7 @@ public final class CopyLoad {
     private boolean canAwaitAdmission(SqlException error) {
         return (error.state() == SqlState.INSUFFICIENT_RESOURCES || error.state() == SqlState.OUT_OF_MEMORY)
                 && (hasCommittedPart || isInBlock)
-                && ++partRefusalCount < MAX_PART_REFUSALS;
+                && RetryPolicy.REFUSED_COPY_PART.allowsRetry(++partRefusalCount);
     }
 
     private void completePart() {

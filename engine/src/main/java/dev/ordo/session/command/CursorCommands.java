@@ -50,7 +50,7 @@ final class CursorCommands {
         if (LockingCursors.hasLockingClause(query) && !declaration.withHold()) {
             LockingCursors.openCursor(cursor, transaction, mode);
         } else if (query.isReadOnly()) {
-            QueryResult result = transaction.execute(query, portal.parameters, true, mode);
+            QueryResult result = transaction.executeOrSuspend(query, portal.parameters, true, mode);
             checkHoldAllowed(declaration, result.getStatement(), portal);
             cursor.setResult(result);
         } else {

@@ -11,8 +11,6 @@ import dev.ordo.sql.ddl.SchemaChangeDriver;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.BlockingMode;
-import dev.ordo.transaction.Transaction;
-import dev.ordo.transaction.record.QueryResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,20 +22,18 @@ public final class OnlineSchemaChange {
     private final TransactionBlock block;
     private final long startNanos = System.nanoTime();
 
-    /** That of the current step. */
-    private SchemaChangeRetry retry;
+    private RepeatableDdl currentStep;
 
     /** The later steps queue only after a conflict, so that the builds of different tables run in parallel. */
     private boolean isQueued = true;
 
-    /** The result of the step that is committing. */
-    private @Nullable QueryResult stepResult;
+    private boolean isCommitting;
 
     private OnlineSchemaChange(SchemaChangeDriver driver, SessionContext context, TransactionBlock block) {
         this.driver = driver;
         this.context = context;
         this.block = block;
-        this.retry = new SchemaChangeRetry(context.engine);
+        this.currentStep = new RepeatableDdl(context, false);
     }
 
     /** Returns null if {@code sql}, which is alone in its transaction, always runs as a single one. */
@@ -62,19 +58,14 @@ public final class OnlineSchemaChange {
                     return suspension;
                 }
             } catch (SqlException e) {
-                boolean hasLostAtCommit = stepResult != null && e.state() == SqlState.SERIALIZATION_FAILURE;
-                stepResult = null;
+                if (isCommitting && e.state() == SqlState.SERIALIZATION_FAILURE) {
+                    currentStep.findTicket().recordConflict();
+                }
+                isCommitting = false;
                 block.rollbackPart();
-                if (hasLostAtCommit) {
-                    retry.ticket.recordConflict();
-                }
-                if (hasLostAtCommit && retry.canRetry()) {
-                    isQueued = true;
-                    continue;
-                }
                 if (driver.isBlockedByOtherChange(e)) {
                     checkLockTimeout(e);
-                    retry = new SchemaChangeRetry(context.engine);
+                    currentStep = new RepeatableDdl(context, false);
                     return Suspension.createOverloadDelay();
                 }
                 driver.handleError(e);
@@ -100,25 +91,22 @@ public final class OnlineSchemaChange {
     }
 
     private @Nullable Suspension runStep(String step, BlockingMode mode) {
-        QueryResult result = stepResult;
-        if (result == null) {
-            Suspension suspension = isQueued ? block.awaitSchemaChangeTurn(retry.ticket) : block.awaitSite();
+        if (!isCommitting) {
+            Suspension suspension =
+                    isQueued ? block.awaitSchemaChangeTurn(currentStep.findTicket()) : block.awaitSite();
             if (suspension != null || mode == BlockingMode.NON_BLOCKING) {
                 return suspension != null ? suspension : Suspension.WORKER;
             }
-            context.checkInterrupted();
-            Transaction transaction = block.beginStatement();
-            result = transaction.execute(transaction.prepare(step, List.of(), mode), Portal.NO_PARAMETERS, mode);
-            stepResult = result;
-            retry.recordAttempt(transaction);
+            currentStep.runAttempt(List.of(step), block.beginStatement());
+            block.setRepeatableWork(currentStep, 0);
+            isCommitting = true;
         }
         Suspension suspension = block.commitPart(false, mode);
         if (suspension == null) {
-            stepResult = null;
-            retry = new SchemaChangeRetry(context.engine);
+            isCommitting = false;
+            driver.handleCommit(currentStep.getCommandTag());
+            currentStep = new RepeatableDdl(context, false);
             isQueued = false;
-            QueryResult replayed = result.getReplayedResult();
-            driver.handleCommit((replayed != null ? replayed : result).getCommandTag());
         }
         return suspension;
     }

@@ -340,4 +340,9 @@ public final class SessionContext implements ClientContext {
     private static String formatBoolean(boolean value) {
         return value ? "on" : "off";
     }
+
+    @Override
+    public void terminateSession(SqlException error) {
+        activity.control.terminate(error);
+    }
 }

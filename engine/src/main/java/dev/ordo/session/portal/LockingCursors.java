@@ -2,12 +2,12 @@ package dev.ordo.session.portal;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.ordo.session.BoundQueries;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.LockingSources;
 import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.ast.WithClause;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.record.QueryResult;
@@ -25,7 +25,7 @@ public final class LockingCursors {
         return statement.getStatement() instanceof Query query
                 && (query.locking().isEmpty() || query.body() instanceof Query.Select)
                 && (statement.readsLockingView() || new LockingSources(query).hasLockingClause())
-                && !BoundQueries.hasModification(query.with());
+                && !hasModification(query.with());
     }
 
     /** Starts the query of cursor. Its own locking clause adds the versions of the locked rows as a hidden last column. */
@@ -73,5 +73,9 @@ public final class LockingCursors {
             }
         }
         return null;
+    }
+
+    public static boolean hasModification(@Nullable WithClause with) {
+        return with != null && with.expressions().stream().anyMatch(table -> !(table.statement() instanceof Query));
     }
 }

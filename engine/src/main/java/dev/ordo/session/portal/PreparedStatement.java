@@ -2,6 +2,8 @@ package dev.ordo.session.portal;
 
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ast.SessionStatement;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.transaction.activity.HeapEstimates;
 import dev.ordo.transaction.activity.StatementStatistics;
@@ -41,5 +43,11 @@ public record PreparedStatement(
 
     public boolean isEmpty() {
         return sql == null && command == null;
+    }
+
+    /** Returns whether {@code error} says that a schema change has altered a prepared statement's columns. */
+    public static boolean isResultTypeChange(SqlException error) {
+        return error.state() == SqlState.FEATURE_NOT_SUPPORTED
+                && error.getMessage().equals(PreparedSql.RESULT_TYPE_CHANGE_MESSAGE);
     }
 }

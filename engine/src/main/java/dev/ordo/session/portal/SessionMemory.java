@@ -35,8 +35,8 @@ public final class SessionMemory {
     public SessionMemory(Engine engine, SessionActivity activity) {
         this.registry = engine.getSessions();
         this.activity = activity;
-        this.textReservation = engine.createMemoryReservation();
-        this.valueReservation = engine.createMemoryReservation();
+        this.textReservation = engine.openMemoryAccount();
+        this.valueReservation = engine.openMemoryAccount();
     }
 
     /** Returns the size of a long text's plan, and 0 for a short one. */

@@ -2,6 +2,7 @@ package dev.ordo.transaction.activity;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.ordo.memory.MemoryPool;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -19,6 +20,7 @@ public final class SessionRegistry {
     /** The estimate for an idle connection, with its TLS state and its first buffers. */
     public static final int SESSION_BYTES = 16 << 10;
 
+    private final MemoryPool pool;
     private final long limitBytes;
     private final Map<Integer, SessionActivity> sessionsByProcessId = new LinkedHashMap<>();
     private final Multiset<Integer> userOids = HashMultiset.create();
@@ -26,13 +28,12 @@ public final class SessionRegistry {
     /** Sessions share the plans of their prepared statements, so the total counts each plan once. */
     private final Multiset<PreparedSql> retainedPlans = HashMultiset.create();
 
-    private long totalBytes;
-
-    /** The part of {@link #totalBytes} that terminated sessions are about to free. */
+    /** The part of the pool that terminated sessions are about to free. */
     private long evictedBytes;
 
-    public SessionRegistry(long limitBytes) {
-        this.limitBytes = limitBytes;
+    public SessionRegistry(MemoryPool pool) {
+        this.pool = pool;
+        this.limitBytes = pool.getLimitBytes();
     }
 
     /** Returns the limit on one session's prepared statements, cursors and savepoints. */
@@ -94,8 +95,8 @@ public final class SessionRegistry {
     private void account(SessionActivity session, long sessionByteCount, long siteByteCount) {
         session.heldBytes += sessionByteCount;
         evictedBytes += session.isEvicted ? sessionByteCount : 0;
-        totalBytes += siteByteCount;
-        while (siteByteCount > 0 && totalBytes - evictedBytes > limitBytes) {
+        pool.forceReserve(siteByteCount);
+        while (siteByteCount > 0 && pool.getReservedBytes() - evictedBytes > limitBytes) {
             SessionActivity largest = sessionsByProcessId.values().stream()
                     .filter(candidate -> !candidate.isEvicted)
                     .max(Comparator.comparingLong(candidate -> candidate.heldBytes))

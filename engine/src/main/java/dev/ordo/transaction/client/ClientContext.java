@@ -1,5 +1,6 @@
 package dev.ordo.transaction.client;
 
+import dev.ordo.memory.MemoryOwner;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.error.SqlException;
@@ -12,7 +13,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One client's session state, as its statements see it. It is called on the thread that runs the statement. */
-public interface ClientContext {
+public interface ClientContext extends MemoryOwner {
     /** Returns the authenticated user, who owns the session's request ids. */
     String getUserName();
 
@@ -97,7 +98,4 @@ public interface ClientContext {
     default long getLockTimeoutNanos() {
         return 0;
     }
-
-    /** Throws if the statement is cancelled or has timed out. Called every few hundred rows, and during waits. */
-    void checkInterrupted();
 }

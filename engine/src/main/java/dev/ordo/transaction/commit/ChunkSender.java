@@ -4,7 +4,6 @@ import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.SendQueue;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.commit.TrafficClass;
-import dev.ordo.engine.SiteServices;
 import dev.ordo.memory.SiteMemory;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Step;
@@ -37,7 +36,7 @@ final class ChunkSender {
 
     private static final byte[] SENT_CHUNK = {};
 
-    private final SiteServices site;
+    private final CommitPath path;
     private final RecordingTransaction transaction;
     private final long groupId;
     private final List<byte[]> chunks;
@@ -51,19 +50,19 @@ final class ChunkSender {
 
     /** listener gets true when the last chunk has been applied, or false when the transfer is given up. */
     ChunkSender(
-            SiteServices site,
+            CommitPath path,
             RecordingTransaction transaction,
             long groupId,
             List<byte[]> chunks,
             Consumer<Boolean> listener) {
-        this.site = site;
+        this.path = path;
         this.groupId = groupId;
         this.transaction = transaction;
         this.chunks = chunks;
         this.unsentBytes =
                 chunks.stream().mapToLong(ChunkSender::estimateHeapBytes).sum();
         this.listener = listener;
-        this.lastSendNanos = site.scheduler.getNanoTime();
+        this.lastSendNanos = path.scheduler().getNanoTime();
     }
 
     private static long estimateHeapBytes(byte[] chunk) {
@@ -71,13 +70,14 @@ final class ChunkSender {
     }
 
     void start() {
-        site.scheduler.schedule(this::sendNextChunks, 0);
+        path.scheduler().schedule(this::sendNextChunks, 0);
     }
 
     private void sendNextChunks() {
-        long nowNanos = site.scheduler.getNanoTime();
-        boolean isEvicted = unsentBytes >= SiteMemory.MIN_LIMITED_BYTES && site.heapBudget.isOvercommitted();
-        if (hasFailed || isEvicted || site.lease.isRevoked() || nowNanos - lastSendNanos > CHUNK_TIMEOUT_NANOS) {
+        long nowNanos = path.scheduler().getNanoTime();
+        boolean isEvicted =
+                unsentBytes >= SiteMemory.MIN_LIMITED_BYTES && path.memory().isOvercommitted();
+        if (hasFailed || isEvicted || path.lease().isRevoked() || nowNanos - lastSendNanos > CHUNK_TIMEOUT_NANOS) {
             Collections.fill(chunks, SENT_CHUNK);
             listener.accept(false);
             return;
@@ -89,22 +89,22 @@ final class ChunkSender {
             int chunkBytes = step.length;
             byteCount += chunkBytes;
             unsentBytes -= estimateHeapBytes(step);
-            site.pendingChunkBytes += chunkBytes;
+            path.pendingChunkBytes().addAndGet(chunkBytes);
             int writeCount = Step.countChunkWrites(step);
             pendingWriteCount += writeCount;
             Futures.whenDone(
-                    site.submitter.submit(new Message.Chunk(groupId, sentCount++, step), CHUNK_TIMEOUT_NANOS, null),
+                    path.submitter().submit(new Message.Chunk(groupId, sentCount++, step), CHUNK_TIMEOUT_NANOS, null),
                     delivery -> handleDelivery(delivery, writeCount, chunkBytes));
         }
-        transaction.shrinkReservation(unsentBytes);
+        transaction.footprint.shrinkTo(unsentBytes);
         if (sentCount < chunks.size()) {
-            site.scheduler.schedule(this::sendNextChunks, byteCount == 0 ? RETRY_NANOS : SEND_INTERVAL_NANOS);
+            path.scheduler().schedule(this::sendNextChunks, byteCount == 0 ? RETRY_NANOS : SEND_INTERVAL_NANOS);
         }
     }
 
     /** The commit's timeout starts only after the last answer, since slow links can take longer for the chunks in flight. */
     private void handleDelivery(Submitter.Delivery delivery, int writeCount, int chunkBytes) {
-        site.pendingChunkBytes -= chunkBytes;
+        path.pendingChunkBytes().addAndGet(-chunkBytes);
         pendingWriteCount -= writeCount;
         hasFailed |= !(delivery instanceof Submitter.Applied);
         if (++answeredCount == chunks.size()) {
@@ -114,13 +114,14 @@ final class ChunkSender {
 
     /** No more than one window waits at the site, so that no chunk times out there. */
     private boolean canSend() {
-        SendQueue queue = site.submitter.getQueue(TrafficClass.BULK);
-        long windowBytes = Math.min(site.submitter.getEffectiveWindowBytes(), site.submitter.getBulkLimitBytes());
+        SendQueue queue = path.submitter().getQueue(TrafficClass.BULK);
+        long windowBytes = Math.min(
+                path.submitter().getEffectiveWindowBytes(), path.submitter().getBulkLimitBytes());
         boolean isQueueShort = queue.getPendingBytes() < MAX_PENDING_BYTES && queue.getQueuedBytes() < windowBytes;
         // Commits without chunks can keep the queue long, so the chunks always get one window.
-        return (isQueueShort || site.pendingChunkBytes < Math.min(MAX_PENDING_BYTES, windowBytes))
+        return (isQueueShort || path.pendingChunkBytes().get() < Math.min(MAX_PENDING_BYTES, windowBytes))
                 && pendingWriteCount < MAX_PENDING_WRITE_COUNT
-                && site.store.getWritePressure() < MAX_WRITE_PRESSURE
-                && site.lease.isCurrent();
+                && path.database().store.getWritePressure() < MAX_WRITE_PRESSURE
+                && path.lease().isCurrent();
     }
 }

@@ -7,7 +7,6 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.BufferedResult;
-import dev.ordo.statemachine.CapturedValues;
 import dev.ordo.statemachine.EscrowCapture;
 import dev.ordo.statemachine.Invocation;
 import dev.ordo.statemachine.Message;
@@ -18,7 +17,10 @@ import dev.ordo.statemachine.Step;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
 import dev.ordo.transaction.PublishedWrites;
+import dev.ordo.transaction.escrow.EscrowReads;
+import dev.ordo.transaction.readset.BackfillScans;
 import dev.ordo.transaction.record.CapturedStatement;
+import dev.ordo.transaction.record.RecordedStep;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,7 +33,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a recorded transaction into the steps or chunks of its messages. Thread-safe. */
@@ -40,9 +41,6 @@ public final class CommitEncoder {
     private static final int DEFINE_USE_COUNT = 8;
 
     private static final int MAX_COUNTED_DEFINITION_COUNT = 2048;
-
-    /** A statement with a larger text and parameters is certified but not replayed. */
-    private static final int MAX_INVOCATION_BYTES = 64 << 10;
 
     /** The limit of all statements of a transaction together. */
     private static final int MAX_TOTAL_INVOCATION_BYTES = 512 << 10;
@@ -66,15 +64,16 @@ public final class CommitEncoder {
         this.submitter = submitter;
     }
 
-    /** Returns a step for each statement, with what replay needs. Without usesEscrow, replay must reproduce escrow values too. */
-    List<Step> createReplayableSteps(RecordingTransaction transaction, boolean usesEscrow) {
+    /** Returns a step for each statement, with what replay needs.  */
+    List<Step> createReplayableSteps(RecordingTransaction transaction) {
+        EscrowReads escrowReads = transaction.hasReturnedRows() ? EscrowReads.of(transaction) : null;
         List<Read> reads = transaction.getReads();
-        List<RecordingTransaction.StepEnd> stepEnds = transaction.getSteps();
+        List<RecordedStep> stepEnds = transaction.getSteps();
         List<Step> steps = new ArrayList<>(stepEnds.size() + 1);
         int readStart = 0;
         int writeStart = 0;
         int invocationBytes = 0;
-        for (RecordingTransaction.StepEnd end : stepEnds) {
+        for (RecordedStep end : stepEnds) {
             boolean isReceived = steps.size() < transaction.getReceivedStepCount();
             CapturedStatement captured = invocationBytes < MAX_TOTAL_INVOCATION_BYTES ? end.statement() : null;
             Invocation invocation = captured == null
@@ -83,8 +82,8 @@ public final class CommitEncoder {
                             captured,
                             isReceived,
                             end.hasUnrecordedReads(),
-                            usesEscrow
-                                    ? transaction.escrowReads.createCapture(steps.size(), captured.escrowRecorder())
+                            escrowReads != null
+                                    ? escrowReads.createCapture(steps.size(), captured.escrowRecorder())
                                     : null);
             if (invocation != null && invocation.getByteCount() > MAX_TOTAL_INVOCATION_BYTES) {
                 invocation = null;
@@ -94,7 +93,7 @@ public final class CommitEncoder {
                     invocation,
                     dropRepeatedReads(reads.subList(readStart, end.readEnd())),
                     transaction.getWrites(writeStart, end.writeEnd()),
-                    transaction.requestIdSteps.get(steps.size())
+                    transaction.usesRequestId(steps.size())
                             && clusterVersion.getAsInt() >= ValueContext.CORRECTED_CLUSTER_VERSION));
             readStart = end.readEnd();
             writeStart = end.writeEnd();
@@ -104,7 +103,7 @@ public final class CommitEncoder {
 
     /** Returns the whole transaction as one step for plain certification, with its reads in key order. */
     public static Step createPlainStep(RecordingTransaction transaction) {
-        List<Read> reads = transaction.listReadsExcept(transaction.memberScans.findExemptReads());
+        List<Read> reads = transaction.readSet.listReadsExcept(BackfillScans.findExemptReads(transaction));
         reads.removeIf(read -> read.kind() == Read.Kind.OWN_WRITE || read.kind() == Read.Kind.OWN_PRESENT);
 
         reads.sort(READ_ORDER);
@@ -178,11 +177,11 @@ public final class CommitEncoder {
         }
         PreparedSql statement = captured.statement();
         StatementDefinition definition = captured.createDefinition();
-        if (definition.getByteCount() > MAX_INVOCATION_BYTES) {
+        if (definition.getByteCount() > CapturedStatement.MAX_INVOCATION_BYTES) {
             return null;
         }
         byte[] parameters = Invocation.encodeParameters(statement, captured.parameters());
-        if (parameters.length > MAX_INVOCATION_BYTES) {
+        if (parameters.length > CapturedStatement.MAX_INVOCATION_BYTES) {
             return null;
         }
         long definitionId = dictionary.findId(definition);
@@ -201,26 +200,6 @@ public final class CommitEncoder {
                 isReceived && !result.rows().isEmpty(),
                 hasUnrecordedReads,
                 escrow);
-    }
-
-    /** Returns the inputs that a condition without volatile functions can use, or null if they are too large. */
-    public static @Nullable Invocation createPredicateInvocation(CapturedStatement captured) {
-        long[] values = captured.capturedValues();
-        long[] stableValues = IntStream.range(0, values.length)
-                .filter(index -> values[index & ~1] == CapturedValues.STATEMENT_TIMESTAMP
-                        || values[index & ~1] == CapturedValues.SETTING)
-                .mapToLong(index -> values[index])
-                .toArray();
-        Invocation invocation = new Invocation(
-                0,
-                captured.createDefinition(),
-                Invocation.encodeParameters(captured.statement(), captured.parameters()),
-                stableValues,
-                null,
-                false,
-                false,
-                null);
-        return invocation.getByteCount() <= MAX_INVOCATION_BYTES ? invocation : null;
     }
 
     private void countInlineUse(StatementDefinition definition) {

@@ -1,74 +1,68 @@
 package dev.ordo.transaction.commit;
 
 import dev.ordo.coordinator.contention.ConflictPredictor;
-import dev.ordo.engine.SiteServices;
-import dev.ordo.sql.error.SqlException;
-import dev.ordo.statemachine.CommitGuards;
-import dev.ordo.statemachine.IndexBuild;
 import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.PredicateRead;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Step;
 import dev.ordo.statemachine.Write;
-import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.PublicationRenames;
 import dev.ordo.transaction.PublishedWrites;
+import dev.ordo.transaction.participant.CommitBuilder;
+import dev.ordo.transaction.participant.CommitResult;
+import dev.ordo.transaction.readset.CatalogReads;
 import dev.ordo.transaction.readset.RangeValidation;
 import dev.ordo.transaction.readset.ReadSetCheck;
 import dev.ordo.transaction.record.RecordingTransaction;
-import dev.ordo.transaction.snapshot.ReadGate;
+import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.random.RandomGenerator;
 
-/** Encodes an update transaction at its COMMIT, and hands it to a {@link PendingCommit}. */
+/** Encodes an update transaction at its COMMIT, and hands it to a {@link PendingCommit}. Thread-safe. */
 public final class Committer {
-    private final SiteServices site;
+    private final CommitPath path;
+    private final RandomGenerator random;
     private final CommitEncoder encoder;
     private final ConflictPredictor predictor;
 
-    public Committer(SiteServices site) {
-        this.site = site;
-        this.predictor = new ConflictPredictor(site.store, site.stateMachine, site.intents);
-        this.encoder = new CommitEncoder(
-                site.stateMachine.getDictionary(), site.submitter, site.stateMachine::getClusterVersion);
+    /** random must be thread-safe. */
+    public Committer(CommitPath path, RandomGenerator random) {
+        LocalDatabase database = path.database();
+        this.path = path;
+        this.random = random;
+        this.predictor = new ConflictPredictor(database.store, database.stateMachine, path.intents());
+        this.encoder =
+                new CommitEncoder(database.stateMachine.getDictionary(), path.submitter(), database::getClusterVersion);
     }
 
-    /** Starts the commit and takes over the transaction's resources, unless it throws {@link SqlException}. */
-    public CompletableFuture<Long> commit(
-            RecordingTransaction transaction,
-            long transactionTimestamp,
-            byte @Nullable [] requestKey,
-            CommitGuards guards,
-            Connection connection,
-            ReadGate gate) {
-        CompletableFuture<Void> leaseWait =
-                site.lease.awaitUsable(false, gate.getAnswerStartNanos() + site.timeouts.submissionNanos());
-        if (leaseWait.isDone() && !site.lease.isCurrent()) {
-            throw gate.createRefusal(true);
-        }
-        if (transaction.hasStructuralWrites()) {
-            transaction.catalogReads.invalidateDependents();
-            new PublishedWrites(connection, transaction).prepareWrites();
-        }
-        transaction.endTrailingStep();
-        transaction.limitReplayedSteps();
-        ReadSetCheck readSetCheck = new ReadSetCheck(transaction);
-        RangeValidation ranges =
-                RangeValidation.isNeeded(site, transaction) ? new RangeValidation(site, transaction) : null;
-        List<PredicateRead> predicateReads = transaction.filteredScans.createPredicateReads(transactionTimestamp);
-        List<IndexBuild> indexBuilds =
-                transaction.memberScans.isEmpty() ? List.of() : transaction.memberScans.createIndexBuilds(connection);
+    /** As {@link RangeValidation#requestWatches}. */
+    public CompletableFuture<Void> requestWatches(RecordingTransaction transaction) {
+        return new RangeValidation(transaction).requestWatches(path.submitter());
+    }
 
-        PublicationRenames.checkRecordable(site, transaction);
-        site.heapLimit.checkTransactionSize(transaction, connection.client.getRoleName());
-        List<Step> steps = transaction.isReplayable() && site.stateMachine.isReplayEnabled()
-                ? encoder.createReplayableSteps(transaction, true)
-                : List.of(CommitEncoder.createPlainStep(transaction));
-        steps = refineReads(steps, transaction, ranges);
-        readSetCheck.checkSteps(steps);
+    /** Returns whether {@link #commit} must run on a worker. */
+    public boolean mayBlock(RecordingTransaction transaction) {
+        return transaction.isLarge() || PublishedWrites.mayReadTables(transaction);
+    }
+
+    /** Throws 53100 while the disks are nearly full. */
+    public void checkDiskSpace() {
+        DiskFullGuard.checkDiskSpace(path.cluster());
+    }
+
+    /** Starts the commit and takes over the transaction's resources, unless it throws. The future never fails. */
+    public CompletableFuture<CommitResult> commit(
+            RecordingTransaction transaction, CommitBuilder commit, CommitClient client) {
+        CompletableFuture<Void> leaseWait = path.lease()
+                .awaitUsable(
+                        false,
+                        client.gate().getAnswerStartNanos() + path.timeouts().submissionNanos());
+        if (leaseWait.isDone() && !path.lease().isCurrent()) {
+            throw client.gate().createRefusal(true);
+        }
+        List<Step> steps = createSteps(transaction, commit, client);
         List<byte[]> chunks = List.of();
         if (transaction.isLarge()) {
             Queue<Read> reads = new ArrayDeque<>(steps.getFirst().reads());
@@ -77,23 +71,33 @@ public final class Committer {
             transaction.discardReadsAndWrites();
             chunks = CommitEncoder.encodeChunks(reads, writes);
         }
-        long chunkGroupId = chunks.isEmpty() ? 0 : site.nextRandomLong();
-        Message.Commit message = new Message.Commit(
-                transaction.getSnapshotSeqno(),
-                transactionTimestamp,
-                requestKey,
-                steps,
-                chunkGroupId,
-                chunks.size(),
-                guards,
-                indexBuilds,
-                predicateReads);
-        return new PendingCommit(site, transaction, connection, gate, message, chunks).start(predictor, leaseWait);
+        Message.Commit message = commit.buildMessage(
+                transaction.getSnapshotSeqno(), steps, chunks.isEmpty() ? 0 : random.nextLong(), chunks.size());
+        return new PendingCommit(path, transaction, client, message, chunks).start(predictor, leaseWait);
     }
 
-    private static List<Step> refineReads(
-            List<Step> steps, RecordingTransaction transaction, @Nullable RangeValidation ranges) {
-        List<Step> narrowed = transaction.catalogReads.narrowSteps(steps);
-        return ranges != null ? ranges.validateSteps(narrowed) : narrowed;
+    /** Lets the participants of transaction add to commit, and returns the steps that certify the rest. */
+    private List<Step> createSteps(RecordingTransaction transaction, CommitBuilder commit, CommitClient client) {
+        CatalogReads catalogReads = new CatalogReads(transaction);
+        if (transaction.hasStructuralWrites()) {
+            catalogReads.invalidateDependents();
+            client.contexts().runAsClient(context -> {
+                new PublishedWrites(context, path.memory(), transaction).prepareWrites();
+                return true;
+            });
+        }
+        transaction.finishSteps();
+        ReadSetCheck readSetCheck = new ReadSetCheck(transaction);
+        RangeValidation ranges = RangeValidation.isNeeded(transaction) ? new RangeValidation(transaction) : null;
+        transaction.participants.prepareCommit(commit);
+        PublicationRenames.checkRecordable(transaction);
+        path.heapLimit().checkTransactionSize(transaction, client.context().getRoleName());
+        List<Step> steps = catalogReads.narrowSteps(
+                transaction.isReplayable() && path.database().stateMachine.isReplayEnabled()
+                        ? encoder.createReplayableSteps(transaction)
+                        : List.of(CommitEncoder.createPlainStep(transaction)));
+        steps = ranges != null ? ranges.validateSteps(steps) : steps;
+        readSetCheck.checkSteps(steps, catalogReads);
+        return steps;
     }
 }

@@ -1,7 +1,5 @@
 package dev.ordo.transaction.commit;
 
-import dev.ordo.engine.SiteServices;
-import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
@@ -16,63 +14,55 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.activity.StatementTexts;
+import dev.ordo.transaction.escrow.EscrowReads;
 import dev.ordo.transaction.record.CapturedStatement;
+import dev.ordo.transaction.record.NonReplayableSteps;
+import dev.ordo.transaction.record.RecordedStep;
 import dev.ordo.transaction.record.RecordingTransaction;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Explains a transaction's conflict to its client: the statement, the column or the limit of replay, and the remedy. */
-public final class ConflictReport {
+final class ConflictReport {
     private static final String RETRY = "Retry the transaction.";
 
     private final RecordingTransaction transaction;
-    private @Nullable IdentityHashMap<RecordingTransaction.StepEnd, String> textsByStep;
-    private boolean hasSavepoints;
+    private final CommitClient client;
 
-    public ConflictReport(RecordingTransaction transaction) {
+    ConflictReport(RecordingTransaction transaction, CommitClient client) {
         this.transaction = transaction;
-    }
-
-    /** Notes the statement of the last step, which that step does not keep. */
-    public void addUnreplayableStatement(PreparedSql statement) {
-        if (!StatementTexts.mayHoldPassword(statement)) {
-            textsByStep = textsByStep != null ? textsByStep : new IdentityHashMap<>();
-            textsByStep.put(transaction.getSteps().getLast(), statement.getText());
-        }
-    }
-
-    public void recordSavepoint() {
-        hasSavepoints = true;
+        this.client = client;
     }
 
     /** Returns the text of the statement at stepIndex or, if that is -1, of the first that read key. Null if unknown. */
     @Nullable
     String findStatementText(int stepIndex, byte[] key) {
-        RecordingTransaction.StepEnd step = findStep(stepIndex, key);
+        RecordedStep step = findStep(stepIndex, key);
         if (step != null && step.statement() != null) {
             return step.statement().statement().getText();
         }
-        return textsByStep == null ? null : textsByStep.get(step);
+        NonReplayableSteps others = transaction.participants.find(NonReplayableSteps.class);
+        return step == null || others == null ? null : others.findText(step);
     }
 
-    SqlException createError(SiteServices site, Message.Commit commit, Outcome.Conflict conflict, String roleName) {
+    SqlException createError(Message.Commit commit, Outcome.Conflict conflict, String roleName) {
         SqlException cause = conflict.error();
         // A client with a savepoint may expect to handle the violation inside the transaction, which a retry allows.
         if (cause != null
                 && cause.state() == SqlState.UNIQUE_VIOLATION
-                && !hasSavepoints
+                && !client.hasSavepoints()
                 && !hasReadEscrowColumn(commit)) {
             return cause;
         }
-        KeyDescription key = site.describeKey(conflict.key());
+        ContendedKeys keys = new ContendedKeys(transaction.database, client.contexts());
+        KeyDescription key = keys.describeKey(conflict.key());
         StringBuilder detail = new StringBuilder("The transaction is aborted because " + conflict.reason());
         boolean isUnreplayable = conflict.reason().equals(Outcome.Conflict.NOT_REPLAYABLE);
-        detail.append(isUnreplayable ? ": " + transaction.describeReplayObstacle(conflict.key()) : "");
+        detail.append(isUnreplayable ? ": " + describeNonReplayableReason(conflict.key()) : "");
         detail.append(cause == null ? "." : ": " + cause.getMessage() + ".");
         String hint = RETRY;
-        RecordingTransaction.StepEnd step = findStep(conflict.stepIndex(), conflict.key());
+        RecordedStep step = findStep(conflict.stepIndex(), conflict.key());
         if (isUnreplayable) {
             hint += transaction.isReplayable()
                     ? " If it keeps failing, access the contended rows in a statement that can be replayed."
@@ -85,7 +75,7 @@ public final class ConflictReport {
                             : " Its column \"" + column.name() + "\" has changed.");
             hint += column == null
                     ? ""
-                    : suggestRemedy(site.readLatest(BlockingMode.BLOCKING, site.catalogStore::load), column);
+                    : suggestRemedy(transaction.database.loadLatestCatalog(BlockingMode.BLOCKING), column);
         }
         String text = findStatementText(conflict.stepIndex(), conflict.key());
         if (text != null) {
@@ -94,10 +84,29 @@ public final class ConflictReport {
         return new SqlException(
                         SqlState.SERIALIZATION_FAILURE,
                         "could not serialize access due to a concurrent update of " + key.tableName()
-                                + (site.canSeeKey(roleName, key) ? " at " + key.keyText() : ""))
+                                + (keys.canSeeKey(roleName, key) ? " at " + key.keyText() : ""))
                 .withDetail(detail.toString())
                 .withHint(hint)
                 .withTable(key.tableName());
+    }
+
+    /** Returns what has prevented the replay of the step that read key. */
+    private String describeNonReplayableReason(byte[] key) {
+        if (transaction.hasStructuralWrites()) {
+            return "the transaction has DDL, TRUNCATE or setval";
+        }
+        String reason = transaction.findNonReplayableReason();
+        if (reason != null) {
+            return reason;
+        }
+        int readStart = 0;
+        for (RecordedStep step : transaction.getSteps()) {
+            if (step.nonReplayableReason() != null && transaction.hasRead(readStart, step.readEnd(), key)) {
+                return step.nonReplayableReason();
+            }
+            readStart = step.readEnd();
+        }
+        return "the client has received its notices, or its text or parameters exceed 64 KiB, or its escrow changes 512 KiB";
     }
 
     private static boolean hasReadEscrowColumn(Message.Commit commit) {
@@ -106,13 +115,13 @@ public final class ConflictReport {
     }
 
     /** Without a stepIndex, it prefers a reader of key that cannot be replayed. */
-    private RecordingTransaction.@Nullable StepEnd findStep(int stepIndex, byte[] key) {
+    private @Nullable RecordedStep findStep(int stepIndex, byte[] key) {
         if (stepIndex >= 0) {
             return transaction.getSteps().get(stepIndex);
         }
-        RecordingTransaction.StepEnd found = null;
+        RecordedStep found = null;
         int readIndex = 0;
-        for (RecordingTransaction.StepEnd step : transaction.getSteps()) {
+        for (RecordedStep step : transaction.getSteps()) {
             if ((found == null || (found.statement() != null && step.statement() == null))
                     && transaction.hasRead(readIndex, step.readEnd(), key)) {
                 found = step;
@@ -125,12 +134,13 @@ public final class ConflictReport {
     /** Returns null if the row counts differ. */
     private @Nullable ResultColumn findChangedColumn(CapturedStatement captured, BufferedResult replayed) {
         List<@Nullable Object[]> rows = captured.result().getBuffered().rows();
+        EscrowReads escrowReads = transaction.participants.find(EscrowReads.class);
         List<ResultColumn> columns = captured.statement().getColumns();
         for (int rowIndex = 0; rows.size() == replayed.rows().size() && rowIndex < rows.size(); rowIndex++) {
             for (int index = 0; index < columns.size(); index++) {
                 if (!Objects.deepEquals(
                                 rows.get(rowIndex)[index], replayed.rows().get(rowIndex)[index])
-                        && !transaction.escrowReads.hasRead(columns.get(index))) {
+                        && (escrowReads == null || !escrowReads.hasRead(columns.get(index)))) {
                     return columns.get(index);
                 }
             }

@@ -2,7 +2,7 @@ package dev.ordo.transaction.commit;
 
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
-import dev.ordo.engine.SiteServices;
+import dev.ordo.coordinator.consistency.LeaseKeeper;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
@@ -15,7 +15,9 @@ import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,27 +39,43 @@ public final class HeapLimit {
 
     private static final long MAX_UNCHECKED_STREAM_BYTES = 32 << 10;
 
-    private final SiteServices site;
+    /** Counts a commit as in flight until its outcome is published. */
+    private final class InFlightCommit implements TransactionParticipant {
+        private long byteCount;
+
+        @Override
+        public void releaseResources() {
+            inFlightByteCount.addAndGet(-byteCount);
+            byteCount = 0;
+            submittedBytesByCommit.remove(this);
+        }
+    }
+
+    private final LocalDatabase database;
+    private final LeaseKeeper lease;
+    private final Submitter submitter;
     private boolean isDeclared;
     private volatile long maxSharedEntryBytes;
     private volatile @Nullable CapturedTables cachedTables;
     private final AtomicLong inFlightByteCount = new AtomicLong();
 
     /** The transactions in flight whose chunks are all sent, and whose commits may therefore share an entry. */
-    private final Map<RecordingTransaction, Long> submittedBytesByTransaction = new ConcurrentHashMap<>();
+    private final Map<InFlightCommit, Long> submittedBytesByCommit = new ConcurrentHashMap<>();
 
-    public HeapLimit(SiteServices site) {
-        this.site = site;
+    public HeapLimit(LocalDatabase database, LeaseKeeper lease, Submitter submitter) {
+        this.database = database;
+        this.lease = lease;
+        this.submitter = submitter;
     }
 
     /** Declares this site's heap, once in each run. It runs on the scheduler. */
     public void tick() {
         if (!isDeclared
-                && site.lease.isCurrent()
-                && site.stateMachine.getClusterVersion() >= Message.DeclareHeap.MIN_CLUSTER_VERSION) {
+                && lease.isCurrent()
+                && database.getClusterVersion() >= Message.DeclareHeap.MIN_CLUSTER_VERSION) {
             isDeclared = true;
             Futures.whenDone(
-                    site.submitter.submit(
+                    submitter.submit(
                             new Message.DeclareHeap(Runtime.getRuntime().maxMemory())),
                     delivery -> isDeclared = delivery instanceof Submitter.Applied);
         }
@@ -65,12 +83,11 @@ public final class HeapLimit {
 
     /**
      * Raises 54000 if transaction is too large, and 53200 if it is too large beside the other commits in flight.
-     * Otherwise it counts as in flight until {@link #releaseCommit}. It may read the disk.
+     * Otherwise it counts as in flight until its resources are released. It may read the disk.
      */
     void checkTransactionSize(RecordingTransaction transaction, String roleName) {
-        releaseCommit(transaction);
         Catalog oldCatalog = transaction.loadCommittedCatalog();
-        Catalog newCatalog = transaction.hasStructuralWrites() ? site.catalogStore.load(transaction) : oldCatalog;
+        Catalog newCatalog = transaction.hasStructuralWrites() ? database.loadCatalog(transaction) : oldCatalog;
         long streamByteCount = estimateStreamBytes(transaction, oldCatalog, newCatalog);
         if (!transaction.isLarge()
                 && !transaction.hasStructuralWrites()
@@ -78,7 +95,7 @@ public final class HeapLimit {
             return;
         }
         HeapSizeTable.Heap heap;
-        try (Snapshot state = site.store.acquireSnapshot()) {
+        try (Snapshot state = database.store.acquireSnapshot()) {
             heap = HeapSizeTable.findSmallestHeap(state);
         }
         Role role = oldCatalog.findRole(roleName);
@@ -91,14 +108,14 @@ public final class HeapLimit {
                 transaction.hasStructuralWrites() ? getTables(newCatalog).findDefinitionRefusal(heap) : null;
         // Only from that version is a slot's creation checked again at its position, which may follow this commit.
         if (refusal != null
-                && site.stateMachine.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION
+                && database.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION
                 && new CapturedTables(oldCatalog).findDefinitionRefusal(heap) == null) {
             throw refusal;
         }
         if (refusal == null) {
             refusal = tryAdmitCommit(transaction, streamByteCount, heap);
         }
-        if (refusal != null && site.stateMachine.getCapturedTables() == null && requireNoSlot(transaction)) {
+        if (refusal != null && database.stateMachine.getCapturedTables() == null && requireNoSlot(transaction)) {
             refusal = tryAdmitCommit(transaction, 0, heap);
         }
         throwIfPresent(refusal);
@@ -114,24 +131,17 @@ public final class HeapLimit {
 
     /** Returns false while the commit of transaction and the submitted ones are too large to share an entry. It runs on the scheduler. */
     boolean tryBeginSubmission(RecordingTransaction transaction) {
-        long submittedBytes = submittedBytesByTransaction.values().stream()
+        long submittedBytes = submittedBytesByCommit.values().stream()
                 .mapToLong(Long::longValue)
                 .sum();
-        if (submittedBytes > 0 && submittedBytes + transaction.inFlightByteCount > maxSharedEntryBytes) {
+        InFlightCommit commit = transaction.participants.find(InFlightCommit.class);
+        if (submittedBytes > 0 && submittedBytes + (commit == null ? 0 : commit.byteCount) > maxSharedEntryBytes) {
             return false;
         }
-        if (transaction.inFlightByteCount != 0) {
-            submittedBytesByTransaction.put(transaction, transaction.inFlightByteCount);
+        if (commit != null) {
+            submittedBytesByCommit.put(commit, commit.byteCount);
         }
         return true;
-    }
-
-    public void releaseCommit(RecordingTransaction transaction) {
-        if (transaction.inFlightByteCount != 0) {
-            inFlightByteCount.addAndGet(-transaction.inFlightByteCount);
-            transaction.inFlightByteCount = 0;
-            submittedBytesByTransaction.remove(transaction);
-        }
     }
 
     /** Counts transaction as in flight and returns null, or returns why it does not fit into heap. */
@@ -143,18 +153,23 @@ public final class HeapLimit {
         SqlException refusal = heap.findRefusal("writeSetBytes", byteCount, HEAP_DIVISOR, "Split the transaction");
         if (refusal == null) {
             refusal = findPeakRefusal(
-                    byteCount + transaction.estimatePaddingBytes(heap.byteCount()), transaction.getWriteCount(), heap);
+                    byteCount + transaction.footprint.estimatePaddingBytes(heap.byteCount()),
+                    transaction.getWriteCount(),
+                    heap);
         }
         if (refusal != null) {
             return refusal;
         }
-        transaction.inFlightByteCount = byteCount;
+        InFlightCommit known = transaction.participants.find(InFlightCommit.class);
+        InFlightCommit commit = known != null ? known : transaction.participants.add(new InFlightCommit());
+        commit.releaseResources(); // The commit may have moved to a worker.
+        commit.byteCount = byteCount;
         maxSharedEntryBytes = heap.byteCount() / SHARED_ENTRY_HEAP_DIVISOR;
         long limitBytes = heap.byteCount() / IN_FLIGHT_HEAP_DIVISOR;
         if (inFlightByteCount.addAndGet(byteCount) <= limitBytes) {
             return null;
         }
-        releaseCommit(transaction);
+        commit.releaseResources();
         return new SqlException(
                         SqlState.OUT_OF_MEMORY,
                         "out of memory: the commits in flight exceed limitBytes=%d, half of the heap of site %d"

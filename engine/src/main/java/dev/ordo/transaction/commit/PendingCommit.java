@@ -6,14 +6,11 @@ import dev.ordo.coordinator.consistency.Attachments;
 import dev.ordo.coordinator.contention.CommitIntents;
 import dev.ordo.coordinator.contention.ConflictPredictor;
 import dev.ordo.coordinator.contention.HotRows;
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.BufferedResult;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
-import dev.ordo.transaction.Connection;
-import dev.ordo.transaction.record.CapturedStatement;
+import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.snapshot.ReadGate;
 import java.util.List;
@@ -42,11 +39,11 @@ final class PendingCommit {
         ANSWERING
     }
 
-    private final SiteServices site;
-    private final CompletableFuture<Long> future = new CompletableFuture<>();
+    private final CommitPath path;
+    private final CompletableFuture<CommitResult> future = new CompletableFuture<>();
     private final RecordingTransaction transaction;
 
-    private final Connection connection;
+    private final ConflictReport conflictReport;
     private final Attachments.LocalClient client;
 
     /** It differs from client if the transaction has changed the identity, which may revert when it ends. */
@@ -66,44 +63,43 @@ final class PendingCommit {
     private State state = State.NEW;
 
     PendingCommit(
-            SiteServices site,
+            CommitPath path,
             RecordingTransaction transaction,
-            Connection connection,
-            ReadGate gate,
+            CommitClient committer,
             Message.Commit message,
             List<byte[]> chunks) {
-        this.site = site;
+        this.path = path;
         this.chunks = chunks;
         this.chunkBytes = chunks.stream()
                 .mapToLong(chunk -> Math.max(chunk.length, CommitEncoder.CHUNK_BYTES))
                 .sum();
         this.transaction = transaction;
 
-        this.connection = connection;
-        this.client = connection.getLocalClient();
+        this.conflictReport = new ConflictReport(transaction, committer);
+        this.gate = committer.gate();
+        this.client = gate.getCurrentClient();
         this.firstClient = gate.getFirstClient();
-        this.roleName = connection.client.getRoleName();
-        this.clientIdentity = connection.client.getClientIdentity();
-        this.gate = gate;
+        this.roleName = committer.context().getRoleName();
+        this.clientIdentity = committer.context().getClientIdentity();
+
         this.message = message;
-        this.intents = site.config.isEarlyAbortEnabled() && CommitIntents.hasExposedRows(message)
-                ? CommitIntents.of(message)
-                : null;
-        this.deadlineNanos = gate.getAnswerStartNanos() + site.timeouts.getAnswerNanos();
+        this.intents =
+                path.isEarlyAbortEnabled() && CommitIntents.hasExposedRows(message) ? CommitIntents.of(message) : null;
+        this.deadlineNanos = gate.getAnswerStartNanos() + path.timeouts().getAnswerNanos();
     }
 
-    /** Takes over the transaction's resources, unless it throws, in which case it has submitted nothing. Yields the commit's seqno. */
-    CompletableFuture<Long> start(ConflictPredictor predictor, CompletableFuture<Void> leaseWait) {
+    /** Takes over the transaction's resources, unless it throws, in which case it has submitted nothing. The future never fails. */
+    CompletableFuture<CommitResult> start(ConflictPredictor predictor, CompletableFuture<Void> leaseWait) {
         Outcome.Conflict conflict = intents == null ? null : predictor.predictConflict(message, intents);
         if (conflict != null) {
             abortEarly(conflict);
             return future;
         }
         // Chunks are paced instead, and a client that has just sent bulk data should not have to send it again.
-        site.admission.admitCommit(chunks.isEmpty());
+        path.admission().admitCommit(chunks.isEmpty());
         enterState(State.AWAITING_LEASE);
         if (intents != null) {
-            site.intents.addLocalCommit(intents, this);
+            path.intents().addLocalCommit(intents, this);
         }
         transaction.releaseSnapshot();
         if (leaseWait.isDone()) {
@@ -121,39 +117,40 @@ final class PendingCommit {
         }
         state = nextState;
         if (nextState == State.ANSWERING) {
-            site.admission.endCommit();
+            path.admission().endCommit();
             transaction.releaseResources();
             if (intents != null) {
-                site.intents.removeCommit(intents, this);
+                path.intents().removeCommit(intents, this);
             }
         }
     }
 
     private void abortEarly(Outcome.Conflict conflict) {
         SqlException error = createConflictError(conflict);
-        site.counters.earlyAborts.increment();
-        site.hotRows.countEarlyAbort(conflict.key());
-        site.intents.handleLocalAbort(conflict.key());
+        path.counters().earlyAborts.increment();
+        path.hotRows().countEarlyAbort(conflict.key());
+        path.intents().handleLocalAbort(conflict.key());
         transaction.releaseSnapshot();
         transaction.releaseResources();
         long delayNanos = Math.min(
-                site.intents.reserveAnswerDelayNanos(conflict.key()), deadlineNanos - site.scheduler.getNanoTime());
+                path.intents().reserveAnswerDelayNanos(conflict.key()),
+                deadlineNanos - path.scheduler().getNanoTime());
         if (delayNanos > 0) {
-            site.scheduler.schedule(() -> future.completeExceptionally(error), delayNanos);
+            path.scheduler().schedule(() -> fail(error), delayNanos);
         } else {
-            future.completeExceptionally(error);
+            fail(error);
         }
     }
 
     private void handleInternalError(Throwable failure) {
-        future.completeExceptionally(createUnknownOutcomeError("failed while it answered: " + failure));
+        fail(createUnknownOutcomeError("failed while it answered: " + failure));
         if (state != State.ANSWERING) {
             enterState(State.ANSWERING);
         }
     }
 
     private void handleLeaseWaitEnd() {
-        if (site.lease.isCurrent()) {
+        if (path.lease().isCurrent()) {
             send();
         } else {
             abandon(gate.createRefusal(true));
@@ -165,34 +162,35 @@ final class PendingCommit {
             submitCommit();
         } else {
             enterState(State.SENDING_CHUNKS);
-            new ChunkSender(site, transaction, message.chunkGroupId(), chunks, this::handleChunksEnd).start();
+            new ChunkSender(path, transaction, message.chunkGroupId(), chunks, this::handleChunksEnd).start();
         }
     }
 
     private void handleChunksEnd(boolean isSent) {
-        if (isSent && !site.heapLimit.tryBeginSubmission(transaction)) {
-            site.scheduler.schedule(() -> handleChunksEnd(!site.lease.isRevoked()), SUBMISSION_RETRY_NANOS);
+        if (isSent && !path.heapLimit().tryBeginSubmission(transaction)) {
+            path.scheduler().schedule(() -> handleChunksEnd(!path.lease().isRevoked()), SUBMISSION_RETRY_NANOS);
         } else if (isSent) {
-            deadlineNanos = site.scheduler.getNanoTime()
-                    + site.timeouts.submissionNanos()
+            deadlineNanos = path.scheduler().getNanoTime()
+                    + path.timeouts().submissionNanos()
                     + chunkBytes * TIMEOUT_NANOS_PER_BYTE;
             submitCommit();
         } else {
-            abandon(site.lease.isCurrent() ? createDroppedError() : gate.createRefusal(true));
+            abandon(path.lease().isCurrent() ? createDroppedError() : gate.createRefusal(true));
         }
     }
 
     private void submitCommit() {
         enterState(State.SUBMITTED);
         // A client that attaches elsewhere after this point waits for that site's periodic report instead.
-        boolean needsProgress =
-                (site.attachments.isAttachedElsewhere(client) || site.attachments.isAttachedElsewhere(firstClient))
-                        && site.stateMachine.getClusterVersion() >= Message.RequestProgress.MIN_CLUSTER_VERSION;
+        boolean needsProgress = (path.attachments().isAttachedElsewhere(client)
+                        || path.attachments().isAttachedElsewhere(firstClient))
+                && path.database().getClusterVersion() >= Message.RequestProgress.MIN_CLUSTER_VERSION;
         Futures.whenDone(
-                site.submitter.submit(
-                        message,
-                        deadlineNanos - site.scheduler.getNanoTime(),
-                        needsProgress ? new Message.RequestProgress() : null),
+                path.submitter()
+                        .submit(
+                                message,
+                                deadlineNanos - path.scheduler().getNanoTime(),
+                                needsProgress ? new Message.RequestProgress() : null),
                 this::handleDelivery,
                 this::handleInternalError);
     }
@@ -206,8 +204,8 @@ final class PendingCommit {
             case Submitter.Dropped _ -> abandon(createDroppedError());
             case Submitter.Rejected _ ->
                 abandon(
-                        site.cluster.hasMajority()
-                                ? site.admission.createRefusal("its congestion window stayed full")
+                        path.cluster().hasMajority()
+                                ? path.admission().createRefusal("its congestion window stayed full")
                                 : gate.createRefusal(true));
             case Submitter.TimedOut _ ->
                 abandon(createUnknownOutcomeError("has not applied it in time, and may have lost its majority"));
@@ -215,9 +213,9 @@ final class PendingCommit {
     }
 
     private void awaitVisibility(long seqno, Consumer<Boolean> listener) {
-        site.attachments.awaitVisibility(client, seqno, deadlineNanos, isVisible -> {
+        path.attachments().awaitVisibility(client, seqno, deadlineNanos, isVisible -> {
             if (isVisible && !firstClient.getIdentity().equals(clientIdentity)) {
-                site.attachments.awaitVisibility(firstClient, seqno, deadlineNanos, listener);
+                path.attachments().awaitVisibility(firstClient, seqno, deadlineNanos, listener);
             } else {
                 listener.accept(isVisible);
             }
@@ -227,44 +225,36 @@ final class PendingCommit {
     private void handleOutcome(long seqno, Outcome outcome) {
         if (outcome instanceof Outcome.Conflict conflict) {
             if (intents != null) {
-                site.intents.handleLocalAbort(conflict.key());
+                path.intents().handleLocalAbort(conflict.key());
             }
-            future.completeExceptionally(createConflictError(conflict));
+            fail(createConflictError(conflict));
             return;
         }
         SqlException error = outcome instanceof Outcome.Failed failed ? failed.error() : null;
         // A duplicate's error tells the client that its request has committed, so it waits like a commit.
         if (error != null && error.state() != SqlState.DUPLICATE_REQUEST) {
-            future.completeExceptionally(error);
+            fail(error);
             return;
         }
         if (outcome instanceof Outcome.Replayed replayed) {
-            connection.hasReplayLeftRequestId = replayed.leavesRequestId();
-            connection.replayedSeqno = seqno;
-            replaceHeldResults(replayed.results());
-            transaction.sequenceDraws.applyReplay(replayed.results(), connection);
             recordContender(-1, replayed.conflictKey());
         }
         awaitVisibility(seqno, isVisible -> {
             if (!isVisible) {
-                future.completeExceptionally(
-                        createUnknownOutcomeError("cannot confirm it in time at another site of this client"));
+                fail(createUnknownOutcomeError("cannot confirm it in time at another site of this client"));
             } else if (error != null) {
-                future.completeExceptionally(error);
+                fail(error);
             } else {
-                future.complete(seqno);
+                future.complete(
+                        outcome instanceof Outcome.Replayed replayed
+                                ? new CommitResult.Replayed(seqno, replayed)
+                                : new CommitResult.Certified(seqno));
             }
         });
     }
 
-    private void replaceHeldResults(List<@Nullable BufferedResult> results) {
-        for (int index = transaction.getReceivedStepCount(); index < results.size(); index++) {
-            BufferedResult result = results.get(index);
-            CapturedStatement statement = transaction.getSteps().get(index).statement();
-            if (result != null && statement != null) {
-                statement.result().setReplayed(result);
-            }
-        }
+    private void fail(SqlException error) {
+        future.complete(CommitResult.ofError(error));
     }
 
     private void abandon(SqlException error) {
@@ -272,25 +262,25 @@ final class PendingCommit {
             discardChunks(message.chunkGroupId());
         }
         enterState(State.ANSWERING);
-        future.completeExceptionally(error);
+        fail(error);
     }
 
     private SqlException createConflictError(Outcome.Conflict conflict) {
         recordContender(conflict.stepIndex(), conflict.key());
-        return transaction.conflictReport.createError(site, message, conflict, roleName);
+        return conflictReport.createError(message, conflict, roleName);
     }
 
     private void recordContender(int stepIndex, byte[] key) {
-        site.hotRows.recordContender(
-                key,
-                new HotRows.Contender(transaction.conflictReport.findStatementText(stepIndex, key), clientIdentity));
+        path.hotRows()
+                .recordContender(
+                        key, new HotRows.Contender(conflictReport.findStatementText(stepIndex, key), clientIdentity));
     }
 
     private SqlException createUnknownOutcomeError(String reason) {
-        site.counters.unknownOutcomes.increment();
+        path.counters().unknownOutcomes.increment();
         return new SqlException(
                         SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                        "the outcome of the transaction is unknown: site %d %s".formatted(site.config.siteId(), reason))
+                        "the outcome of the transaction is unknown: site %d %s".formatted(path.siteId(), reason))
                 .withHint(
                         message.requestKey() != null
                                 ? "Call ordo_resolve_request with its request id at another site."
@@ -298,9 +288,9 @@ final class PendingCommit {
     }
 
     private void discardChunks(long groupId) {
-        Futures.whenDone(site.submitter.submit(new Message.DiscardChunks(groupId)), delivery -> {
-            if (!(delivery instanceof Submitter.Applied) && !site.lease.isRevoked()) {
-                site.scheduler.schedule(() -> discardChunks(groupId), DISCARD_RETRY_NANOS);
+        Futures.whenDone(path.submitter().submit(new Message.DiscardChunks(groupId)), delivery -> {
+            if (!(delivery instanceof Submitter.Applied) && !path.lease().isRevoked()) {
+                path.scheduler().schedule(() -> discardChunks(groupId), DISCARD_RETRY_NANOS);
             }
         });
     }

@@ -8,7 +8,11 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.statemachine.EscrowCapture;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
+import dev.ordo.transaction.participant.RollbackCause;
+import dev.ordo.transaction.participant.Savepoint;
+import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.record.CapturedStatement;
+import dev.ordo.transaction.record.RecordedStep;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -21,7 +25,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks the escrow values that a transaction has returned to its client, and captures its later writes of them. */
-public final class EscrowReads {
+public final class EscrowReads implements TransactionParticipant {
     /** A result column that copies an escrow column of rows. */
     private record Exposure(
             int stepIndex, int resultIndex, int storageId, EscrowWrites.ColumnId column, ReturnedRows rows) {}
@@ -33,8 +37,13 @@ public final class EscrowReads {
 
     private int examinedStepCount;
 
-    public EscrowReads(RecordingTransaction transaction) {
+    private EscrowReads(RecordingTransaction transaction) {
         this.transaction = transaction;
+    }
+
+    public static EscrowReads of(RecordingTransaction transaction) {
+        EscrowReads known = transaction.participants.find(EscrowReads.class);
+        return known != null ? known : transaction.participants.add(new EscrowReads(transaction));
     }
 
     /** Returns the recorder for the running statement, or null if no earlier one has returned an escrow value. */
@@ -44,7 +53,7 @@ public final class EscrowReads {
     }
 
     /** Returns what the replay of a step needs, or null if that is nothing. */
-    public @Nullable EscrowCapture createCapture(int stepIndex, @Nullable Recorder recorder) {
+    public @Nullable EscrowCapture createCapture(int stepIndex, EscrowWrites.@Nullable Recorder writes) {
         examineNewSteps();
         if (exposures.isEmpty()) {
             return null;
@@ -55,7 +64,7 @@ public final class EscrowReads {
                 resultColumns.set(exposure.resultIndex());
             }
         }
-        if (recorder != null) {
+        if (writes instanceof Recorder recorder) {
             return new EscrowCapture(resultColumns, recorder.readColumns, recorder.changes);
         }
         // A statement that has changed no row may do so in replay.
@@ -89,10 +98,11 @@ public final class EscrowReads {
                 .contains(new EscrowWrites.ColumnId(column.tableOid(), column.columnId()));
     }
 
-    /** Forgets the steps from stepCount on. Their reads are then certified. */
-    public void rollbackToStep(int stepCount) {
-        exposures.removeIf(exposure -> exposure.stepIndex() >= stepCount);
-        examinedStepCount = Math.min(examinedStepCount, stepCount);
+    /** Forgets the undone steps. Their reads are then certified. */
+    @Override
+    public void rollbackTo(Savepoint savepoint, RollbackCause cause) {
+        exposures.removeIf(exposure -> exposure.stepIndex() >= savepoint.stepCount());
+        examinedStepCount = Math.min(examinedStepCount, savepoint.stepCount());
     }
 
     private List<EscrowWrites.ColumnId> listReadColumns(int stepCount) {
@@ -104,9 +114,9 @@ public final class EscrowReads {
     }
 
     private void examineNewSteps() {
-        List<RecordingTransaction.StepEnd> steps = transaction.getSteps();
+        List<RecordedStep> steps = transaction.getSteps();
         for (; examinedStepCount < steps.size() && transaction.isReplayable(); examinedStepCount++) {
-            RecordingTransaction.StepEnd step = steps.get(examinedStepCount);
+            RecordedStep step = steps.get(examinedStepCount);
             CapturedStatement captured = step.statement();
             if (captured == null || captured.result().getBuffered().rows().isEmpty()) {
                 continue;

@@ -19,6 +19,7 @@ import dev.ordo.storage.Cursor;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.readset.RangeValidation;
 import dev.ordo.transaction.record.CapturedStatement;
+import dev.ordo.transaction.record.RecordedStep;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -90,7 +91,7 @@ final class ReturnedRows {
 
     private Set<byte[]> collectReadRowKeys() {
         Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-        List<RecordingTransaction.StepEnd> steps = transaction.getSteps();
+        List<RecordedStep> steps = transaction.getSteps();
         NavigableMap<byte[], byte[]> ownEntries = new TreeMap<>(Arrays::compareUnsigned);
         for (Write write : transaction.getWrites(0, getWriteCount(stepIndex))) {
             if (write.value() != null) {

@@ -8,7 +8,6 @@ import com.google.common.collect.Multiset;
 import dev.ordo.coordinator.admission.WorkerWaits;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.AdvisoryLockTable;
@@ -17,6 +16,7 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.participant.CommitBuilder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 
 /** The advisory locks of one connection. Acquiring one blocks the calling worker for at least a round of the order. */
 public final class AdvisoryLocks {
@@ -58,7 +57,7 @@ public final class AdvisoryLocks {
     /** Each request has a ticket of its own, so that a delayed release cannot undo a later acquisition. */
     private final Map<Lock, Multiset<Long>> ticketsByLock = new LinkedHashMap<>();
 
-    private final SiteServices site;
+    private final LockManager manager;
     private final ClientContext client;
     private final AdvisoryLockTable table;
     private final long sessionId;
@@ -68,11 +67,11 @@ public final class AdvisoryLocks {
 
     private CompletableFuture<?> lastRelease = Futures.DONE;
 
-    public AdvisoryLocks(SiteServices site, ClientContext client) {
-        this.site = site;
+    public AdvisoryLocks(LockManager manager, ClientContext client) {
+        this.manager = manager;
         this.client = client;
-        this.table = site.stateMachine.getLocks();
-        this.sessionId = site.nextRandomLong();
+        this.table = manager.database.stateMachine.getLocks();
+        this.sessionId = manager.random.nextLong();
     }
 
     public Grant acquire(Lock lock, boolean waits) {
@@ -83,7 +82,7 @@ public final class AdvisoryLocks {
         if (reenter(lock) || tryTakeOverUnqueuedLock(lock)) {
             return Grant.IMMEDIATE;
         }
-        long startNanos = site.scheduler.getNanoTime();
+        long startNanos = manager.scheduler.getNanoTime();
         table.checkSessionShare(ticketsByLock.size());
         Grant grant = request(lock, waits, startNanos);
         while (grant == Grant.REFUSED && waits) {
@@ -99,7 +98,7 @@ public final class AdvisoryLocks {
         if (tickets == null) {
             return false;
         }
-        Futures.getOutcome(site.submitter.submit(new Message.Barrier()).join());
+        Futures.getOutcome(manager.submitter.submit(new Message.Barrier()).join());
         long ticket = Iterables.getLast(tickets.elementSet());
         return table.isGranted(ticket) && tickets.add(ticket);
     }
@@ -117,14 +116,14 @@ public final class AdvisoryLocks {
 
     /** Despite waits, a request is refused below cluster version 3, and if this site drops out of the view. */
     private Grant request(Lock lock, boolean waits, long startNanos) {
-        long ticket = site.nextRandomLong();
+        long ticket = manager.random.nextLong();
         Message message = hasQueues()
                 ? new Message.AcquireLock(lock.id(), ticket, sessionId, lock.isShared(), waits)
                 : new Message.ChangeLock(lock.id(), ticket, true);
         boolean isImmediate;
         try {
             isImmediate = ((Outcome.Answer)
-                            Futures.getOutcome(site.submitter.submit(message).join()))
+                            Futures.getOutcome(manager.submitter.submit(message).join()))
                     .value();
             if (!isImmediate && !awaitGrant(lock, ticket, startNanos)) {
                 return Grant.REFUSED;
@@ -141,7 +140,7 @@ public final class AdvisoryLocks {
     }
 
     private boolean awaitGrant(Lock lock, long ticket, long startNanos) {
-        site.lockWaitersByTicket.put(ticket, Thread.currentThread());
+        manager.waitersByTicket.put(ticket, Thread.currentThread());
         client.reportWait(SessionActivity.WaitEvent.ADVISORY_LOCK);
         try {
             WorkerWaits.runWait(() -> {
@@ -150,17 +149,17 @@ public final class AdvisoryLocks {
                 }
             });
         } finally {
-            site.lockWaitersByTicket.remove(ticket);
+            manager.waitersByTicket.remove(ticket);
             client.reportWait(null);
         }
         if (!table.isGranted(ticket)) {
             return false;
         }
         long seqno = table.getChangeSeqno();
-        while (site.store.getPublishedSeqno() < seqno) {
+        while (manager.database.store.getPublishedSeqno() < seqno) {
             checkConnected(lock);
-            site.seqnoWaiters
-                    .awaitSeqno(seqno, site.scheduler.getNanoTime() + INTERRUPT_CHECK_NANOS)
+            manager.seqnoWaiters
+                    .awaitSeqno(seqno, manager.scheduler.getNanoTime() + INTERRUPT_CHECK_NANOS)
                     .join();
         }
         return true;
@@ -173,7 +172,7 @@ public final class AdvisoryLocks {
         long timeoutNanos = client.getLockTimeoutNanos() > 0
                 ? client.getLockTimeoutNanos()
                 : lock.scope().defaultTimeout.toNanos();
-        if (site.scheduler.getNanoTime() - startNanos >= timeoutNanos) {
+        if (manager.scheduler.getNanoTime() - startNanos >= timeoutNanos) {
             throw new SqlException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
                     .withDetail("Advisory lock %d was not free within timeoutMillis=%d."
                             .formatted(lock.id(), TimeUnit.NANOSECONDS.toMillis(timeoutNanos)))
@@ -183,10 +182,10 @@ public final class AdvisoryLocks {
     }
 
     private void checkConnected(Lock lock) {
-        site.lease
-                .awaitUsable(false, site.scheduler.getNanoTime() + site.timeouts.submissionNanos())
+        manager.lease
+                .awaitUsable(false, manager.scheduler.getNanoTime() + manager.timeouts.submissionNanos())
                 .join();
-        if (!site.lease.isCurrent()) {
+        if (!manager.lease.isCurrent()) {
             throw Futures.createUnreachableError()
                     .withDetail("The session was waiting for advisory lock %d.".formatted(lock.id()));
         }
@@ -253,11 +252,11 @@ public final class AdvisoryLocks {
         return lastRelease;
     }
 
-    /** Returns the guards of the transaction's commit, or throws if a lock is known to be lost. */
-    public CommitGuards createGuards(byte @Nullable [] roleRequestKey) {
+    /** Makes commit require the session's locks, or throws if one is known to be lost. */
+    void addGuards(CommitBuilder commit) {
         List<Long> tickets = listTickets(ticketsByLock.keySet());
         checkGranted(tickets);
-        return new CommitGuards(roleRequestKey, tickets, listTickets(transactionLocks));
+        commit.setLockTickets(tickets, listTickets(transactionLocks));
     }
 
     private void checkGranted(List<Long> tickets) {
@@ -295,10 +294,10 @@ public final class AdvisoryLocks {
 
     /** Returns the future of the first attempt. */
     private CompletableFuture<?> submitUntilApplied(Message release) {
-        CompletableFuture<Submitter.Delivery> attempt = site.submitter.submit(release);
+        CompletableFuture<Submitter.Delivery> attempt = manager.submitter.submit(release);
         Futures.whenDone(attempt, delivery -> {
-            if (!(delivery instanceof Submitter.Applied) && !site.lease.isRevoked()) {
-                site.scheduler.schedule(
+            if (!(delivery instanceof Submitter.Applied) && !manager.lease.isRevoked()) {
+                manager.scheduler.schedule(
                         () -> {
                             var _ = submitUntilApplied(release);
                         },
@@ -309,6 +308,6 @@ public final class AdvisoryLocks {
     }
 
     private boolean hasQueues() {
-        return site.stateMachine.getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION;
+        return manager.database.getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION;
     }
 }

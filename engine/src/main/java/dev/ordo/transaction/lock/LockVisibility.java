@@ -1,17 +1,16 @@
 package dev.ordo.transaction.lock;
 
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
-import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Step;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.readset.CatalogReads;
 import dev.ordo.transaction.readset.NamedObjects;
 import dev.ordo.transaction.record.RecordingTransaction;
-import dev.ordo.transaction.retry.StatementAbort;
+import dev.ordo.transaction.retry.StatementRestart;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -22,19 +21,12 @@ import java.util.function.Predicate;
  * so far allow it. Until then, each read is compared with the state at the grant, and a difference aborts the statement.
  */
 public final class LockVisibility {
-    public final NamedObjects namedObjects = new NamedObjects();
-
-    private final SiteServices site;
 
     /** Whether the transaction has waited for a lock since its snapshot. */
     private boolean hasWaited;
 
     private boolean isCatchUpDue;
     private boolean isCatchUpRequired;
-
-    public LockVisibility(SiteServices site) {
-        this.site = site;
-    }
 
     /** Returns whether transaction has waited for a lock, and does not see its predecessor's writes. */
     public boolean missesPredecessor(RecordingTransaction transaction) {
@@ -56,16 +48,17 @@ public final class LockVisibility {
                 .getSeqno();
         if (transaction.tryMoveSnapshot(BlockingMode.BLOCKING)
                 || (!isAfterWait
-                        && site.stateMachine.getLocks().getReleaseSeqno(lock.id(), lock.isShared()) <= visibleSeqno)) {
+                        && transaction.database.stateMachine.getLocks().getReleaseSeqno(lock.id(), lock.isShared())
+                                <= visibleSeqno)) {
             return;
         }
-        Snapshot latest = site.store.acquireSnapshot();
+        Snapshot latest = transaction.database.store.acquireSnapshot();
         transaction.setGrantSnapshot(latest);
         isCatchUpDue = true;
         if (!Read.isCatalogUnchanged(latest, transaction.getSnapshotSeqno(), BlockingMode.BLOCKING)) {
             requireCatchUp();
             if (dependsOnCatalog.test(transaction.loadCommittedCatalog()) || transaction.hasStructuralWrites()) {
-                throw StatementAbort.forOutdatedSnapshot();
+                throw StatementRestart.forOutdatedSnapshot();
             }
         }
     }
@@ -81,14 +74,18 @@ public final class LockVisibility {
      *
      * @param reexecution tries to replace transaction by one on the latest snapshot
      */
-    public void catchUp(RecordingTransaction transaction, BlockingMode mode, BooleanSupplier reexecution) {
+    public void catchUp(
+            RecordingTransaction transaction,
+            NamedObjects namedObjects,
+            BlockingMode mode,
+            BooleanSupplier reexecution) {
         if (isCatchUpDue && transaction.getGrantSnapshot() != null) {
             if (mode == BlockingMode.NON_BLOCKING) {
                 throw WouldBlockException.INSTANCE;
             }
             isCatchUpRequired |= hasWaited;
-            if (!tryMoveSnapshot(transaction) && isCatchUpRequired && !reexecution.getAsBoolean()) {
-                throw StatementAbort.forOutdatedSnapshot().error;
+            if (!tryMoveSnapshot(transaction, namedObjects) && isCatchUpRequired && !reexecution.getAsBoolean()) {
+                throw StatementRestart.forOutdatedSnapshot().error;
             }
         }
         isCatchUpDue = false;
@@ -96,13 +93,13 @@ public final class LockVisibility {
     }
 
     /** No plan is running, so a change of objects that the transaction has not used is no obstacle. */
-    private boolean tryMoveSnapshot(RecordingTransaction transaction) {
+    private static boolean tryMoveSnapshot(RecordingTransaction transaction, NamedObjects namedObjects) {
         if (transaction.tryMoveSnapshot(BlockingMode.BLOCKING)) {
             return true;
         }
         if (!transaction.canMoveSnapshot()
                 || transaction.hasStreamingResults()
-                || transaction.catalogReads.dependsOnAllObjects()) {
+                || transaction.dependsOnWholeCatalog()) {
             return false;
         }
         Step whole = new Step(null, transaction.getReads(), transaction.getWrites(0, transaction.getWriteCount()));
@@ -111,8 +108,7 @@ public final class LockVisibility {
                 ? whole.reads().stream()
                         .filter(read -> !CatalogKeys.isVersionKey(read.key()))
                         .toList()
-                : transaction
-                        .catalogReads
+                : new CatalogReads(transaction)
                         .narrowSteps(List.of(whole))
                         .getFirst()
                         .reads();
@@ -120,7 +116,7 @@ public final class LockVisibility {
                 reads,
                 latest -> namedObjects.areUnchanged(
                         transaction.loadCommittedCatalog(),
-                        site.catalogStore.load(new BufferedTransaction(latest, BlockingMode.BLOCKING))),
+                        transaction.database.loadCatalog(latest, BlockingMode.BLOCKING)),
                 BlockingMode.BLOCKING);
     }
 }

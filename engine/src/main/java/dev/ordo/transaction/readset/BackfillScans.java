@@ -1,6 +1,5 @@
 package dev.ordo.transaction.readset;
 
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogCodec;
 import dev.ordo.sql.catalog.Index;
@@ -21,7 +20,9 @@ import dev.ordo.statemachine.Write;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
-import dev.ordo.transaction.Connection;
+import dev.ordo.transaction.participant.CommitBuilder;
+import dev.ordo.transaction.participant.TransactionParticipant;
+import dev.ordo.transaction.record.DetachedContexts;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * A transaction's scans that only build an index or validate a constraint. They leave the read set, and the commit checks and
  * indexes the rows that have changed instead, so that a migration commits on a table that is being written.
  */
-public final class BackfillScans {
+public final class BackfillScans implements TransactionParticipant {
     private static final int MAX_MESSAGE_BYTES = 256 << 10;
 
     /** The scans of the tables whose definitions exceed this total are certified. */
@@ -56,17 +57,22 @@ public final class BackfillScans {
         }
     }
 
-    private final SiteServices site;
     private final RecordingTransaction transaction;
+    private final DetachedContexts contexts;
     private final Map<Integer, List<Scan>> scansByTableOid = new TreeMap<>();
     private @Nullable List<Table> exemptTables;
 
     /** The exempt tables whose new checks the apply thread cannot plan. */
     private final List<Table> originCheckedTables = new ArrayList<>();
 
-    public BackfillScans(SiteServices site, RecordingTransaction transaction) {
-        this.site = site;
+    private BackfillScans(RecordingTransaction transaction, DetachedContexts contexts) {
         this.transaction = transaction;
+        this.contexts = contexts;
+    }
+
+    public static BackfillScans of(RecordingTransaction transaction, DetachedContexts contexts) {
+        BackfillScans known = transaction.participants.find(BackfillScans.class);
+        return known != null ? known : transaction.participants.add(new BackfillScans(transaction, contexts));
     }
 
     public boolean isEmpty() {
@@ -75,9 +81,9 @@ public final class BackfillScans {
 
     public void addLastRead(int tableOid, int memberOid) {
         if (transaction.isRecording()
-                && site.stateMachine.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION) {
+                && transaction.database.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION) {
             List<Read> reads = transaction.getReads();
-            Table table = loadCurrentCatalog().getTable(tableOid);
+            Table table = transaction.loadCurrentCatalog().getTable(tableOid);
             // An empty table is not in use, and its watch would cost a commit latency.
             if (reads.getLast().rowCount() > 0 && isTableScan(reads.getLast(), table)) {
                 int readStart = reads.size() - 1;
@@ -102,7 +108,8 @@ public final class BackfillScans {
      * Has the scans certified that a rollback to writeCount writes may have undone. Their oids may come to denote other members,
      * and their indexes other reads.
      */
-    public void removeScansSince(int writeCount) {
+    @Override
+    public void rollbackWrites(int writeCount) {
         scansByTableOid.values().forEach(scans -> scans.removeIf(scan -> scan.writeCount() >= writeCount));
         scansByTableOid.values().removeIf(List::isEmpty);
     }
@@ -118,7 +125,7 @@ public final class BackfillScans {
                 || tables.stream().anyMatch(table -> isTableScan(read, table));
     }
 
-    /** Returns the ids of the tables whose change logs {@link #createIndexBuilds} relies on. */
+    /** Returns the ids of the tables whose change logs {@link #prepareCommit} relies on. */
     List<Integer> listStorageIds() {
         return Stream.concat(listIndexedTables().stream(), originCheckedTables.stream())
                 .map(Table::storageId)
@@ -126,8 +133,12 @@ public final class BackfillScans {
     }
 
     /** Returns the indexes, in the transaction's reads, of those that need no certification. */
-    public BitSet findExemptReads() {
-        return collectReadIndexes(listExemptTables().stream().map(Table::oid).toList());
+    public static BitSet findExemptReads(RecordingTransaction transaction) {
+        BackfillScans scans = transaction.participants.find(BackfillScans.class);
+        return scans == null
+                ? new BitSet()
+                : scans.collectReadIndexes(
+                        scans.listExemptTables().stream().map(Table::oid).toList());
     }
 
     private BitSet collectReadIndexes(Collection<Integer> tableOids) {
@@ -140,11 +151,12 @@ public final class BackfillScans {
     }
 
     /** Compares each indexed table with its latest state. Throws 40001 if too many rows differ. */
-    public List<IndexBuild> createIndexBuilds(Connection connection) {
-        OriginChecks originChecks = new OriginChecks(connection, transaction);
+    @Override
+    public void prepareCommit(CommitBuilder commit) {
+        OriginChecks originChecks = new OriginChecks(contexts, transaction);
         List<Table> indexedTables = listIndexedTables();
         for (Table table : originCheckedTables) {
-            try (Snapshot latest = site.store.acquireSnapshot()) {
+            try (Snapshot latest = transaction.database.store.acquireSnapshot()) {
                 List<byte[]> keys = listChangedKeys(table, latest);
                 originChecks.certifyLaterChanges(
                         table,
@@ -156,7 +168,7 @@ public final class BackfillScans {
         List<IndexBuild> builds = new ArrayList<>();
         long byteCount = 0;
         for (Table table : indexedTables) {
-            try (Snapshot latest = site.store.acquireSnapshot()) {
+            try (Snapshot latest = transaction.database.store.acquireSnapshot()) {
                 IndexBuild build =
                         new IndexBuild(CatalogCodec.encode(table), latest.getSeqno(), listChangedKeys(table, latest));
                 byteCount += build.changedKeys().stream()
@@ -170,7 +182,7 @@ public final class BackfillScans {
                             .withHint("Add the index or constraint outside a transaction block.");
                 }
                 if (!table.checks().isEmpty()
-                        && !createPlanning(0)
+                        && !createPlanning(transaction, 0)
                                 .tryAddRows(
                                         CatalogCodec.encode(OriginChecks.selectChecks(table)),
                                         build.changedKeys(),
@@ -183,7 +195,7 @@ public final class BackfillScans {
                 builds.add(build);
             }
         }
-        return builds;
+        commit.setIndexBuilds(builds);
     }
 
     private List<Table> listIndexedTables() {
@@ -192,22 +204,28 @@ public final class BackfillScans {
                 .toList();
     }
 
-    /** Returns the planning of the index builds, whose budget the predicate reads share. */
-    PredicatePlanning planMembers(long transactionTimestamp) {
-        PredicatePlanning planning = createPlanning(transactionTimestamp);
-        listIndexedTables().forEach(table -> planning.tryPlanMembers(CatalogCodec.encode(table)));
+    /** Returns the planning of the index builds of transaction, whose budget the predicate reads share. */
+    static PredicatePlanning planMembers(RecordingTransaction transaction, long transactionTimestamp) {
+        PredicatePlanning planning = createPlanning(transaction, transactionTimestamp);
+        BackfillScans scans = transaction.participants.find(BackfillScans.class);
+        if (scans != null) {
+            scans.listIndexedTables().forEach(table -> planning.tryPlanMembers(CatalogCodec.encode(table)));
+        }
         return planning;
     }
 
-    private PredicatePlanning createPlanning(long transactionTimestamp) {
+    private static PredicatePlanning createPlanning(RecordingTransaction transaction, long transactionTimestamp) {
         return new PredicatePlanning(
-                site.sqlEngine, transaction.getSnapshot(), transactionTimestamp, site.stateMachine.getClusterVersion());
+                transaction.database.sqlEngine,
+                transaction.getSnapshot(),
+                transactionTimestamp,
+                transaction.database.getClusterVersion());
     }
 
     /** Call it only at COMMIT. The first result stays, since only those tables are watched. */
     private List<Table> listExemptTables() {
         if (exemptTables == null) {
-            exemptTables = isEmpty() ? List.of() : selectExemptTables(createPlanning(0));
+            exemptTables = isEmpty() ? List.of() : selectExemptTables(createPlanning(transaction, 0));
         }
         return exemptTables;
     }
@@ -215,7 +233,7 @@ public final class BackfillScans {
     private List<Table> selectExemptTables(PredicatePlanning planning) {
         Catalog before = transaction.loadCommittedCatalog();
         transaction.setReadMode(BlockingMode.BLOCKING);
-        Catalog after = loadCurrentCatalog();
+        Catalog after = transaction.loadCurrentCatalog();
         Set<Integer> writtenStorageIds = new HashSet<>();
         // A read through a new index sees only the snapshot's rows, and only the table's scan certifies that. A key
         // that
@@ -229,16 +247,17 @@ public final class BackfillScans {
             }
         }
         transaction
+                .readSet
                 .listReadsExcept(collectReadIndexes(scansByTableOid.keySet()))
                 .forEach(read -> usedStorageIds.add(TableWatches.getStorageId(read.key())));
         List<Table> tables = new ArrayList<>();
         scansByTableOid.forEach((oid, scans) -> {
-            Table table = NewMembers.selectMembers(
-                    site.sqlEngine,
+            Table table = contexts.<@Nullable Table>runAsSystem(context -> NewMembers.selectMembers(
+                    transaction.database.sqlEngine,
                     oid,
                     before,
                     ForwardingTransaction.withUnrecordedReads(transaction),
-                    site.createSystemContext());
+                    context));
             if (table != null
                     && scans.stream().allMatch(scan -> scan.isMemberOf(after.getTable(oid)))
                     && table.indexes().stream()
@@ -268,10 +287,6 @@ public final class BackfillScans {
             }
         }
         return plannedTables;
-    }
-
-    private Catalog loadCurrentCatalog() {
-        return site.catalogStore.load(ForwardingTransaction.withUnrecordedReads(transaction));
     }
 
     private List<byte[]> listChangedKeys(Table table, Snapshot latest) {

@@ -1,6 +1,5 @@
 package dev.ordo.transaction.readset;
 
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.CatalogDependencies;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.statemachine.FormerRoleNames;
@@ -16,40 +15,17 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 
 /** What a transaction has used of the catalog. With it, a step that cannot be replayed survives unrelated DDL. */
 public final class CatalogReads {
     private static final int MIN_CLUSTER_VERSION = 3;
 
-    private final SiteServices site;
     private final RecordingTransaction transaction;
 
-    /** The sequences, tables and row types that it has used. It may have read no key of them. */
-    private final Set<Integer> objectOids = new TreeSet<>();
-
-    private boolean dependsOnAllObjects;
     private boolean isNarrowed;
 
-    public CatalogReads(SiteServices site, RecordingTransaction transaction) {
-        this.site = site;
+    public CatalogReads(RecordingTransaction transaction) {
         this.transaction = transaction;
-    }
-
-    public void addSequence(int sequenceOid) {
-        objectOids.add(sequenceOid);
-    }
-
-    public void addRowTypes(List<Integer> relationOids) {
-        objectOids.addAll(relationOids);
-    }
-
-    public void addAllObjects() {
-        dependsOnAllObjects = true;
-    }
-
-    public boolean dependsOnAllObjects() {
-        return dependsOnAllObjects;
     }
 
     /** Returns whether the last {@link #narrowSteps} has replaced read. */
@@ -62,10 +38,10 @@ public final class CatalogReads {
         transaction.setReadMode(BlockingMode.BLOCKING);
         transaction.setWriteForbidden(false);
         FormerRoleNames.recordChanges(
-                transaction.loadCommittedCatalog(), site.catalogStore.load(transaction), transaction);
+                transaction.loadCommittedCatalog(), transaction.database.loadCatalog(transaction), transaction);
         CatalogDependencies.invalidateDependents(
                 transaction.loadCommittedCatalog(),
-                site.catalogStore.load(transaction),
+                transaction.database.loadCatalog(transaction),
                 transaction.getNetWrites().stream().map(Write::key).toList(),
                 transaction);
     }
@@ -73,9 +49,9 @@ public final class CatalogReads {
     /** Returns steps, in which those that cannot be replayed read the used objects instead of the catalog's version. */
     public List<Step> narrowSteps(List<Step> steps) {
         isNarrowed = false;
-        if (dependsOnAllObjects
+        if (transaction.dependsOnWholeCatalog()
                 || transaction.hasStructuralWrites()
-                || site.stateMachine.getClusterVersion() < MIN_CLUSTER_VERSION
+                || transaction.database.getClusterVersion() < MIN_CLUSTER_VERSION
                 || steps.stream().allMatch(step -> step.invocation() != null)) {
             return steps;
         }
@@ -87,7 +63,8 @@ public final class CatalogReads {
             }
         }
         storageIds.remove(-1);
-        List<byte[]> keys = CatalogDependencies.listKeys(transaction.loadCommittedCatalog(), storageIds, objectOids);
+        List<byte[]> keys = CatalogDependencies.listKeys(
+                transaction.loadCommittedCatalog(), storageIds, transaction.copyUsedObjectOids());
         if (keys == null) {
             return steps;
         }

@@ -1,6 +1,5 @@
 package dev.ordo.transaction.readset;
 
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.keyspace.KeyValueCursor;
@@ -12,7 +11,10 @@ import dev.ordo.statemachine.PredicateValidator;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Replayer;
 import dev.ordo.statemachine.TableWatches;
-import dev.ordo.transaction.commit.CommitEncoder;
+import dev.ordo.transaction.participant.CommitBuilder;
+import dev.ordo.transaction.participant.RollbackCause;
+import dev.ordo.transaction.participant.Savepoint;
+import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.record.CapturedStatement;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps changes of the rows that a transaction's filtered scans have rejected from aborting it. Replay gets the matched keys
  * as its candidates. A scan that replay cannot repeat becomes a {@link PredicateRead}.
  */
-public final class FilteredScans {
+public final class FilteredScans implements TransactionParticipant {
     private static final int MAX_SCAN_COUNT = 16;
 
     /** A smaller scan rarely conflicts, so only a migration has its table watched for it. */
@@ -43,22 +45,34 @@ public final class FilteredScans {
 
     private record ScanStep(Scan scan, int stepIndex, CapturedStatement statement) {}
 
-    private final SiteServices site;
     private final RecordingTransaction transaction;
     private final List<ScanStep> scanSteps = new ArrayList<>();
     private final List<Scan> predicateScans = new ArrayList<>();
     private @Nullable Scan currentScan;
     private int matchedKeyCount;
     private long statementCount;
+    private long rejectedRowCount;
 
-    public FilteredScans(SiteServices site, RecordingTransaction transaction) {
-        this.site = site;
+    private FilteredScans(RecordingTransaction transaction) {
         this.transaction = transaction;
     }
 
-    public void beginStatement() {
+    public static FilteredScans of(RecordingTransaction transaction) {
+        FilteredScans known = transaction.participants.find(FilteredScans.class);
+        return known != null ? known : transaction.participants.add(new FilteredScans(transaction));
+    }
+
+    @Override
+    public int createSavepoint() {
         currentScan = null;
+        rejectedRowCount = 0;
         statementCount++;
+        return 0;
+    }
+
+    /** Returns the number of rows that the running statement's scan has rejected, if replay omits them. */
+    public long getOmittedRowCount() {
+        return rejectedRowCount > RangeValidation.MAX_SCANNED_ROW_COUNT ? rejectedRowCount : 0;
     }
 
     public KeyValueCursor recordScan(KeyValueCursor entries, RowFilter filter) {
@@ -66,7 +80,7 @@ public final class FilteredScans {
     }
 
     /** Keeps the scan of statement, which has completed and is about to become a step, if the commit may need it. */
-    public void endStatement(PreparedSql statement, Supplier<CapturedStatement> inputs) {
+    public void keepScan(PreparedSql statement, Supplier<CapturedStatement> inputs) {
         Scan scan = currentScan;
         if (scan != null
                 && (scan.range().rowCount() >= MIN_ROW_COUNT
@@ -78,8 +92,9 @@ public final class FilteredScans {
         }
     }
 
-    public void rollbackToStep(int stepCount) {
-        scanSteps.removeIf(step -> step.stepIndex() >= stepCount);
+    @Override
+    public void rollbackTo(Savepoint savepoint, RollbackCause cause) {
+        scanSteps.removeIf(step -> step.stepIndex() >= savepoint.stepCount());
     }
 
     /** Returns the ids of the tables whose change logs the predicate reads rely on. */
@@ -112,27 +127,29 @@ public final class FilteredScans {
     }
 
     /** Replaces the reads of each scan whose matches are unchanged by those matches. It scans each range twice. */
-    public List<PredicateRead> createPredicateReads(long transactionTimestamp) {
+    @Override
+    public void prepareCommit(CommitBuilder commit) {
         if (scanSteps.isEmpty()) {
-            return List.of();
+            return;
         }
+        long transactionTimestamp = commit.getTransactionTimestamp();
         List<PredicateRead> predicates = new ArrayList<>();
 
         List<ScanStep> selected =
                 scanSteps.stream().filter(this::needsPredicate).toList();
         scanSteps.clear();
-        PredicatePlanning planning = transaction.memberScans.planMembers(transactionTimestamp);
+        PredicatePlanning planning = BackfillScans.planMembers(transaction, transactionTimestamp);
         for (ScanStep step : selected) {
-            Invocation invocation = CommitEncoder.createPredicateInvocation(step.statement());
+            Invocation invocation = step.statement().createPredicateInvocation();
             PredicateValidator.Result result = invocation == null
                     ? null
                     : new PredicateValidator(
-                                    site.sqlEngine,
-                                    site.store,
+                                    transaction.database.sqlEngine,
+                                    transaction.database.store,
                                     transaction.getSnapshot(),
                                     invocation,
                                     transactionTimestamp,
-                                    site.stateMachine.getClusterVersion())
+                                    transaction.database.getClusterVersion())
                             .validateScan(
                                     step.scan().range(),
                                     step.scan().definition(),
@@ -143,7 +160,7 @@ public final class FilteredScans {
                 predicateScans.add(step.scan());
             }
         }
-        return predicates;
+        commit.setPredicateReads(predicates);
     }
 
     /** Returns whether read is of the kind that a predicate read has replaced, by its keys alone. */
@@ -209,7 +226,8 @@ public final class FilteredScans {
             if (!filter.isSecondary()
                     && transaction.isReplayable()
                     && matchedKeyCount + matchCount <= Replayer.MAX_ROW_COUNT) {
-                transaction.attachCandidates(matchedKeys);
+                transaction.readSet.attachCandidates(matchedKeys);
+                rejectedRowCount = range.rowCount() - matchedKeys.size();
                 matchedKeyCount += matchedKeys.size();
             }
             readIndexes.set(reads.size() - 1);

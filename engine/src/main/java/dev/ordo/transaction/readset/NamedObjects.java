@@ -10,6 +10,8 @@ import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.transaction.participant.Participants;
+import dev.ordo.transaction.participant.TransactionParticipant;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * An upper bound on the catalog objects that a transaction's statements have used: those whose name or oid occurs in a
  * statement, or in the definition of another such object.
  */
-public final class NamedObjects {
+public final class NamedObjects implements TransactionParticipant {
     private static final int MAX_TEXT_LENGTH = 64 << 10;
     private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}_]+");
 
@@ -37,6 +39,11 @@ public final class NamedObjects {
     private final Set<Source> dynamicStatements = new HashSet<>();
     private long textLength;
 
+    public static NamedObjects of(Participants participants) {
+        NamedObjects known = participants.find(NamedObjects.class);
+        return known != null ? known : participants.add(new NamedObjects());
+    }
+
     public void addStatement(PreparedSql statement) {
         textLength += statement.getText().length();
         if (textLength <= MAX_TEXT_LENGTH) {
@@ -47,13 +54,6 @@ public final class NamedObjects {
     public void addDynamicSql(String text) {
         if (textLength <= MAX_TEXT_LENGTH && dynamicStatements.add(new Source(text, List.of()))) {
             textLength += text.length();
-        }
-    }
-
-    /** Forgets a statement that has been undone. */
-    public void removeLastStatement() {
-        if (textLength <= MAX_TEXT_LENGTH) {
-            textLength -= statements.removeLast().text().length();
         }
     }
 

@@ -8,50 +8,47 @@ import dev.ordo.statemachine.IndexBuild;
 import dev.ordo.statemachine.Read;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
-import dev.ordo.transaction.Connection;
+import dev.ordo.transaction.record.DetachedContexts;
 import dev.ordo.transaction.record.RecordingTransaction;
-import dev.ordo.transaction.statement.OriginContext;
 import java.util.List;
 
 /** Evaluates at the origin, on the rows that have changed, a migration's new checks that the apply thread cannot evaluate. */
 final class OriginChecks {
-    private final Connection connection;
+    private final DetachedContexts contexts;
     private final RecordingTransaction transaction;
 
-    OriginChecks(Connection connection, RecordingTransaction transaction) {
-        this.connection = connection;
+    OriginChecks(DetachedContexts contexts, RecordingTransaction transaction) {
+        this.contexts = contexts;
         this.transaction = transaction;
     }
 
     /** Returns whether the rows at changedKeys, as they are in latest, satisfy the checks of table. */
     boolean satisfiesChecks(Table table, List<byte[]> changedKeys, Snapshot latest) {
         BufferedTransaction committed = new BufferedTransaction(transaction.getSnapshot(), BlockingMode.BLOCKING);
-        OriginContext context = new OriginContext(connection);
         try {
-            IndexBuild.addRows(
-                    new NewMembers(connection.site.sqlEngine, selectChecks(table), committed, context),
-                    changedKeys,
-                    latest);
-            return true;
+            return contexts.runAsClient(context -> {
+                IndexBuild.addRows(
+                        new NewMembers(transaction.database.sqlEngine, selectChecks(table), committed, context),
+                        changedKeys,
+                        latest);
+                return true;
+            });
         } catch (SqlException _) {
             return false;
-        } finally {
-            connection.site.memory.release(context.takeReservedByteCount());
         }
     }
 
     /** Makes each change of table after latest a conflict, and the earlier ones too unless isValid. */
     void certifyLaterChanges(Table table, boolean isValid, Snapshot latest) {
         Read whole = Read.ofStorage(table.storageId());
-        transaction.addValidatedRange(
-                new Read(
-                        Read.Kind.WATCHED_RANGE,
-                        whole.key(),
-                        whole.end(),
-                        isValid ? 0 : Read.CHANGED,
-                        latest.getSeqno(),
-                        null),
-                "it adds a check that replay does not support");
+        transaction.readSet.addRead(new Read(
+                Read.Kind.WATCHED_RANGE,
+                whole.key(),
+                whole.end(),
+                isValid ? 0 : Read.CHANGED,
+                latest.getSeqno(),
+                null));
+        transaction.endStep(null, "it adds a check that replay does not support");
     }
 
     static Table selectChecks(Table table) {

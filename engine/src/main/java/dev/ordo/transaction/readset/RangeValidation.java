@@ -1,6 +1,6 @@
 package dev.ordo.transaction.readset;
 
-import dev.ordo.engine.SiteServices;
+import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.statemachine.ChangedKeys;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;
@@ -10,6 +10,7 @@ import dev.ordo.statemachine.TableWatches;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.Store;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,25 +31,26 @@ public final class RangeValidation {
     private static final int MAX_LOGGED_KEY_COUNT = 250_000;
     private static final int MAX_CANDIDATE_BYTES = 256 << 10;
 
-    private final SiteServices site;
+    private final Store store;
     private final long snapshotSeqno;
     private long candidateByteCount;
 
     /** The tables and indexes whose ranges are not scanned again: those with the most rows read. */
     private final Set<Integer> storageIds = new TreeSet<>();
 
-    public RangeValidation(SiteServices site, RecordingTransaction transaction) {
-        this.site = site;
+    public RangeValidation(RecordingTransaction transaction) {
+        this.store = transaction.database.store;
         this.snapshotSeqno = transaction.getSnapshotSeqno();
-        Map<Integer, Long> rowCounts = new TreeMap<>(transaction.getExtraScanCosts());
+        Map<Integer, Long> rowCounts = new TreeMap<>(transaction.readSet.getExtraScanCosts());
         for (Read read : transaction.getReads()) {
             if (read.kind() == Read.Kind.RANGE) {
                 rowCounts.merge(TableWatches.getStorageId(read.key()), read.rowCount(), Long::sum);
             }
         }
         rowCounts.remove(-1);
-        storageIds.addAll(transaction.memberScans.listStorageIds());
-        storageIds.addAll(transaction.filteredScans.listStorageIds());
+        BackfillScans backfills = transaction.participants.find(BackfillScans.class);
+        storageIds.addAll(backfills == null ? List.of() : backfills.listStorageIds());
+        storageIds.addAll(listFilteredStorageIds(transaction));
         long scannedRowCount = 0;
         for (Map.Entry<Integer, Long> entry : rowCounts.entrySet().stream()
                 .sorted(Map.Entry.comparingByValue())
@@ -60,24 +62,25 @@ public final class RangeValidation {
         }
     }
 
-    public static boolean isNeeded(SiteServices site, RecordingTransaction transaction) {
-        long rowCount = transaction.getRangeRowCount();
-        for (long extraCost : transaction.getExtraScanCosts().values()) {
+    public static boolean isNeeded(RecordingTransaction transaction) {
+        long rowCount = transaction.readSet.getRangeRowCount();
+        for (long extraCost : transaction.readSet.getExtraScanCosts().values()) {
             rowCount += extraCost;
         }
+        BackfillScans backfills = transaction.participants.find(BackfillScans.class);
         return (rowCount > MAX_SCANNED_ROW_COUNT
-                        || !transaction.memberScans.isEmpty()
-                        || !transaction.filteredScans.listStorageIds().isEmpty())
+                        || (backfills != null && !backfills.isEmpty())
+                        || !listFilteredStorageIds(transaction).isEmpty())
                 && transaction.isRecording()
-                && site.stateMachine.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION;
+                && transaction.database.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION;
     }
 
     /** Returns a future that completes when the missing watches are published, or their requests have timed out. */
-    public CompletableFuture<Void> requestWatches() {
-        try (Snapshot latest = site.store.acquireSnapshot()) {
+    public CompletableFuture<Void> requestWatches(Submitter submitter) {
+        try (Snapshot latest = store.acquireSnapshot()) {
             return CompletableFuture.allOf(storageIds.stream()
                     .filter(storageId -> TableWatches.needsRequest(latest, storageId))
-                    .map(storageId -> site.submitter.submit(new Message.WatchTable(storageId)))
+                    .map(storageId -> submitter.submit(new Message.WatchTable(storageId)))
                     .toArray(CompletableFuture[]::new));
         }
     }
@@ -90,7 +93,7 @@ public final class RangeValidation {
     }
 
     private List<Step> validateOnLatest(List<Step> steps, Read.Kind kind) {
-        try (Snapshot latest = site.store.acquireSnapshot()) {
+        try (Snapshot latest = store.acquireSnapshot()) {
             ChangedKeys log = new ChangedKeys(latest, BlockingMode.BLOCKING, MAX_LOGGED_KEY_COUNT);
             candidateByteCount = 0;
             List<Step> validated = new ArrayList<>();
@@ -152,5 +155,10 @@ public final class RangeValidation {
         candidateByteCount +=
                 candidateKeys.stream().mapToLong(key -> key.length + 1L).sum();
         return candidateKeys.size() <= Replayer.MAX_ROW_COUNT && candidateByteCount <= MAX_CANDIDATE_BYTES;
+    }
+
+    private static List<Integer> listFilteredStorageIds(RecordingTransaction transaction) {
+        FilteredScans scans = transaction.participants.find(FilteredScans.class);
+        return scans == null ? List.of() : scans.listStorageIds();
     }
 }

@@ -36,16 +36,18 @@ public final class ReadSetCheck {
     }
 
     /** Throws XX000 if steps lack a read that nothing replaces. */
-    public void checkSteps(List<Step> steps) {
+    public void checkSteps(List<Step> steps, CatalogReads catalogReads) {
         List<Read> sentReads = new ArrayList<>();
         steps.forEach(step -> sentReads.addAll(step.reads()));
         sentReads.sort(READ_ORDER);
-        Predicate<Read> isExempt = transaction.memberScans.createExemptionTest();
+        BackfillScans backfills = transaction.participants.find(BackfillScans.class);
+        FilteredScans filteredScans = transaction.participants.find(FilteredScans.class);
+        Predicate<Read> isExempt = backfills == null ? _ -> false : backfills.createExemptionTest();
         for (Read read : recordedReads) {
             if ((read.isPointRead() || read.end() != null)
                     && Collections.binarySearch(sentReads, read, READ_ORDER) < 0
-                    && !transaction.catalogReads.isReplaced(read)
-                    && !transaction.filteredScans.isReplaced(read)
+                    && !catalogReads.isReplaced(read)
+                    && (filteredScans == null || !filteredScans.isReplaced(read))
                     && !isExempt.test(read)) {
                 throw createError("a read of kind=%s, storageId=%d"
                         .formatted(read.kind(), TableWatches.getStorageId(read.key())));

@@ -1,14 +1,17 @@
 package dev.ordo.transaction.record;
 
+import dev.ordo.sql.EscrowWrites;
+import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.statemachine.CapturedValues;
+import dev.ordo.statemachine.Invocation;
 import dev.ordo.statemachine.StatementDefinition;
-import dev.ordo.transaction.escrow.EscrowReads;
-import dev.ordo.transaction.statement.OriginContext;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +29,12 @@ public record CapturedStatement(
         DateOrder dateOrder,
         long[] capturedValues,
         QueryResult result,
-        EscrowReads.@Nullable Recorder escrowRecorder,
+        EscrowWrites.@Nullable Recorder escrowRecorder,
         boolean hasNotices,
         boolean isWriteForbidden) {
+    /** A statement with a larger text and parameters is certified but not replayed. */
+    public static final int MAX_INVOCATION_BYTES = 64 << 10;
+
     public StatementDefinition createDefinition() {
         return StatementDefinition.create(statement, roleName, searchPath, timeZone, intervalStyle, dateOrder);
     }
@@ -42,11 +48,31 @@ public record CapturedStatement(
         return false;
     }
 
-    public boolean hasSettingsOf(OriginContext context) {
+    public boolean hasSettingsOf(ExecutionContext context) {
         return roleName.equals(context.getRoleName())
                 && searchPath.equals(context.getSearchPath())
                 && timeZone.equals(context.getTimeZone())
                 && intervalStyle == context.getIntervalStyle()
                 && dateOrder == context.getDateOrder();
+    }
+
+    /** Returns the inputs that a condition without volatile functions can use, or null if they are too large. */
+    public @Nullable Invocation createPredicateInvocation() {
+        long[] values = capturedValues;
+        long[] stableValues = IntStream.range(0, values.length)
+                .filter(index -> values[index & ~1] == CapturedValues.STATEMENT_TIMESTAMP
+                        || values[index & ~1] == CapturedValues.SETTING)
+                .mapToLong(index -> values[index])
+                .toArray();
+        Invocation invocation = new Invocation(
+                0,
+                createDefinition(),
+                Invocation.encodeParameters(statement, parameters),
+                stableValues,
+                null,
+                false,
+                false,
+                null);
+        return invocation.getByteCount() <= MAX_INVOCATION_BYTES ? invocation : null;
     }
 }

@@ -2,24 +2,29 @@ package dev.ordo.transaction.request;
 
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
-import dev.ordo.engine.SiteServices;
+import dev.ordo.coordinator.consistency.LeaseKeeper;
 import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.RequestFilterBatch;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.Store;
 import org.jspecify.annotations.Nullable;
 
 /** After an upgrade to cluster version 3, submits each {@link RequestFilterBatch} in turn. Runs on the scheduler. */
 public final class RequestFilterBackfill {
-    private final SiteServices site;
+    private final Store store;
+    private final LeaseKeeper lease;
+    private final Submitter submitter;
     private boolean isNeeded;
     private boolean isInFlight;
     private byte @Nullable [] startKey;
 
-    public RequestFilterBackfill(SiteServices site) {
-        this.site = site;
-        try (Snapshot state = site.store.acquireSnapshot()) {
+    public RequestFilterBackfill(Store store, LeaseKeeper lease, Submitter submitter) {
+        this.store = store;
+        this.lease = lease;
+        this.submitter = submitter;
+        try (Snapshot state = store.acquireSnapshot()) {
             isNeeded = !hasFilter(state) || RequestFilterBatch.isPending(state);
         }
     }
@@ -29,10 +34,10 @@ public final class RequestFilterBackfill {
     }
 
     public void tick() {
-        if (!isNeeded || isInFlight || !site.lease.isCurrent()) {
+        if (!isNeeded || isInFlight || !lease.isCurrent()) {
             return;
         }
-        try (Snapshot state = site.store.acquireSnapshot()) {
+        try (Snapshot state = store.acquireSnapshot()) {
             if (hasFilter(state)) {
                 submitBatch(RequestFilterBatch.create(state, startKey));
             }
@@ -45,7 +50,7 @@ public final class RequestFilterBackfill {
             return;
         }
         isInFlight = true;
-        Futures.whenDone(site.submitter.submit(batch.commit()), delivery -> {
+        Futures.whenDone(submitter.submit(batch.commit()), delivery -> {
             isInFlight = false;
             if (delivery instanceof Submitter.Applied applied
                     && applied.outcome().isCommitted()) {

@@ -3,31 +3,53 @@ package dev.ordo.transaction.request;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.FormerRoleNames;
 import dev.ordo.statemachine.RequestTable;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
-import dev.ordo.transaction.Connection;
+import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.participant.CommitBuilder;
+import dev.ordo.transaction.participant.TransactionParticipant;
+import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a transaction's request id in each state that shows its outcome, before a retry can read its own earlier effects. */
-public final class RequestIdParticipant {
+public final class RequestIdParticipant implements TransactionParticipant {
     private record Subject(String requestId, String roleName, long snapshotSeqno) {}
 
-    private final Connection connection;
+    private final LocalDatabase database;
+    private final OrphanedRequests orphanedRequests;
+    private final ClientContext client;
+    private @Nullable String usedRequestId;
     private @Nullable Subject checked;
 
-    public RequestIdParticipant(Connection connection) {
-        this.connection = connection;
+    public RequestIdParticipant(LocalDatabase database, OrphanedRequests orphanedRequests, ClientContext client) {
+        this.database = database;
+        this.orphanedRequests = orphanedRequests;
+        this.client = client;
+    }
+
+    /** Makes the commit record requestId. */
+    public void markUsed(String requestId) {
+        usedRequestId = requestId;
+    }
+
+    @Override
+    public void prepareCommit(CommitBuilder commit) {
+        if (usedRequestId != null) {
+            commit.setRequestKeys(
+                    RequestTable.createRequestKey(client.getUserName(), usedRequestId),
+                    client.getRoleName().equals(client.getUserName())
+                            ? null
+                            : RequestTable.createRequestKey(client.getRoleName(), usedRequestId));
+        }
     }
 
     /** Throws OD001 or OD002 if requestId has an outcome in snapshot. */
     public void checkUnused(@Nullable String requestId, Snapshot snapshot, BlockingMode mode) {
-        Subject subject =
-                requestId == null ? null : new Subject(requestId, connection.client.getRoleName(), snapshot.getSeqno());
+        Subject subject = requestId == null ? null : new Subject(requestId, client.getRoleName(), snapshot.getSeqno());
         SqlException refusal = subject == null || subject.equals(checked) ? null : findRefusal(subject, snapshot, mode);
         if (refusal != null) {
             throw refusal;
@@ -41,8 +63,8 @@ public final class RequestIdParticipant {
     }
 
     private @Nullable SqlException findRefusal(Subject subject, Snapshot snapshot, BlockingMode mode) {
-        Catalog catalog = connection.site.catalogStore.load(new BufferedTransaction(snapshot, mode));
-        String userName = connection.client.getUserName();
+        Catalog catalog = database.loadCatalog(snapshot, mode);
+        String userName = client.getUserName();
         List<Role> roles = new ArrayList<>();
         List<FormerRoleNames.FormerName> names = new ArrayList<>();
         for (String name :
@@ -61,6 +83,6 @@ public final class RequestIdParticipant {
                 return refusal;
             }
         }
-        return connection.site.orphanedRequests.findRefusal(snapshot, catalog, roles, subject.requestId(), mode);
+        return orphanedRequests.findRefusal(snapshot, catalog, roles, subject.requestId(), mode);
     }
 }

@@ -2,14 +2,11 @@ package dev.ordo.transaction.request;
 
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
-import dev.ordo.coordinator.consistency.Attachments;
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.FormerRoleNames;
 import dev.ordo.statemachine.Message;
@@ -17,8 +14,9 @@ import dev.ordo.statemachine.Outcome;
 import dev.ordo.statemachine.RequestTable;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
-import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.snapshot.LocalDatabase;
+import dev.ordo.transaction.snapshot.VisibilityWait;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -28,28 +26,25 @@ import java.util.stream.Stream;
  * transaction at all of its sites. The futures fail with 57P03 if this site is cut off.
  */
 public final class RequestResolver {
-    private final SiteServices site;
+    private final LocalDatabase database;
+    private final OrphanedRequests orphanedRequests;
     private final ClientContext client;
-    private final Attachments.LocalClient requester;
-    private final long deadlineNanos;
+    private final VisibilityWait wait;
 
     /** The roles whose ids {@link #resolve} has examined. */
     private List<Role> coveredRoles = List.of();
 
-    public RequestResolver(Connection connection) {
-        this.site = connection.site;
-        this.client = connection.client;
-        this.requester = connection.getLocalClient();
-        this.deadlineNanos = site.scheduler.getNanoTime() + site.timeouts.submissionNanos();
+    public RequestResolver(
+            LocalDatabase database, OrphanedRequests orphanedRequests, ClientContext client, VisibilityWait wait) {
+        this.database = database;
+        this.orphanedRequests = orphanedRequests;
+        this.client = client;
+        this.wait = wait;
     }
 
-    /** Completes when the site holds a lease. A view change or a jump of the wall clock interrupts one briefly. */
+    /** As {@link VisibilityWait#awaitLease}. */
     public CompletableFuture<?> awaitLease() {
-        return site.lease.awaitUsable(false, deadlineNanos).thenRun(() -> {
-            if (!site.lease.isCurrent()) {
-                throw Futures.createUnreachableError();
-            }
-        });
+        return wait.awaitLease();
     }
 
     /**
@@ -60,8 +55,8 @@ public final class RequestResolver {
      */
     public CompletableFuture<Boolean> resolve(String requestId, long maxAgeSeconds) {
         List<byte[]> requestKeys;
-        try (Snapshot snapshot = site.store.acquireSnapshot()) {
-            Catalog catalog = site.catalogStore.load(new BufferedTransaction(snapshot, BlockingMode.BLOCKING));
+        try (Snapshot snapshot = database.store.acquireSnapshot()) {
+            Catalog catalog = database.loadCatalog(snapshot, BlockingMode.BLOCKING);
             coveredRoles = listCoveredRoles(catalog);
             requestKeys = listRequestKeys(requestId);
             List<FormerRoleNames.FormerName> formerNames = listFormerNames(snapshot, catalog);
@@ -73,15 +68,15 @@ public final class RequestResolver {
                                     record,
                                     RequestTable.createRequestKey(former.name(), requestId),
                                     former.lastSeqno()))) {
-                return confirmCommit();
+                return wait.awaitAppliedState();
             }
             if (getCallerRole(catalog).isSuperuser()
-                    && site.orphanedRequests.findCommitSeqno(snapshot, catalog, requestId, BlockingMode.BLOCKING)
+                    && orphanedRequests.findCommitSeqno(snapshot, catalog, requestId, BlockingMode.BLOCKING)
                             != Long.MAX_VALUE) {
-                return confirmCommit();
+                return wait.awaitAppliedState();
             }
-            SqlException refusal = site.orphanedRequests.findRefusal(
-                    snapshot, catalog, coveredRoles, requestId, BlockingMode.BLOCKING);
+            SqlException refusal =
+                    orphanedRequests.findRefusal(snapshot, catalog, coveredRoles, requestId, BlockingMode.BLOCKING);
             if (refusal != null) {
                 throw refusal;
             }
@@ -100,50 +95,26 @@ public final class RequestResolver {
             }
         }
         List<CompletableFuture<Submitter.Delivery>> deliveries = requestKeys.stream()
-                .map(key -> submitMessage(new Message.ResolveRequest(key)))
+                .map(key -> wait.submitMessage(new Message.ResolveRequest(key)))
                 .toList();
         return CompletableFuture.allOf(deliveries.toArray(CompletableFuture[]::new))
                 .thenCompose(_ -> {
                     for (CompletableFuture<Submitter.Delivery> delivery : deliveries) {
                         if (((Outcome.Answer) Futures.getOutcome(delivery.join())).value()) {
-                            return awaitVisibility(delivery.join());
+                            return wait.awaitDelivery(delivery.join());
                         }
                     }
                     // After a long pause of this process, a row may have expired between the snapshot and the messages.
-                    if (site.scheduler.getNanoTime() - deadlineNanos > site.timeouts.submissionNanos()) {
+                    if (wait.isOverdue()) {
                         throw Futures.createUnreachableError();
                     }
                     return CompletableFuture.completedFuture(false);
                 });
     }
 
-    /** Yields true once all sites of the client show a commit that this site has applied. It never blocks. */
-    public CompletableFuture<Boolean> confirmCommit() {
-        return submitMessage(new Message.Barrier()).thenCompose(this::awaitVisibility);
-    }
-
-    private CompletableFuture<Submitter.Delivery> submitMessage(Message message) {
-        return site.submitter.submit(message, deadlineNanos - site.scheduler.getNanoTime(), null);
-    }
-
-    private CompletableFuture<Boolean> awaitVisibility(Submitter.Delivery delivery) {
-        if (!(delivery instanceof Submitter.Applied applied)) {
-            throw Futures.createUnreachableError();
-        }
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
-        site.attachments.awaitVisibility(requester, applied.seqno(), deadlineNanos, isVisible -> {
-            if (isVisible) {
-                result.complete(true);
-            } else {
-                result.completeExceptionally(Futures.createUnreachableError());
-            }
-        });
-        return result;
-    }
-
     /** Returns whether a resolution must be repeated, because roles have changed while it was in flight. It may block. */
     public boolean haveRolesChanged() {
-        return !coveredRoles.equals(listCoveredRoles(site.readLatest(BlockingMode.BLOCKING, site.catalogStore::load)));
+        return !coveredRoles.equals(listCoveredRoles(database.loadLatestCatalog(BlockingMode.BLOCKING)));
     }
 
     private Role getCallerRole(Catalog catalog) {

@@ -1,12 +1,9 @@
 package dev.ordo.transaction.sequence;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import dev.ordo.coordinator.commit.SequenceBlocks;
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.Sequence;
@@ -21,25 +18,26 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.participant.CommitResult;
+import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.record.RecordingTransaction;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Draws from the sequences that a transaction has created or changed, whose counters only it can see. */
-public final class PrivateSequences {
+final class PrivateSequences implements TransactionParticipant {
     /** @param committed the snapshot's version of sequence, or null */
     private record Position(
             Sequence sequence, @Nullable Sequence committed, SequenceStore.Counter firstCounter, long lastValue) {}
 
-    private final SiteServices site;
+    private final SessionSequences session;
     private final RecordingTransaction transaction;
 
     /** By {@link CapturedValues#getSequenceTag}. */
@@ -48,14 +46,13 @@ public final class PrivateSequences {
     /** The generations that setval has created, by sequence oid. */
     private final Map<Integer, RangeSet<Integer>> setvalGenerationsByOid = new HashMap<>();
 
-    private final Map<Integer, Runnable> creationUndosByOid = new HashMap<>();
-    /** By the key of each counter from which a range is claimed: its read, which matters only if the counter is then written. */
-    private final Map<ByteBuffer, Optional<Read>> deferredCounterReads = new HashMap<>();
+    /** The sequences that the transaction has created. If that is undone, another may get the oid, and must have no currval. */
+    private final Set<Integer> createdOids = new HashSet<>();
 
     private final Map<Integer, Long> drawCountsByOid = new HashMap<>();
 
-    public PrivateSequences(SiteServices site, RecordingTransaction transaction) {
-        this.site = site;
+    PrivateSequences(SessionSequences session, RecordingTransaction transaction) {
+        this.session = session;
         this.transaction = transaction;
     }
 
@@ -64,7 +61,7 @@ public final class PrivateSequences {
      *
      * @param committed the snapshot's version of sequence, or null
      */
-    public long nextValue(Sequence sequence, @Nullable Sequence committed) {
+    long nextValue(Sequence sequence, @Nullable Sequence committed) {
         byte[] counterKey = CatalogKeys.encodeCounterKey(sequence.oid());
         long tag = CapturedValues.getSequenceTag(sequence);
         if (committed != null && continuesCounter(sequence, committed)) {
@@ -73,7 +70,7 @@ public final class PrivateSequences {
                 return reserved;
             }
             // The committed counter has reached a limit of either version, so no later reservation matters.
-            SequenceStore.writeCounter(transaction, sequence, SequenceRecall.readLatestCounter(site, committed));
+            SequenceStore.writeCounter(transaction, sequence, session.site.readLatestCounter(committed));
         }
         Position previous = positionsByTag.get(tag);
         SequenceStore.Counter firstCounter =
@@ -90,13 +87,8 @@ public final class PrivateSequences {
         return altered.isCyclic() && altered.minValue() == cyclic.minValue() && altered.maxValue() == cyclic.maxValue();
     }
 
-    /** Has action run if the creation of the sequence with oid is undone, after which another may get that oid. */
-    public void addCreationUndo(int oid, Runnable action) {
-        creationUndosByOid.put(oid, action);
-    }
-
-    public List<Runnable> listCreationUndos() {
-        return List.copyOf(creationUndosByOid.values());
+    void recordCreation(int oid) {
+        createdOids.add(oid);
     }
 
     /** Returns whether the transaction has written the counter of the sequence with oid, or will have it certified. */
@@ -107,36 +99,12 @@ public final class PrivateSequences {
     }
 
     /** Returns whether sequence draws from the reserved blocks of committed, its version in the snapshot. */
-    public boolean continuesCounter(Sequence sequence, Sequence committed) {
+    boolean continuesCounter(Sequence sequence, Sequence committed) {
         return (!committed.isCyclic() || hasSameCycle(committed, sequence))
                 && !transaction.isWritten(CatalogKeys.encodeCounterKey(sequence.oid()));
     }
 
-    public void recordClaim(int oid) {
-        byte[] counterKey = CatalogKeys.encodeCounterKey(oid);
-        deferredCounterReads.computeIfAbsent(
-                ByteBuffer.wrap(counterKey),
-                _ ->
-                        transaction
-                                .dropReads(0, read -> read.end() == null && Arrays.equals(read.key(), counterKey))
-                                .stream()
-                                .findFirst());
-    }
-
-    public boolean tryDeferCounterRead(Read.Kind kind, byte[] key) {
-        return !deferredCounterReads.isEmpty()
-                && deferredCounterReads.replace(ByteBuffer.wrap(key), Optional.of(Read.ofKey(kind, key))) != null;
-    }
-
-    public @Nullable Read takeDeferredCounterRead(byte[] writtenKey) {
-        return deferredCounterReads.isEmpty()
-                ? null
-                : Objects.requireNonNullElse(
-                                deferredCounterReads.remove(ByteBuffer.wrap(writtenKey)), Optional.<Read>empty())
-                        .orElse(null);
-    }
-
-    public void recordSetval(Sequence sequence) {
+    void recordSetval(Sequence sequence) {
         setvalGenerationsByOid
                 .computeIfAbsent(sequence.oid(), _ -> TreeRangeSet.create())
                 .add(Range.openClosed(sequence.generation() - 1, sequence.generation()));
@@ -148,14 +116,19 @@ public final class PrivateSequences {
         return generations != null && generations.encloses(Range.openClosed(earlier.generation(), later.generation()));
     }
 
-    /** Returns the messages that keep the drawn values from repeating if the transaction does not commit. */
-    public List<Message.SkipSequenceValues> listRollbackSkips() {
-        return positionsByTag.isEmpty()
-                ? List.of()
-                : createSkips(positionsByTag.values().stream()
-                        .filter(position -> position.committed() != null
-                                && differsOnlyBySetval(position.committed(), position.sequence()))
-                        .toList());
+    /** Unless the transaction has committed, keeps the values that its client may have seen from repeating. */
+    @Override
+    public void complete(CommitResult result) {
+        if (result instanceof CommitResult.Success) {
+            return;
+        }
+        createdOids.forEach(session.currentValuesByOid::remove);
+        if (result != CommitResult.Discarded.SUPERSEDED) {
+            session.submitSkips(createSkips(positionsByTag.values().stream()
+                    .filter(position -> position.committed() != null
+                            && differsOnlyBySetval(position.committed(), position.sequence()))
+                    .toList()));
+        }
     }
 
     /** Returns one message for each committed sequence of positions. */
@@ -163,7 +136,8 @@ public final class PrivateSequences {
         Map<Integer, Message.SkipSequenceValues> skipsByOid = new TreeMap<>();
         for (Position position : positions) {
             Sequence committed = position.committed();
-            if (committed != null && site.stateMachine.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+            if (committed != null
+                    && transaction.database.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
                 skipsByOid.merge(
                         committed.oid(),
                         new Message.SkipSequenceValues(committed.oid(), committed.generation(), position.lastValue()),
@@ -171,13 +145,6 @@ public final class PrivateSequences {
             }
         }
         return List.copyOf(skipsByOid.values());
-    }
-
-    /** Call it before the writes are discarded without a rollback. */
-    public void clearPositions() {
-        positionsByTag.clear();
-        setvalGenerationsByOid.clear();
-        creationUndosByOid.clear();
     }
 
     /** Returns null if committed has no value left in the range of sequence. */
@@ -190,7 +157,7 @@ public final class PrivateSequences {
                     SequenceBlocks.getMaxBlockSize(sequence));
             long value;
             do {
-                value = site.sequences.nextValue(committed, blockSizeLimit, BlockingMode.BLOCKING);
+                value = session.site.blocks.nextValue(committed, blockSizeLimit, BlockingMode.BLOCKING);
             } while (sequence.increment() > 0 ? value < sequence.minValue() : value > sequence.maxValue());
             return sequence.isInRange(value) ? Long.valueOf(value) : null;
         } catch (SqlException e) {
@@ -203,7 +170,7 @@ public final class PrivateSequences {
 
     /** Throws 40001 if the transaction continues the snapshot's counter, and a site has reserved values since. */
     private void checkCounterUnchanged(Sequence sequence, byte[] counterKey) {
-        try (Snapshot latest = site.store.acquireSnapshot()) {
+        try (Snapshot latest = transaction.database.store.acquireSnapshot()) {
             for (Read read : transaction.getReads()) {
                 if (Arrays.equals(read.key(), counterKey)
                         && !read.isUnchanged(latest, transaction.getSnapshotSeqno(), BlockingMode.BLOCKING)) {
@@ -246,9 +213,10 @@ public final class PrivateSequences {
 
     /** After a rollback of writes, writes the counters again that it has set back without undoing their sequences' changes. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    public // A skip takes effect at this site at once.
-    void restoreCounters() {
-        if (positionsByTag.isEmpty() && setvalGenerationsByOid.isEmpty() && creationUndosByOid.isEmpty()) {
+    // A skip takes effect at this site at once.
+    @Override
+    public void rollbackWrites(int writeCount) {
+        if (positionsByTag.isEmpty() && setvalGenerationsByOid.isEmpty() && createdOids.isEmpty()) {
             return;
         }
         BlockingMode mode = transaction.getReadMode();
@@ -257,7 +225,7 @@ public final class PrivateSequences {
         transaction.setWriteForbidden(false);
         try {
             KeyValueTransaction unrecorded = ForwardingTransaction.withUnrecordedReads(transaction);
-            Catalog catalog = site.catalogStore.load(unrecorded);
+            Catalog catalog = transaction.database.loadCatalog(unrecorded);
             List<Position> skippedPositions = new ArrayList<>();
             for (Position position : List.copyOf(positionsByTag.values())) {
                 Sequence current =
@@ -274,7 +242,7 @@ public final class PrivateSequences {
                 }
             }
             for (Message.SkipSequenceValues skip : createSkips(skippedPositions)) {
-                site.sequences.submitSkip(skip);
+                session.site.blocks.submitSkip(skip);
             }
             setvalGenerationsByOid.forEach((oid, generations) -> {
                 if (catalog.findObject(oid) instanceof Sequence current) {
@@ -283,9 +251,10 @@ public final class PrivateSequences {
                     generations.clear();
                 }
             });
-            for (int oid : List.copyOf(creationUndosByOid.keySet())) {
+            for (int oid : List.copyOf(createdOids)) {
                 if (isCreationUndone(oid)) {
-                    requireNonNull(creationUndosByOid.remove(oid)).run();
+                    createdOids.remove(oid);
+                    session.currentValuesByOid.remove(oid);
                 }
             }
             for (Position position : positionsByTag.values()) {

@@ -4,23 +4,22 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.type.ValueContext;
-import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes {@code setval(s, nextval(s) + 9)} atomic. Other sessions draw until its commit, so it must not write the counter. It takes the
  * values of its range out of the reserved blocks at once instead. An instance belongs to one connection.
  */
-public final class RangeReservations {
+final class RangeReservations {
     private static final int MAX_VALUE_COUNT = 1 << 28;
 
     /** What the running statement has taken from one sequence. */
@@ -32,26 +31,26 @@ public final class RangeReservations {
     /** The end of a claimed range, and the counter that setval asked for, which may lie between two values of sequence. */
     private record Claim(Sequence sequence, long lastValue, SequenceStore.Counter counter) {}
 
-    private final SiteServices site;
+    private final SiteSequences site;
     private final Map<Integer, Usage> usagesByOid = new HashMap<>();
     private final Map<Integer, OwnBlock> blocksByOid = new HashMap<>();
     private final Map<Integer, Claim> claimsByOid = new HashMap<>();
 
-    public RangeReservations(SiteServices site) {
+    RangeReservations(SiteSequences site) {
         this.site = site;
     }
 
-    public void beginStatement() {
+    void beginStatement() {
         usagesByOid.clear();
         claimsByOid.clear();
     }
 
     /** Returns whether the last statement has reserved a range. */
-    public boolean hasClaims() {
+    boolean hasClaims() {
         return !claimsByOid.isEmpty();
     }
 
-    public void recordDraw(int sequenceOid, long value) {
+    void recordDraw(int sequenceOid, long value) {
         recordUsage(sequenceOid, value, 1);
     }
 
@@ -63,7 +62,8 @@ public final class RangeReservations {
     }
 
     /** Takes valueCount values of this connection's block of sequence, and returns the first. Returns null if it has too few. */
-    public @Nullable Long takeOwnValues(Sequence sequence, long valueCount) {
+    @Nullable
+    Long takeOwnValues(Sequence sequence, long valueCount) {
         OwnBlock block = blocksByOid.remove(sequence.oid());
         if (block == null
                 || block.sequence().generation() != sequence.generation()
@@ -83,7 +83,8 @@ public final class RangeReservations {
      * Returns how many values after the statement's last draw from sequence the counter uses up, or -1 if it gives that one
      * back. Returns null if counter does not continue such a draw.
      */
-    public @Nullable Integer countValues(Sequence sequence, SequenceStore.Counter counter) {
+    @Nullable
+    Integer countValues(Sequence sequence, SequenceStore.Counter counter) {
         Usage usage = usagesByOid.get(sequence.oid());
         if (usage == null || !sequence.isInRange(counter.lastValue())) {
             return null;
@@ -97,22 +98,22 @@ public final class RangeReservations {
     }
 
     /** Takes valueCount values, the result of {@link #countValues} for counter. If others have one, it prepares the next attempt. It blocks. */
-    public boolean tryClaimValues(Sequence sequence, int valueCount, SequenceStore.Counter counter) {
+    boolean tryClaimValues(Sequence sequence, int valueCount, SequenceStore.Counter counter) {
         Usage usage = requireNonNull(usagesByOid.get(sequence.oid()));
         boolean isClaimed = blocksByOid.containsKey(sequence.oid())
                 ? takeOwnValues(sequence, valueCount) != null
-                : site.sequences.tryClaimValues(
+                : site.blocks.tryClaimValues(
                         sequence,
                         usage.lastValue(),
                         valueCount,
-                        () -> SequenceRecall.readLatestCounter(site, sequence).lastValue());
+                        () -> site.readLatestCounter(sequence).lastValue());
         if (isClaimed) {
             long lastValue = usage.lastValue() + valueCount * sequence.increment();
             recordUsage(sequence.oid(), lastValue, valueCount);
             claimsByOid.put(sequence.oid(), new Claim(sequence, lastValue, counter));
         } else {
             long neededCount = (usage.valueCount() + valueCount) * (claimsByOid.containsKey(sequence.oid()) ? 2 : 1);
-            Outcome.Block block = site.sequences.reserveValues(sequence, Ints.saturatedCast(neededCount));
+            Outcome.Block block = site.blocks.reserveValues(sequence, Ints.saturatedCast(neededCount));
             blocksByOid.put(sequence.oid(), new OwnBlock(sequence, block.firstValue(), block.valueCount()));
         }
         return isClaimed;
@@ -123,10 +124,7 @@ public final class RangeReservations {
         if (block != null && block.valueCount() > 0) {
             long lastValue = block.nextValue()
                     + (block.valueCount() - 1) * block.sequence().increment();
-            site.submitter
-                    .submit(new Message.ReturnSequenceValues(
-                            oid, block.sequence().generation(), block.nextValue(), lastValue))
-                    .join();
+            site.returnValues(block.sequence(), block.nextValue(), lastValue);
         }
     }
 
@@ -135,22 +133,19 @@ public final class RangeReservations {
         Sequence sequence = claim.sequence();
         long nextValue = claim.counter().lastValue() + (claim.counter().isCalled() ? sequence.increment() : 0);
         if (nextValue != claim.lastValue() + sequence.increment() && sequence.isBefore(claim.lastValue(), nextValue)) {
-            site.submitter
-                    .submit(new Message.ReturnSequenceValues(
-                            sequence.oid(), sequence.generation(), nextValue, claim.lastValue()))
-                    .join();
+            site.returnValues(sequence, nextValue, claim.lastValue());
         }
     }
 
     /** Returns the site's values after the claimed ones, which the commit would discard, and lets transaction see that counter. */
-    public void endStatement(RecordingTransaction transaction) {
-        if (claimsByOid.isEmpty() || site.stateMachine.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION) {
+    void endStatement(RecordingTransaction transaction, IntPredicate usesCounter) {
+        if (claimsByOid.isEmpty() || site.database.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION) {
             return;
         }
         for (int oid : claimsByOid.keySet()) {
-            if (!transaction.privateSequences.usesCounter(oid)) {
+            if (!usesCounter.test(oid)) {
                 returnOwnValues(oid);
-                site.sequences.returnValues(oid).join();
+                site.blocks.returnValues(oid).join();
                 alignCounter(requireNonNull(claimsByOid.get(oid)));
             }
         }

@@ -1,17 +1,21 @@
 package dev.ordo.transaction.sequence;
 
 import dev.ordo.statemachine.BufferedResult;
-import dev.ordo.statemachine.SessionEffects.SequenceValue;
-import dev.ordo.transaction.Connection;
+import dev.ordo.transaction.participant.CommitResult;
+import dev.ordo.transaction.participant.RollbackCause;
+import dev.ordo.transaction.participant.Savepoint;
+import dev.ordo.transaction.participant.TransactionParticipant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The calls of {@code nextval} in one transaction, so that {@code currval} and {@code lastval} can follow its replay. */
-public final class SequenceDraws {
-    private record Draw(int stepIndex, SequenceValue result) {}
+/** The calls of {@code nextval} in one execution, so that {@code currval} and {@code lastval} can follow its replay. */
+final class SequenceDraws implements TransactionParticipant {
+    private record Draw(int stepIndex, int sequenceOid, long value) {}
+
+    private final SessionSequences session;
 
     /** The last draw from each sequence in each step. */
     private final List<Draw> draws = new ArrayList<>();
@@ -19,49 +23,57 @@ public final class SequenceDraws {
     private final Map<Integer, @Nullable Long> initialValuesByOid = new HashMap<>();
     private int initialLastOid;
 
-    /** Records a draw that connection does not show yet. */
-    public void recordDraw(int stepIndex, int sequenceOid, long value, Connection connection) {
+    SequenceDraws(SessionSequences session) {
+        this.session = session;
+    }
+
+    /** Records a draw that the session does not show yet. */
+    void recordDraw(int stepIndex, int sequenceOid, long value) {
         if (initialValuesByOid.isEmpty()) {
-            initialLastOid = connection.lastSequenceOid;
+            initialLastOid = session.lastOid;
         }
         if (!initialValuesByOid.containsKey(sequenceOid)) {
-            initialValuesByOid.put(sequenceOid, connection.currentSequenceValues.get(sequenceOid));
+            initialValuesByOid.put(sequenceOid, session.currentValuesByOid.get(sequenceOid));
         }
-        draws.removeIf(draw -> draw.stepIndex == stepIndex && draw.result.sequenceOid() == sequenceOid);
-        draws.add(new Draw(stepIndex, new SequenceValue(sequenceOid, value)));
+        draws.removeIf(draw -> draw.stepIndex == stepIndex && draw.sequenceOid == sequenceOid);
+        draws.add(new Draw(stepIndex, sequenceOid, value));
     }
 
-    public void undoStep(int stepIndex) {
-        draws.removeIf(draw -> draw.stepIndex == stepIndex);
+    /** Only a restart takes draws back. Otherwise they belong to the one step that replaces the undone ones. */
+    @Override
+    public void rollbackTo(Savepoint savepoint, RollbackCause cause) {
+        int stepCount = savepoint.stepCount();
+        if (cause == RollbackCause.STATEMENT_RESTART) {
+            draws.removeIf(draw -> draw.stepIndex == stepCount);
+        } else {
+            draws.replaceAll(draw -> new Draw(Math.min(draw.stepIndex, stepCount), draw.sequenceOid, draw.value));
+        }
     }
 
-    /** Assigns the draws of the steps from stepCount on to the one step that replaces them. */
-    public void rollbackToStep(int stepCount) {
-        draws.replaceAll(draw -> new Draw(Math.min(draw.stepIndex, stepCount), draw.result));
-    }
-
-    /** Undoes all draws at connection, and repeats those of each step's last execution. */
-    public void applyReplay(List<@Nullable BufferedResult> results, Connection connection) {
+    /** After a replay, undoes all draws in the session, and repeats those of each step's last execution. */
+    @Override
+    public void complete(CommitResult result) {
+        if (!(result instanceof CommitResult.Replayed replay)) {
+            return;
+        }
         initialValuesByOid.forEach((oid, value) -> {
-            connection.currentSequenceValues.compute(oid, (_, _) -> value);
-            connection.lastSequenceOid = initialLastOid;
+            session.currentValuesByOid.compute(oid, (_, _) -> value);
+            session.lastOid = initialLastOid;
         });
+        List<@Nullable BufferedResult> results = replay.outcome().results();
         for (int stepIndex = 0; stepIndex < results.size(); stepIndex++) {
             BufferedResult replayed = results.get(stepIndex);
             if (replayed != null) {
-                replayed.replayEffects().sequenceValues().forEach(result -> showResult(result, connection));
+                replayed.replayEffects()
+                        .sequenceValues()
+                        .forEach(draw -> session.showDraw(draw.sequenceOid(), draw.value()));
                 continue;
             }
             for (Draw draw : draws) {
                 if (draw.stepIndex == stepIndex) {
-                    showResult(draw.result, connection);
+                    session.showDraw(draw.sequenceOid, draw.value);
                 }
             }
         }
-    }
-
-    private static void showResult(SequenceValue result, Connection connection) {
-        connection.currentSequenceValues.put(result.sequenceOid(), result.value());
-        connection.lastSequenceOid = result.sequenceOid();
     }
 }

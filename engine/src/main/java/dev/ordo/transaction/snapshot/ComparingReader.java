@@ -4,11 +4,11 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
-import dev.ordo.transaction.retry.StatementAbort;
+import dev.ordo.transaction.retry.StatementRestart;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a snapshot. A scan throws {@link StatementAbort} at the first row in which a later state differs. */
+/** Reads a snapshot. A scan throws {@link StatementRestart} at the first row in which a later state differs. */
 public record ComparingReader(StoreReader snapshot, StoreReader laterState) implements StoreReader {
     @Override
     public @Nullable VersionedValue get(byte[] key, BlockingMode mode) {
@@ -34,7 +34,7 @@ public record ComparingReader(StoreReader snapshot, StoreReader laterState) impl
                     || (hasRow
                             && (rows.getSeqno() != laterRows.getSeqno()
                                     || !Arrays.equals(rows.getKey(), laterRows.getKey())))) {
-                throw StatementAbort.forOutdatedSnapshot();
+                throw StatementRestart.forOutdatedSnapshot();
             }
             return hasRow;
         }

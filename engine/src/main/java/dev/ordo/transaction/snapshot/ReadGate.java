@@ -3,11 +3,9 @@ package dev.ordo.transaction.snapshot;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.Attachments;
-import dev.ordo.engine.SiteServices;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.Message;
-import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.client.ReadConsistency;
 import dev.ordo.transaction.client.TransactionOptions;
 import java.util.concurrent.CompletableFuture;
@@ -16,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether the site may answer a transaction's next statement, and waits until it may. */
 public final class ReadGate {
-    private final Connection connection;
-    private final SiteServices site;
+    private final ClientVisibility visibility;
+    private final ReadAuthority authority;
 
     /** A strict transaction's barrier counts only if it was submitted in the current epoch. */
     private final AtomicInteger barrierEpoch = new AtomicInteger();
@@ -32,49 +30,49 @@ public final class ReadGate {
 
     private @Nullable String lastIdentity;
 
-    public ReadGate(Connection connection) {
-        this.connection = connection;
-        this.site = connection.site;
+    public ReadGate(ClientVisibility visibility) {
+        this.visibility = visibility;
+        this.authority = visibility.authority;
     }
 
     /** Returns a future that completes when {@link #checkOpen} passes, or when waiting for that is in vain. The lease can end before the caller resumes, so it calls again until the future is complete at once. */
     public CompletableFuture<Void> awaitOpen(TransactionOptions options, boolean hasSnapshot) {
-        if (!isStateConfirmed() && waitedNanos < site.timeouts.submissionNanos()) {
-            return countWait(site.confirmation.awaitConfirmation(
-                    Long.MAX_VALUE, getAnswerStartNanos() + site.timeouts.submissionNanos()));
+        if (!isStateConfirmed() && waitedNanos < authority.timeouts.submissionNanos()) {
+            return countWait(authority.confirmation.awaitConfirmation(
+                    Long.MAX_VALUE, getAnswerStartNanos() + authority.timeouts.submissionNanos()));
         }
-        if ((site.lease.isUsable() && (hasSnapshot || isFreshEnough(options)))
-                || waitedNanos >= site.timeouts.submissionNanos()) {
+        if ((authority.lease.isUsable() && (hasSnapshot || isFreshEnough(options)))
+                || waitedNanos >= authority.timeouts.submissionNanos()) {
             return Futures.DONE;
         }
         long startNanos = getAnswerStartNanos();
-        long deadlineNanos = startNanos + site.timeouts.submissionNanos();
-        CompletableFuture<Void> leaseWait = site.lease.awaitUsable(mayAnswerStale(options), deadlineNanos);
-        if (leaseWait.isDone() && !site.lease.isCurrent()) {
+        long deadlineNanos = startNanos + authority.timeouts.submissionNanos();
+        CompletableFuture<Void> leaseWait = authority.lease.awaitUsable(mayAnswerStale(options), deadlineNanos);
+        if (leaseWait.isDone() && !authority.lease.isCurrent()) {
             return Futures.DONE;
         }
         return (hasSnapshot ? leaseWait : new FreshnessWait(options, deadlineNanos).start(leaseWait))
-                .thenRun(() -> waitedNanos = site.scheduler.getNanoTime() - startNanos);
+                .thenRun(() -> waitedNanos = authority.scheduler.getNanoTime() - startNanos);
     }
 
     /** Returns whether the site may answer now, without marking the answer stale. */
     public boolean isOpen(TransactionOptions options, boolean hasSnapshot) {
-        return site.lease.isCurrent() && (hasSnapshot || isFreshEnough(options));
+        return authority.lease.isCurrent() && (hasSnapshot || isFreshEnough(options));
     }
 
     private boolean isStateConfirmed() {
-        return site.confirmation.isConfirmed(Long.MAX_VALUE);
+        return authority.confirmation.isConfirmed(Long.MAX_VALUE);
     }
 
     /** Throws unless the site may answer now. Returns whether the answer must be marked stale. */
     public boolean checkOpen(TransactionOptions options, boolean hasSnapshot, boolean isUpdate) {
-        if (!isStateConfirmed() && waitedNanos >= site.timeouts.submissionNanos()) {
+        if (!isStateConfirmed() && waitedNanos >= authority.timeouts.submissionNanos()) {
             throw createRefusal(isUpdate);
         }
         if (isOpen(options, hasSnapshot)) {
             return false;
         }
-        long seqno = site.store.getPublishedSeqno();
+        long seqno = authority.store.getPublishedSeqno();
         if (!hasSnapshot && seqno < options.minSeqno()) {
             throw new SqlException(
                             SqlState.CANNOT_CONNECT_NOW,
@@ -90,22 +88,22 @@ public final class ReadGate {
 
     /** Notes that the snapshot has the commits of the client's current identity. */
     public void recordIdentity() {
-        firstClient = firstClient != null ? firstClient : connection.getLocalClient();
-        lastIdentity = connection.client.getClientIdentity();
+        firstClient = firstClient != null ? firstClient : visibility.getLocalClient();
+        lastIdentity = visibility.client.getClientIdentity();
     }
 
     /** Returns whether the client has changed its identity since {@link #recordIdentity}, so that the snapshot may lack its commits. */
     public boolean hasNewIdentity() {
-        return lastIdentity != null && !lastIdentity.equals(connection.client.getClientIdentity());
+        return lastIdentity != null && !lastIdentity.equals(visibility.client.getClientIdentity());
     }
 
     public Attachments.LocalClient getFirstClient() {
-        return firstClient != null ? firstClient : connection.getLocalClient();
+        return firstClient != null ? firstClient : visibility.getLocalClient();
     }
 
     /** Throws if the snapshot, which cannot advance, must have the commits of a new identity. Only an explicit one demands that. */
     public void refuseLateClientId(boolean hasReadRows) {
-        String clientId = connection.client.findSetting("ordo.client_id");
+        String clientId = visibility.client.findSetting("ordo.client_id");
         if (clientId != null && !clientId.isEmpty()) {
             throw new SqlException(
                             hasReadRows ? SqlState.ACTIVE_SQL_TRANSACTION : SqlState.SERIALIZATION_FAILURE,
@@ -116,13 +114,11 @@ public final class ReadGate {
 
     /** Counts and returns the error of a site that is cut off or recovering. */
     public SqlException createRefusal(boolean isUpdate) {
-        site.counters.cutOffRefusals.increment();
-        String reason = "site %d is not in contact with a majority, or is catching up".formatted(site.config.siteId());
-        return isUpdate
-                ? new SqlException(SqlState.READ_ONLY_SQL_TRANSACTION, "update not submitted: " + reason)
-                        .withHint("Use another site.")
-                : new SqlException(SqlState.CANNOT_CONNECT_NOW, "read refused: " + reason)
-                        .withHint("Use another site, or SET ordo.read_mode = 'stale'.");
+        return authority.createRefusal(isUpdate);
+    }
+
+    public Attachments.LocalClient getCurrentClient() {
+        return visibility.getLocalClient();
     }
 
     /**
@@ -130,13 +126,13 @@ public final class ReadGate {
      * them together thus keep the bound, and the time that statements run is not part of it.
      */
     public long getAnswerStartNanos() {
-        return site.scheduler.getNanoTime() - waitedNanos;
+        return authority.scheduler.getNanoTime() - waitedNanos;
     }
 
     /** Counts wait towards the bound on the next answer. */
     public CompletableFuture<Void> countWait(CompletableFuture<Void> wait) {
         long startNanos = getAnswerStartNanos();
-        return wait.thenRun(() -> waitedNanos = site.scheduler.getNanoTime() - startNanos);
+        return wait.thenRun(() -> waitedNanos = authority.scheduler.getNanoTime() - startNanos);
     }
 
     /** Continues the request of aborted, which has taken durationNanos so far. */
@@ -164,16 +160,16 @@ public final class ReadGate {
     }
 
     private boolean mayAnswerStale(TransactionOptions options) {
-        return options.consistency() == ReadConsistency.STALE && !site.lease.isRevoked();
+        return options.consistency() == ReadConsistency.STALE && !authority.lease.isRevoked();
     }
 
     private boolean isFreshEnough(TransactionOptions options) {
-        return connection.getLocalClient().touchIfAttached() && hasReachedSeqnos(options);
+        return visibility.getLocalClient().touchIfAttached() && hasReachedSeqnos(options);
     }
 
     private boolean hasReachedSeqnos(TransactionOptions options) {
         return (options.consistency() != ReadConsistency.STRICT || hasPassedBarrier())
-                && (options.minSeqno() == 0 || site.store.getPublishedSeqno() >= options.minSeqno());
+                && (options.minSeqno() == 0 || authority.store.getPublishedSeqno() >= options.minSeqno());
     }
 
     /**
@@ -183,14 +179,14 @@ public final class ReadGate {
     private final class FreshnessWait {
         private final TransactionOptions options;
         private final long deadlineNanos;
-        private final Attachments.LocalClient client = connection.getLocalClient();
+        private final Attachments.LocalClient client = visibility.getLocalClient();
         private final CompletableFuture<Void> result;
         private CompletableFuture<Void> barrier = Futures.DONE;
 
         FreshnessWait(TransactionOptions options, long deadlineNanos) {
             this.options = options;
             this.deadlineNanos = deadlineNanos;
-            this.result = Futures.createTimed(site.scheduler, deadlineNanos);
+            this.result = Futures.createTimed(authority.scheduler, deadlineNanos);
         }
 
         CompletableFuture<Void> start(CompletableFuture<Void> leaseWait) {
@@ -200,27 +196,28 @@ public final class ReadGate {
         }
 
         private void handleLeaseWaitEnd() {
-            if (!site.lease.isCurrent()
-                    || site.scheduler.getNanoTime() - deadlineNanos >= 0
+            if (!authority.lease.isCurrent()
+                    || authority.scheduler.getNanoTime() - deadlineNanos >= 0
                     || client.isRetired()
                     || (client.touchIfAttached() && hasReachedSeqnos(options))) {
                 Futures.complete(result);
                 return;
             }
             submitBarrier();
-            CompletableFuture<Void> seqnoWait = site.store.getPublishedSeqno() < options.minSeqno()
-                    ? site.seqnoWaiters.awaitSeqno(options.minSeqno(), deadlineNanos)
+            CompletableFuture<Void> seqnoWait = authority.store.getPublishedSeqno() < options.minSeqno()
+                    ? authority.seqnoWaiters.awaitSeqno(options.minSeqno(), deadlineNanos)
                     : Futures.DONE;
             Futures.whenDone(
-                    CompletableFuture.allOf(site.attachments.attach(client), barrier, seqnoWait),
+                    CompletableFuture.allOf(authority.attachments.attach(client), barrier, seqnoWait),
                     _ -> Futures.whenDone(
-                            site.lease.awaitUsable(mayAnswerStale(options), deadlineNanos), _ -> handleLeaseWaitEnd()));
+                            authority.lease.awaitUsable(mayAnswerStale(options), deadlineNanos),
+                            _ -> handleLeaseWaitEnd()));
         }
 
         private void submitBarrier() {
             if (options.consistency() == ReadConsistency.STRICT && barrier.isDone() && !hasPassedBarrier()) {
                 int epoch = barrierEpoch.get();
-                barrier = site.submitter.submit(new Message.Barrier()).thenAccept(delivery -> {
+                barrier = authority.submitter.submit(new Message.Barrier()).thenAccept(delivery -> {
                     if (delivery instanceof Submitter.Applied) {
                         passedBarrierEpoch.accumulateAndGet(epoch, Math::max);
                     }

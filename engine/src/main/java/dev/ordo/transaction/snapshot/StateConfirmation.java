@@ -3,14 +3,18 @@ package dev.ordo.transaction.snapshot;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.commit.Futures;
-import dev.ordo.engine.SiteServices;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.coordinator.consistency.LeaseKeeper;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.Store;
 import dev.ordo.storage.WouldBlockException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -23,7 +27,12 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * one has aborted. Reads and outcomes from that entry on wait until a majority has reported an equal digest.
  */
 public final class StateConfirmation {
-    private final SiteServices site;
+    private final int localSiteId;
+    private final Store store;
+    private final Scheduler scheduler;
+    private final Timeouts timeouts;
+    private final Submitter submitter;
+    private final LeaseKeeper lease;
 
     /** The entries with such an error that no majority has confirmed yet, each with the future of its confirmation. */
     private final ConcurrentSkipListMap<Long, CompletableFuture<Void>> confirmationsBySeqno =
@@ -33,8 +42,19 @@ public final class StateConfirmation {
     private final Map<Integer, Long> matchedSeqnosBySiteId = new HashMap<>();
     private final ArrayDeque<DecodedEntry> withheldEntries = new ArrayDeque<>();
 
-    public StateConfirmation(SiteServices site) {
-        this.site = site;
+    public StateConfirmation(
+            int localSiteId,
+            Store store,
+            Scheduler scheduler,
+            Timeouts timeouts,
+            Submitter submitter,
+            LeaseKeeper lease) {
+        this.localSiteId = localSiteId;
+        this.store = store;
+        this.scheduler = scheduler;
+        this.timeouts = timeouts;
+        this.submitter = submitter;
+        this.lease = lease;
     }
 
     /** Call it on the apply thread, before entry is published. */
@@ -55,10 +75,10 @@ public final class StateConfirmation {
     /** Returns a future that completes when the state at seqno is confirmed, or at deadlineNanos. Thread-safe. */
     CompletableFuture<Void> awaitConfirmation(long seqno, long deadlineNanos) {
         Map.Entry<Long, CompletableFuture<Void>> pending = confirmationsBySeqno.floorEntry(seqno);
-        if (pending == null || site.lease.isRevoked()) {
+        if (pending == null || lease.isRevoked()) {
             return Futures.DONE;
         }
-        CompletableFuture<Void> result = Futures.createTimed(site.scheduler, deadlineNanos);
+        CompletableFuture<Void> result = Futures.createTimed(scheduler, deadlineNanos);
         Futures.whenDone(pending.getValue(), _ -> Futures.complete(result));
         return result;
     }
@@ -71,7 +91,7 @@ public final class StateConfirmation {
         if (mode == BlockingMode.NON_BLOCKING) {
             throw WouldBlockException.INSTANCE;
         }
-        awaitConfirmation(seqno, site.scheduler.getNanoTime() + site.timeouts.submissionNanos())
+        awaitConfirmation(seqno, scheduler.getNanoTime() + timeouts.submissionNanos())
                 .join();
         if (!isConfirmed(seqno)) {
             throw Futures.createUnreachableError();
@@ -90,7 +110,7 @@ public final class StateConfirmation {
             return;
         }
         matchedSeqnosBySiteId.merge(siteId, seqno, Math::max);
-        matchedSeqnosBySiteId.merge(site.config.siteId(), seqno, Math::max);
+        matchedSeqnosBySiteId.merge(localSiteId, seqno, Math::max);
         long confirmedSeqno = getMajoritySeqno();
         while (!isConfirmed(confirmedSeqno)) {
             Futures.complete(confirmationsBySeqno.pollFirstEntry().getValue());
@@ -99,7 +119,7 @@ public final class StateConfirmation {
     }
 
     private long getMajoritySeqno() {
-        try (Snapshot latest = site.store.acquireSnapshot()) {
+        try (Snapshot latest = store.acquireSnapshot()) {
             long[] seqnos = requireNonNull(StateMachine.readOrderState(latest)).getConfiguration().sites().stream()
                     .filter(Configuration.Site::isVoter)
                     .mapToLong(voter -> matchedSeqnosBySiteId.getOrDefault(voter.id(), 0L))
@@ -112,7 +132,7 @@ public final class StateConfirmation {
     private void deliverConfirmedEntries() {
         while (!withheldEntries.isEmpty()
                 && isConfirmed(withheldEntries.element().getSeqno())) {
-            site.submitter.handlePublished(withheldEntries.remove());
+            submitter.handlePublished(withheldEntries.remove());
         }
     }
 }

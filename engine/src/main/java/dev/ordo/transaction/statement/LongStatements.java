@@ -17,7 +17,7 @@ public final class LongStatements {
         return hashes[hash & (SLOT_COUNT - 1)] == hash;
     }
 
-    void recordExecution(PreparedSql statement, boolean isLong) {
+    public void recordExecution(PreparedSql statement, boolean isLong) {
         int hash = System.identityHashCode(statement.getStatement());
         if (isLong != contains(statement)) {
             hashes[hash & (SLOT_COUNT - 1)] = isLong ? hash : 0;

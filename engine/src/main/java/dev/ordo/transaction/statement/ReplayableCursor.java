@@ -1,7 +1,9 @@
 package dev.ordo.transaction.statement;
 
 import dev.ordo.statemachine.Read;
+import dev.ordo.transaction.record.NonReplayableSteps;
 import dev.ordo.transaction.record.QueryResult;
+import dev.ordo.transaction.record.RecordedStep;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +30,7 @@ public final class ReplayableCursor {
 
     /** Runs work of the cursor, and takes its reads out of the read set unless the cursor has diverged. */
     public <T extends @Nullable Object> T runWithoutReads(Supplier<T> work) {
-        int firstReadIndex = transaction.getReadCount();
+        int firstReadIndex = transaction.readSet.getReadCount();
         T result;
         try {
             result = work.get();
@@ -37,7 +39,7 @@ public final class ReplayableCursor {
             throw e;
         }
         if (!hasDiverged && transaction.isReplayable()) {
-            droppedReads.addAll(transaction.dropReads(firstReadIndex, read -> read.kind() != Read.Kind.CLAIM));
+            droppedReads.addAll(transaction.readSet.dropReads(firstReadIndex, read -> read.kind() != Read.Kind.CLAIM));
         }
         return result;
     }
@@ -52,10 +54,10 @@ public final class ReplayableCursor {
 
     /** In replay or re-execution such a statement may change other rows, which the cursor would then have skipped. */
     private boolean followsReplayableUpdate() {
-        return transaction.lastDeniedUpdateIndex >= firstStepIndex
+        return NonReplayableSteps.of(transaction).getLastDeniedUpdateIndex() >= firstStepIndex
                 || transaction.getSteps().stream()
                         .skip(firstStepIndex)
-                        .map(RecordingTransaction.StepEnd::statement)
+                        .map(RecordedStep::statement)
                         .anyMatch(captured ->
                                 captured != null && !captured.statement().isReadOnly());
     }
@@ -64,7 +66,7 @@ public final class ReplayableCursor {
         hasDiverged = true;
         transaction.disableReplay(
                 "a cursor with a locking clause was fetched after an update, or has no repeatable result");
-        droppedReads.forEach(transaction::restoreRead);
+        droppedReads.forEach(transaction.readSet::addRead);
         droppedReads.clear();
     }
 }

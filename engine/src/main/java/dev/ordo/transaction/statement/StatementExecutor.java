@@ -1,85 +1,136 @@
 package dev.ordo.transaction.statement;
 
-import dev.ordo.engine.SiteServices;
+import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.PlannedExecution;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.BufferedResult;
+import dev.ordo.statemachine.CapturedValues;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.activity.HeapEstimates;
-import dev.ordo.transaction.record.CapturedStatement;
+import dev.ordo.transaction.participant.RollbackCause;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.record.StatementAttempt;
 import dev.ordo.transaction.retry.StatementAbort;
+import dev.ordo.transaction.retry.StatementRestart;
+import dev.ordo.transaction.snapshot.LocalDatabase;
+import dev.ordo.transaction.snapshot.StateConfirmation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the statements of one transaction: each atomically, with its result buffered or streamed, and recorded as a step. */
+/** Runs the attempts of one transaction's statements: each atomically, and with its result buffered or streamed. */
 public final class StatementExecutor {
     private static final int MAX_BUFFERED_ROW_COUNT = 1000;
     private static final int MAX_BUFFERED_BYTES = 1 << 20;
 
-    /** A transaction whose results exceed this size stops keeping them, and is not replayed. */
-    private static final int MAX_RETAINED_BYTES = 1 << 20;
-
-    /** The same for its parameters and the plans of its long statements. */
-    private static final int MAX_CAPTURED_BYTES = 8 << 20;
-
-    /** Shorter statements usually share a cached plan. */
-    private static final int LONG_TEXT_LENGTH = 2048;
-
-    private final SiteServices site;
+    public final StepRecorder steps;
     private final OriginContext context;
-    private final Reexecution reexecution;
-    private final List<StreamingResult> streamingResults = new ArrayList<>();
-    private long retainedByteCount;
-    private long capturedByteCount;
+    private final StateConfirmation confirmation;
+    private @Nullable List<StreamingResult> streamingResults;
+    private @Nullable SqlException staleWarning;
 
-    public StatementExecutor(SiteServices site, OriginContext context) {
-        this.site = site;
+    public StatementExecutor(OriginContext context, StateConfirmation confirmation) {
         this.context = context;
-        this.reexecution = new Reexecution(site, context);
+        this.confirmation = confirmation;
+        this.steps = new StepRecorder(context);
     }
 
-    /** Returns an estimate of the heap that the statements' inputs and results take. */
-    public long getHeldByteCount() {
-        return Math.min(retainedByteCount, MAX_RETAINED_BYTES) + Math.min(capturedByteCount, MAX_CAPTURED_BYTES);
+    /** Marks the next attempt's result as stale. */
+    public void setStaleWarning(SqlException warning) {
+        staleWarning = warning;
     }
 
-    /** Runs work as one statement: all of its writes or none, and no trace at all if it would block. */
-    public <T extends @Nullable Object> T runGuarded(
+    /**
+     * Runs work as one attempt: with all of its writes or none. If it throws {@link WouldBlockException} or {@link StatementRestart}, it
+     * has left no trace at all.
+     */
+    public <T extends @Nullable Object> T runAttempt(
             RecordingTransaction current, BlockingMode mode, Supplier<T> work) {
-        current.beginStatement(mode);
-        context.beginStatement(current, mode);
+        TransactionSavepoint start = new TransactionSavepoint(context, current);
+        StatementAttempt attempt = context.beginAttempt(current, mode);
+        attempt.initialConstraintModes = start.constraintModes;
         try {
-            T result = work.get();
-            site.confirmation.requireConfirmed(current.getSnapshotSeqno(), mode);
-            context.endStatement();
+            T result = completeWork(current, work);
+            confirmation.requireConfirmed(current.getSnapshotSeqno(), mode);
+            attempt.keepChanges();
+            endAttempt(current);
             return result;
-        } catch (WouldBlockException e) {
-            current.undoStatement();
-            context.undoStatement();
-            throw e;
         } catch (RuntimeException | StackOverflowError e) {
-            current.failStatement();
-            context.endStatement();
+            if (e instanceof WouldBlockException || (e instanceof StatementRestart && attempt.isRestartable())) {
+                attempt.undoChanges();
+                start.restoreState(context, current, RollbackCause.STATEMENT_RESTART);
+                staleWarning = null;
+                throw e;
+            }
+            attempt.recordFailure();
+            start.restoreState(
+                    context,
+                    current,
+                    e instanceof StatementAbort ? RollbackCause.STATEMENT_ABORT : RollbackCause.STATEMENT_FAILURE);
+            endAttempt(current);
             if (e instanceof StatementAbort abort) {
                 throw abort.error;
             }
             if (e instanceof SnapshotExpiredException expired) {
-                throw createSnapshotExpiredError(expired);
+                throw LocalDatabase.createSnapshotExpiredError(expired);
             }
             throw e;
         } finally {
-            site.memory.release(context.takeReservedByteCount());
+            context.getBudget().releaseMemory();
         }
+    }
+
+    private <T extends @Nullable Object> T completeWork(RecordingTransaction current, Supplier<T> work) {
+        T result;
+        try {
+            result = work.get();
+        } catch (SqlException e) {
+            current.participants.handleAttemptError(e);
+            context.participants.handleAttemptError(e);
+            throw e;
+        }
+        StatementNotices notices = context.participants.find(StatementNotices.class);
+        if (notices != null && context.getAttempt().isInStatementLoop()) {
+            notices.checkNoticesRepeated();
+        }
+        current.participants.completeAttempt();
+        context.participants.completeAttempt();
+        return result;
+    }
+
+    /** Sends the notices of an attempt that has completed or failed. */
+    private void endAttempt(RecordingTransaction current) {
+        DeferredConstraints constraints = context.findDeferredConstraints();
+        if (constraints != null && constraints.hasForcedChecks()) {
+            // Replay could not repeat, at this point, the checks that earlier statements have deferred.
+            current.disableReplay("the transaction has run SET CONSTRAINTS ... IMMEDIATE");
+        }
+        if (staleWarning != null) {
+            context.client.sendStaleWarning(staleWarning);
+            staleWarning = null;
+        }
+        StatementNotices notices = context.participants.find(StatementNotices.class);
+        if (notices != null) {
+            notices.sendHeldNotices();
+        }
+    }
+
+    /** Returns whether the last attempt has had no effect outside the transaction. */
+    public boolean isRepeatable() {
+        return !context.getAttempt().hasSideEffects() && !steps.hasRaisedNotices();
+    }
+
+    /** Returns whether the last attempt has read more rows than it may on an event loop. */
+    public boolean isLong() {
+        return context.getBudget().isLong();
     }
 
     /** Plans statement for current. Unless allowsNewColumns, it throws 0A000 if the result's columns have changed. */
@@ -92,6 +143,7 @@ public final class StatementExecutor {
         return planned;
     }
 
+    /** Call it inside {@link #runAttempt}. */
     public QueryResult runStatement(
             PlannedExecution planned, @Nullable Object[] parameters, RecordingTransaction current) {
         PreparedSql statement = planned.getStatement();
@@ -103,9 +155,7 @@ public final class StatementExecutor {
             rows.add(row);
             byteCount += HeapEstimates.estimateRowBytes(row);
             if (rows.size() > MAX_BUFFERED_ROW_COUNT || byteCount > MAX_BUFFERED_BYTES) {
-                if (current.getReadMode() == BlockingMode.NON_BLOCKING) {
-                    throw WouldBlockException.INSTANCE;
-                }
+                context.getAttempt().requireWorker();
                 // Its later reads interleave with those of other statements.
                 current.disableReplay("a result exceeds maxRowCount=" + MAX_BUFFERED_ROW_COUNT + " or maxByteCount="
                         + MAX_BUFFERED_BYTES);
@@ -113,25 +163,34 @@ public final class StatementExecutor {
                         statement,
                         new BufferedResult(statement.getColumns(), rows, rows.size(), ""),
                         byteCount,
-                        new StreamingResult(source, current, context, site.memory, streamingResults));
+                        openStreamingResult(source, current));
             }
         }
         BufferedResult buffered =
                 new BufferedResult(statement.getColumns(), rows, source.getRowCount(), source.getCommandTag());
         source.close();
-        current.closeStatementCursors();
-        retainedByteCount += byteCount;
-        if (retainedByteCount > MAX_RETAINED_BYTES) {
-            current.disableReplay("the results exceed maxByteCount=" + MAX_RETAINED_BYTES);
-        }
+        context.getAttempt().closeCursors();
         return new QueryResult(statement, buffered, byteCount, null);
     }
 
+    private StreamingResult openStreamingResult(StatementResult source, RecordingTransaction current) {
+        context.getAttempt().forbidRestart(); // An undone attempt would leave the result open.
+        streamingResults = streamingResults != null ? streamingResults : new ArrayList<>();
+        return new StreamingResult(source, current, context, streamingResults);
+    }
+
+    /** As {@link ParameterLabels#checkLabels}, and makes replay repeat the check. */
     private void checkParameterLabels(
             PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current) {
         List<SqlType> types = statement.getParameterTypes();
-        if (ParameterLabels.hasEnum(types)) {
-            context.checkParameterLabels(types, parameters, current);
+        if (!ParameterLabels.hasEnum(types)) {
+            return;
+        }
+        long labelDigest = context.session
+                .getParameterLabels()
+                .checkLabels(types, parameters, current.database.loadCatalog(current), current);
+        if (context.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+            context.getAttempt().captureInput(CapturedValues.PARAMETER_LABELS, labelDigest);
         }
     }
 
@@ -143,90 +202,26 @@ public final class StatementExecutor {
             @Nullable ReplayableCursor replayable,
             RecordingTransaction current,
             BlockingMode mode) {
-        VolatileCursor source = runGuarded(current, mode, () -> {
+        VolatileCursor source = runAttempt(current, mode, () -> {
             PlannedExecution planned = planStatement(query, allowsNewColumns, current);
             checkParameterLabels(planned.getStatement(), parameters, current);
             return new VolatileCursor(planned, parameters, current, replayable);
         });
         if (replayable == null) {
-            current.disableReplay(VolatileCursor.REPLAY_OBSTACLE);
-            current.endStep(null, VolatileCursor.REPLAY_OBSTACLE);
+            current.disableReplay(VolatileCursor.NON_REPLAYABLE_REASON);
+            current.endStep(null, VolatileCursor.NON_REPLAYABLE_REASON);
         }
         return new QueryResult(
                 source.query,
                 new BufferedResult(source.query.getColumns(), List.of(), 0, ""),
                 0,
-                new StreamingResult(source, current, context, site.memory, streamingResults));
-    }
-
-    /** Makes the statement that has just run a step of current. */
-    public void completeStatement(
-            PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current, QueryResult result) {
-        if (current.getReadMode() == BlockingMode.BLOCKING) {
-            site.longStatements.recordExecution(statement, context.isLong() || !result.isBuffered());
-        }
-        if (current.isRecording() && capturedByteCount <= MAX_CAPTURED_BYTES) {
-            String text = statement.getText();
-            capturedByteCount += HeapEstimates.estimateRowBytes(parameters)
-                    + (text.length() > LONG_TEXT_LENGTH
-                            ? HeapEstimates.estimateStatementBytes(statement)
-                            : HeapEstimates.getLargePlanBytes(statement));
-            if (capturedByteCount > MAX_CAPTURED_BYTES) {
-                current.disableReplay("the statements and parameters exceed maxByteCount=" + MAX_CAPTURED_BYTES);
-            }
-        }
-        endStep(statement, parameters, current, result);
-    }
-
-    private void endStep(
-            PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current, QueryResult result) {
-        CapturedStatement captured =
-                current.isRecording() ? context.captureStatement(statement, parameters, result) : null;
-        current.filteredScans.endStatement(statement, () -> context.captureInputs(statement, parameters, result));
-        current.endStep(context.isDenied() ? null : captured, context.getReplayObstacle());
-        if ((captured == null || context.isDenied()) && current.isRecording() && current.isReplayable()) {
-            current.conflictReport.addUnreplayableStatement(statement);
-        }
-        if (context.hasCalledSiteFunction() && !context.hasQueriedCatalog()) {
-            reexecution.addSiteFunctionStatement(current, statement);
-        }
-        if (captured != null && context.isDenied()) {
-            reexecution.addDeniedStatement(current, captured);
-        }
-    }
-
-    public boolean needsReexecution(RecordingTransaction current, BlockingMode mode) {
-        return reexecution.isNeededToCommit(current, mode);
-    }
-
-    public boolean mayRepeatAfterAbort(RecordingTransaction current) {
-        return reexecution.mayRepeatAfterAbort(current);
-    }
-
-    /** As {@link Reexecution#tryReplace}. */
-    public @Nullable RecordingTransaction tryReexecute(RecordingTransaction current) {
-        return reexecution.tryReplace(current, (statement, parameters, target, mode) -> {
-            QueryResult result = runGuarded(
-                    target, mode, () -> runStatement(planStatement(statement, false, target), parameters, target));
-            endStep(result.getStatement(), parameters, target, result);
-            return result;
-        });
-    }
-
-    public boolean hasStreamingResults() {
-        return !streamingResults.isEmpty();
+                openStreamingResult(source, current));
     }
 
     /** Call it when the transaction ends. */
     public void closeStreamingResults() {
-        while (hasStreamingResults()) {
+        while (streamingResults != null && !streamingResults.isEmpty()) {
             streamingResults.getLast().invalidate();
         }
-    }
-
-    public static SqlException createSnapshotExpiredError(SnapshotExpiredException cause) {
-        return new SqlException(
-                        SqlState.SERIALIZATION_FAILURE, "transaction aborted: its snapshot has been reclaimed", cause)
-                .withHint("Retry the transaction, and keep it shorter.");
     }
 }

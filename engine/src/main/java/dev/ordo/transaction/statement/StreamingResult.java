@@ -1,6 +1,7 @@
 package dev.ordo.transaction.statement;
 
-import dev.ordo.memory.MemoryPool;
+import dev.ordo.memory.MemoryAccount;
+import dev.ordo.memory.SiteMemory;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -8,21 +9,21 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.retry.StatementAbort;
+import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a large result that have not been produced yet. */
-public final class StreamingResult implements StatementResult {
+final class StreamingResult implements StatementResult {
     private final StatementResult source;
     private final RecordingTransaction owner;
     private final OriginContext context;
-    private final MemoryPool memory;
+    private final MemoryAccount memory;
     private final List<StreamingResult> openResults;
 
     /** A query does not see what its transaction writes while its rows are being fetched. */
     private final int visibleWriteCount;
 
-    private long reservedByteCount;
     private boolean isTransactionEnded;
 
     /** The result is in openResults until it is closed. */
@@ -30,15 +31,15 @@ public final class StreamingResult implements StatementResult {
             StatementResult source,
             RecordingTransaction owner,
             OriginContext context,
-            MemoryPool memory,
             List<StreamingResult> openResults) {
         this.source = source;
         this.owner = owner;
         this.context = context;
-        this.memory = memory;
+        this.memory =
+                new MemoryAccount(context.environment.memory(), context.client, SiteMemory.Eviction.FAR_BEYOND_LIMIT);
         this.openResults = openResults;
         this.visibleWriteCount = owner.getWriteCount();
-        takeReservation();
+        context.getBudget().transferMemory(memory);
         openResults.add(this);
         owner.countStreamingResults(1);
     }
@@ -50,16 +51,16 @@ public final class StreamingResult implements StatementResult {
         }
         owner.setReadMode(BlockingMode.BLOCKING);
         owner.setVisibleWriteCount(visibleWriteCount);
-        context.allowBlocking();
+        context.continueStreaming();
         try {
             return source.nextRow();
         } catch (StatementAbort e) {
             throw e.error;
         } catch (SnapshotExpiredException e) {
-            throw StatementExecutor.createSnapshotExpiredError(e);
+            throw LocalDatabase.createSnapshotExpiredError(e);
         } finally {
             owner.setVisibleWriteCount(Integer.MAX_VALUE);
-            takeReservation();
+            context.getBudget().transferMemory(memory);
         }
     }
 
@@ -82,19 +83,9 @@ public final class StreamingResult implements StatementResult {
     @Override
     public void close() {
         source.close();
-        memory.release(reservedByteCount);
-        reservedByteCount = 0;
-        owner.recordResultReservation(this, 0);
+        memory.release();
         if (openResults.remove(this)) {
             owner.countStreamingResults(-1);
-        }
-    }
-
-    private void takeReservation() {
-        long byteCount = context.takeReservedByteCount();
-        if (byteCount != 0) {
-            reservedByteCount += byteCount;
-            owner.recordResultReservation(this, reservedByteCount);
         }
     }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * were at DECLARE, while its volatile functions read and write the current state of the transaction.
  */
 final class VolatileCursor implements StatementResult {
-    static final String REPLAY_OBSTACLE = "the transaction has a cursor that calls a volatile function";
+    static final String NON_REPLAYABLE_REASON = "the transaction has a cursor that calls a volatile function";
 
     final PreparedSql query;
     private final RecordingTransaction owner;
@@ -45,7 +45,7 @@ final class VolatileCursor implements StatementResult {
                     : replayable.<@Nullable Object @Nullable []>runWithoutReads(source::nextRow);
         } finally {
             if (owner.getWriteCount() != writeCount) {
-                owner.endStep(null, REPLAY_OBSTACLE); // Savepoints count steps.
+                owner.endStep(null, NON_REPLAYABLE_REASON); // Savepoints count steps.
             }
         }
     }

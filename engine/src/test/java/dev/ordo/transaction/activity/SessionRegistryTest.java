@@ -2,6 +2,7 @@ package dev.ordo.transaction.activity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.memory.MemoryPool;
 import dev.ordo.sql.error.SqlException;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class SessionRegistryTest {
     private static final int MEBIBYTE = 1 << 20;
 
-    private final SessionRegistry registry = new SessionRegistry(10 * MEBIBYTE);
+    private final SessionRegistry registry = new SessionRegistry(new MemoryPool(10 * MEBIBYTE));
     private final List<String> terminations = new ArrayList<>();
 
     private SessionActivity openSession(int processId) {

@@ -2,11 +2,9 @@ package dev.ordo.transaction.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
-import dev.ordo.transaction.Transaction;
-import java.util.concurrent.CompletableFuture;
+import dev.ordo.transaction.participant.CommitResult;
 import org.junit.jupiter.api.Test;
 
 /** A schema change is ordered between the COMMIT of a transaction that has queried the catalog, and its entry. */
@@ -15,29 +13,27 @@ class OvertakenCommitTest {
     private final TestClient client = cluster.connect(1);
     private final TestClient otherClient = cluster.connect(1);
 
-    private Transaction abortBehindCreation(String tableName) {
+    private CommitResult commitBehindCreation(String tableName) throws Exception {
         client.run("CREATE TABLE history (version int)");
         otherClient.execute("CREATE TABLE " + tableName + " (id int)");
         client.execute("SELECT relname FROM pg_class WHERE relname = 'notes'");
         client.execute("INSERT INTO history VALUES (1)");
-        Transaction transaction = client.getTransaction();
+
         var _ = otherClient.startCommit();
-        CompletableFuture<Long> commit = client.startCommit();
-        assertThat(TestClient.catchError(() -> cluster.await(commit)).code()).isEqualTo("40001");
-        return transaction;
+        CommitResult result = client.commitWithRetries(false);
+        assertThat(cluster.getSite(1).engine.getStatistics().abortedCount()).isEqualTo(1);
+        return result;
     }
 
     @Test
-    void commitsOnceIfItsResultsAreTheSame() {
-        Transaction transaction = abortBehindCreation("other");
-        assertThat(transaction.tryRepeatAfterAbort()).isTrue();
-        cluster.await(transaction.commit(BlockingMode.BLOCKING));
+    void commitsOnceIfItsResultsAreTheSame() throws Exception {
+        assertThat(commitBehindCreation("other")).isInstanceOf(CommitResult.Certified.class);
         assertThat(client.run("TABLE history")).containsExactly("1");
     }
 
     @Test
-    void staysAbortedIfAResultDiffers() {
-        assertThat(abortBehindCreation("notes").tryRepeatAfterAbort()).isFalse();
+    void staysAbortedIfAResultDiffers() throws Exception {
+        assertThat(commitBehindCreation("notes").isConflict()).isTrue();
         assertThat(client.run("TABLE history")).isEmpty();
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
+import dev.ordo.transaction.statement.TransactionSavepoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -118,7 +119,7 @@ class EscrowTest {
     @Test
     void keepsTheDifferenceAcrossASavepoint() {
         client.execute(LOAD);
-        int savepoint = client.getTransaction().createSavepoint();
+        TransactionSavepoint savepoint = client.getTransaction().createSavepoint();
         client.execute("UPDATE stock SET sold = 7 WHERE id = 2");
         client.getTransaction().rollbackToSavepoint(savepoint);
         assertThat(commitAfterSale("UPDATE stock SET sold = 11 WHERE id = 1", "SELECT sum(sold) FROM stock"))
@@ -127,7 +128,7 @@ class EscrowTest {
 
     @Test
     void certifiesAReadThatWasRolledBack() {
-        int savepoint = client.getTransaction().createSavepoint();
+        TransactionSavepoint savepoint = client.getTransaction().createSavepoint();
         client.execute(LOAD);
         client.getTransaction().rollbackToSavepoint(savepoint);
         assertThat(commitAfterSale("UPDATE stock SET sold = 11 WHERE id = 1", LOAD))

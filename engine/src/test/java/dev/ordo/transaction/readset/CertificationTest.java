@@ -8,6 +8,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
+import dev.ordo.transaction.statement.TransactionSavepoint;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -107,7 +108,7 @@ class CertificationTest {
     @Test
     void keepsTheReadsOfARolledBackSavepoint() {
         first.execute("UPDATE seats SET car = 2 WHERE id = 10");
-        int savepoint = second.getTransaction().createSavepoint();
+        TransactionSavepoint savepoint = second.getTransaction().createSavepoint();
         second.execute("UPDATE seats SET car = car + 5 WHERE id = 10 RETURNING car");
         second.getTransaction().rollbackToSavepoint(savepoint);
         assertThat(readRows(second.execute("SELECT count(*) FROM seats WHERE id = 99")))
@@ -120,7 +121,7 @@ class CertificationTest {
     @Test
     void keepsTheReadsOfAFailedStatement() {
         first.execute("DELETE FROM seats WHERE id = 10");
-        int savepoint = second.getTransaction().createSavepoint();
+        TransactionSavepoint savepoint = second.getTransaction().createSavepoint();
         assertThat(catchError(() -> second.execute("INSERT INTO seats VALUES (10)"))
                         .code())
                 .isEqualTo("23505");

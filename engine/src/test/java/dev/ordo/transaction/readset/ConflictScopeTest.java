@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
+import dev.ordo.transaction.statement.TransactionSavepoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,7 +112,7 @@ class ConflictScopeTest {
             INSERT INTO staging VALUES (1, 2) | ALTER TABLE staging ADD price int
             """)
     void failedFirstStatementDependsOnTheCatalog(String statement, String ddl) {
-        int savepoint = client.getTransaction().createSavepoint();
+        TransactionSavepoint savepoint = client.getTransaction().createSavepoint();
         catchError(() -> client.execute(statement));
         client.getTransaction().rollbackToSavepoint(savepoint);
         client.execute("INSERT INTO trips VALUES (3, 0)");

@@ -93,13 +93,14 @@ class ReadSetCheckTest {
                 .runOperation((transaction, _) -> (RecordingTransaction) transaction, false, BlockingMode.BLOCKING);
         ReadSetCheck check = new ReadSetCheck(recording);
         Step complete = CommitEncoder.createPlainStep(recording);
-        check.checkSteps(List.of(complete));
+        check.checkSteps(List.of(complete), new CatalogReads(recording));
 
         assertThat(complete.reads()).hasSize(4);
         for (Read omitted : complete.reads()) {
             List<Read> reads = new ArrayList<>(complete.reads());
             reads.remove(omitted);
-            assertThat(catchError(() -> check.checkSteps(List.of(new Step(null, reads, complete.writes()))))
+            assertThat(catchError(() -> check.checkSteps(
+                                    List.of(new Step(null, reads, complete.writes())), new CatalogReads(recording)))
                             .code())
                     .isEqualTo("XX000");
         }

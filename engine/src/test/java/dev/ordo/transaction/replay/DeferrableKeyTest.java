@@ -9,6 +9,7 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
+import dev.ordo.transaction.statement.TransactionSavepoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,7 +123,7 @@ class DeferrableKeyTest {
     void checksADuplicateThatARollbackRestores() {
         setConstraints("ALL DEFERRED");
         client.execute(MOVE, 1, 20);
-        int savepoint = client.getTransaction().createSavepoint();
+        TransactionSavepoint savepoint = client.getTransaction().createSavepoint();
         client.execute(MOVE, 2, 10);
         client.getTransaction().rollbackToSavepoint(savepoint);
         assertThat(catchError(client::commit).code()).isEqualTo("23505");

@@ -14,6 +14,7 @@ import dev.ordo.storage.StoreWriter;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.transaction.record.QueryResult;
+import dev.ordo.transaction.statement.TransactionSavepoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -116,7 +117,7 @@ class DeterminismTest {
             while (sql.contains("#")) {
                 sql = sql.replaceFirst("#", Integer.toString(random.nextInt(14)));
             }
-            int savepoint = client.getTransaction().createSavepoint();
+            TransactionSavepoint savepoint = client.getTransaction().createSavepoint();
             try {
                 QueryResult result = index < receivedCount ? client.execute(sql) : client.executeHeld(sql);
                 if (random.nextInt(20) > 0) {

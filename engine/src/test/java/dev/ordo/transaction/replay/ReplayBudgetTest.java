@@ -86,7 +86,7 @@ class ReplayBudgetTest {
                 "(SELECT count(s) FROM (SELECT string_agg(repeat('x', 80), '') OVER (ORDER BY n) s FROM generate_series(1, 4000) n) t)"
             })
     void reservesMemoryWhileAResultGrows(String expression) {
-        MemoryPool memory = cluster.getSite(1).engine.openConnection(client).site.memory;
+        MemoryPool memory = cluster.getSite(1).engine.getMemory().transactions;
         MemoryBudgets.reserveAll(memory);
         memory.release(8 << 20);
 

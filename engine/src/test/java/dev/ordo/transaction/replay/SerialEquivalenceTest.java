@@ -13,6 +13,7 @@ import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.transaction.StreamCopy;
 import dev.ordo.transaction.record.QueryResult;
+import dev.ordo.transaction.statement.TransactionSavepoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -128,7 +129,7 @@ class SerialEquivalenceTest {
     }
 
     private static Executed execute(TestClient client, String text, boolean isRolledBack) {
-        int savepoint = isRolledBack ? client.getTransaction().createSavepoint() : 0;
+        TransactionSavepoint savepoint = isRolledBack ? client.getTransaction().createSavepoint() : null;
         try {
             return new Executed(text, client.executeHeld(text), null, isRolledBack);
         } catch (SqlException e) {

@@ -7,7 +7,6 @@ import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.statemachine.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
-import dev.ordo.transaction.Transaction;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -115,9 +114,10 @@ class SetvalRollbackTest {
     void rangeReservationIsNotRepeatedBeyondTheAnswerTimeout() throws Exception {
         client.run("CREATE SEQUENCE tickets");
         client.run(NEXTVAL_QUERY);
-        Transaction transaction = client.getTransaction();
         client.queryOnWorker("SELECT setval('tickets', nextval('tickets') + 9)");
+        remoteClient.run("CREATE TABLE conflicting (id int)");
         cluster.runFor(Duration.ofSeconds(3));
-        assertThat(transaction.findRetry().hasReachedLimit()).isTrue();
+
+        assertThat(client.commitWithRetries(true).isConflict()).isTrue();
     }
 }

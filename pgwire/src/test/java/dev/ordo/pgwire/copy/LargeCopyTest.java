@@ -266,7 +266,7 @@ class LargeCopyTest extends ServerFixture {
     void rowsHeldForTriggersCountTowardTheMemoryBudget() throws IOException {
         server.engine
                 .getEngine()
-                .createMemoryReservation()
+                .openMemoryAccount()
                 .resize(Runtime.getRuntime().maxMemory() / 2 - (80 << 20));
         client.queryRows("BEGIN");
 

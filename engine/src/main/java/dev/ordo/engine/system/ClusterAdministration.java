@@ -1,0 +1,80 @@
+package dev.ordo.engine.system;
+
+import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.coordinator.consistency.LeaseKeeper;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.ClusterRecord;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.Outcome;
+import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.request.OrphanedRequests;
+import dev.ordo.transaction.request.RequestResolver;
+import dev.ordo.transaction.snapshot.LocalDatabase;
+import dev.ordo.transaction.statement.SessionState;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Implements the site functions that go through the order, or wait. Its methods block. */
+public record ClusterAdministration(
+        LocalDatabase database,
+        Scheduler scheduler,
+        Submitter submitter,
+        LeaseKeeper lease,
+        OrphanedRequests orphanedRequests) {
+    private static final long SLEEP_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final long MIN_REQUEST_RETENTION_SECONDS = 10;
+
+    boolean isSiteCurrent() {
+        return lease.isCurrent();
+    }
+
+    long finalizeUpgrade() {
+        int version = ClusterRecord.SUPPORTED_VERSION;
+        if (database.getClusterVersion() < Message.FinalizeUpgrade.MIN_CLUSTER_VERSION
+                || !((Outcome.Answer) applyMessage(new Message.FinalizeUpgrade(version))).value()) {
+            throw new SqlException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "not all sites support clusterVersion=" + version)
+                    .withHint("Upgrade or remove the sites for which ordo status shows an earlier release.");
+        }
+        return version;
+    }
+
+    void setRequestRetention(long seconds) {
+        if (seconds < MIN_REQUEST_RETENTION_SECONDS) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "seconds=%d is below minSeconds=%d".formatted(seconds, MIN_REQUEST_RETENTION_SECONDS));
+        }
+        applyMessage(new Message.SetRequestRetention(seconds));
+    }
+
+    /** Returns whether requestId has committed. Otherwise it never will. */
+    boolean resolveRequest(String requestId, long maxAgeSeconds, SessionState session) {
+        RequestResolver resolver =
+                new RequestResolver(database, orphanedRequests, session.client, session.visibility.startWait());
+        Futures.getResult(resolver.awaitLease());
+        return Futures.getResult(resolver.resolve(requestId, maxAgeSeconds))
+                || (resolver.haveRolesChanged() && resolveRequest(requestId, maxAgeSeconds, session));
+    }
+
+    Outcome applyMessage(Message message) {
+        return Futures.getChangeOutcome(submitter.submit(message).join());
+    }
+
+    void sleep(double seconds, ClientContext client) {
+        long startNanos = scheduler.getNanoTime();
+        long durationNanos = (long) (seconds * 1e9);
+        for (long elapsedNanos = 0; elapsedNanos < durationNanos; elapsedNanos = scheduler.getNanoTime() - startNanos) {
+            client.checkInterrupted();
+            CompletableFuture<Void> slice = new CompletableFuture<>();
+            scheduler.schedule(
+                    () -> Futures.complete(slice), Math.min(durationNanos - elapsedNanos, SLEEP_SLICE_NANOS));
+            slice.join();
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package dev.ordo.transaction;
+
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.contention.SchemaChangeQueue;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.transaction.record.QueryResult;
+import dev.ordo.transaction.retry.RetryPolicy;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** An autocommit statement, which runs again at its origin after a conflict that replay could not resolve. */
+final class RepeatableStatement implements RepeatableWork {
+    private final TransactionServices services;
+    private final StatementCall call;
+    private final QueryResult heldResult;
+    private final long startNanos;
+    private final SchemaChangeQueue.@Nullable Ticket ticket;
+    private @Nullable QueryResult latestResult;
+
+    RepeatableStatement(Transaction first, Transaction.SoleStatement statement) {
+        services = first.state.services;
+        heldResult = statement.result();
+        call = new StatementCall(
+                heldResult.getStatement(),
+                statement.call().parameters(),
+                statement.call().allowsNewColumns(),
+                false,
+                false);
+        startNanos = first.state.snapshotNanos;
+        ticket = statement.isSchemaChange() ? services.schemaChangeQueue().createTicket() : null;
+    }
+
+    @Override
+    public boolean allowsRetry(Transaction aborted, int attemptCount) {
+        RetryPolicy policy = ticket != null ? RetryPolicy.AUTOCOMMIT_SCHEMA_CHANGE : RetryPolicy.AUTOCOMMIT_STATEMENT;
+        return aborted.findSoleStatement() != null
+                && policy.allowsRetry(attemptCount, services.getNanoTime() - startNanos)
+                && services.lease().isCurrent();
+    }
+
+    @Override
+    public boolean runAgain(Transaction aborted, Supplier<Transaction> successor) {
+        latestResult = successor.get().execute(call, BlockingMode.BLOCKING);
+        return latestResult.isBuffered();
+    }
+
+    @Override
+    public SchemaChangeQueue.@Nullable Ticket findTicket() {
+        return ticket;
+    }
+
+    /** The attempts of a schema change can outlast the bound on an answer, so each has its own. */
+    @Override
+    public long getWaitedNanos() {
+        return ticket != null ? 0 : services.getNanoTime() - startNanos;
+    }
+
+    /** That a statement such as setval changes the schema is known only after its first attempt has run. */
+    @Override
+    public CompletableFuture<Void> awaitFirstCommit() {
+        return ticket == null ? Futures.DONE : ticket.awaitOtherSites();
+    }
+
+    /** Makes the result of the attempt that has committed the {@link QueryResult#getReplayedResult} of the first. */
+    @Override
+    public void handleCommit() {
+        if (latestResult != null) {
+            heldResult.setReplayed(Objects.requireNonNullElse(latestResult.getReplayedResult(), latestResult)
+                    .getBuffered());
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package dev.ordo.transaction;
+
+import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.coordinator.consistency.LeaseKeeper;
+import dev.ordo.transaction.snapshot.LocalDatabase;
+import dev.ordo.transaction.snapshot.StateConfirmation;
+import java.util.random.RandomGenerator;
+
+/**
+ * What the replication slots use of their site.
+ *
+ * @param random thread-safe
+ */
+public record SlotServices(
+        LocalDatabase database,
+        StateConfirmation confirmation,
+        Scheduler scheduler,
+        Submitter submitter,
+        LeaseKeeper lease,
+        RandomGenerator random) {}

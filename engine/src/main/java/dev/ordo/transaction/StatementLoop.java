@@ -1,0 +1,174 @@
+package dev.ordo.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.coordinator.admission.WorkerWaits;
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.sql.PlannedExecution;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.commit.DiskFullGuard;
+import dev.ordo.transaction.lock.LockParticipant;
+import dev.ordo.transaction.lock.RowClaims;
+import dev.ordo.transaction.record.QueryResult;
+import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.record.StatementAttempt;
+import dev.ordo.transaction.retry.RetryPolicy;
+import dev.ordo.transaction.retry.StatementRestart;
+import dev.ordo.transaction.retry.StatementSuspension;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one loop that runs a statement again inside its transaction. An attempt that is undone is followed by another at once, or after the
+ * caller has moved to a worker ({@link WouldBlockException}) or has waited ({@link StatementSuspension}), and calls again.
+ */
+final class StatementLoop {
+    private static final long INTERRUPT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final TransactionState state;
+
+    // The state of the running statement.
+    private int restartCount;
+    private boolean hasRefreshedCandidates;
+    private @Nullable StatementRestart pendingRestart;
+
+    StatementLoop(TransactionState state) {
+        this.state = state;
+    }
+
+    /** Runs call until an attempt completes, and makes that one a step. */
+    QueryResult execute(StatementCall call, BlockingMode mode) {
+        try {
+            QueryResult result = runAttempts(call, mode);
+            recordStep(call, result, mode);
+            endStatement();
+            return result;
+        } catch (WouldBlockException | StatementSuspension e) {
+            throw e;
+        } catch (RuntimeException | StackOverflowError e) {
+            endStatement();
+            throw e;
+        }
+    }
+
+    /** Ends the running statement, if there is one, even if its next attempt is due. */
+    void endStatement() {
+        restartCount = 0;
+        hasRefreshedCandidates = false;
+        pendingRestart = null;
+        if (state.recording != null) {
+            state.recording.participants.endStatement();
+        }
+        state.context.participants.endStatement();
+    }
+
+    RecordingTransaction admitStatement(boolean isUpdate, BlockingMode mode) {
+        RecordingTransaction current = state.enterStatement(isUpdate, mode);
+        if (isUpdate && !state.options.isReadOnly() && current.getWriteCount() == 0) {
+            state.services.admission().checkFirstWrite();
+        }
+        return current;
+    }
+
+    private QueryResult runAttempts(StatementCall call, BlockingMode mode) {
+        boolean isUpdate = !call.statement().isReadOnly();
+        while (true) {
+            if (pendingRestart != null) {
+                isUpdate |= !pendingRestart.advancesSnapshot;
+                prepareRestart(pendingRestart, call.maySuspend() || mode == BlockingMode.NON_BLOCKING, mode);
+                pendingRestart = null;
+            }
+            RecordingTransaction current = admitStatement(isUpdate, mode);
+            boolean isAdmittedAsUpdate = isUpdate;
+            try {
+                QueryResult result = state.executor.<@Nullable QueryResult>runAttempt(
+                        current, mode, () -> planAndRun(call, isAdmittedAsUpdate, current));
+                if (result != null) {
+                    return result;
+                }
+                isUpdate = true;
+            } catch (StatementRestart restart) {
+                state.removeUndoneStatement();
+                restartCount++;
+                pendingRestart = restart;
+            } catch (WouldBlockException e) {
+                state.removeUndoneStatement();
+                throw e;
+            }
+        }
+    }
+
+    /** Returns null if the current plan of a query may write, so that it must first be admitted as an update. */
+    private @Nullable QueryResult planAndRun(StatementCall call, boolean isUpdate, RecordingTransaction current) {
+        PlannedExecution planned = state.executor.planStatement(call.statement(), call.allowsNewColumns(), current);
+        if (!isUpdate && !planned.getStatement().isReadOnly()) {
+            return null;
+        }
+        StatementAttempt attempt = state.context.getAttempt();
+        attempt.setStatement(planned.getStatement());
+        attempt.enterStatementLoop(RetryPolicy.STATEMENT_RESTART.allowsRetry(restartCount + 1), call.forbidsEffects());
+        state.addStatement(planned.getStatement());
+        QueryResult result = state.executor.runStatement(planned, call.parameters(), current);
+        if (needsCurrentCandidates(attempt, current)) {
+            hasRefreshedCandidates = true;
+            throw new StatementRestart(
+                    Futures.DONE,
+                    true,
+                    new SqlException(SqlState.SERIALIZATION_FAILURE, "the candidates of SKIP LOCKED have changed"));
+        }
+        return result;
+    }
+
+    /** Returns whether SKIP LOCKED has met rows that are newer than the snapshot, and can run again on the latest state. */
+    private boolean needsCurrentCandidates(StatementAttempt attempt, RecordingTransaction current) {
+        RowClaims claims = current.participants.find(RowClaims.class);
+        return claims != null
+                && claims.hasOutdatedCandidates()
+                && !hasRefreshedCandidates
+                && attempt.isRestartable()
+                && state.executor.isRepeatable()
+                && state.canAdvanceSnapshot(current);
+    }
+
+    private void prepareRestart(StatementRestart restart, boolean maySuspend, BlockingMode mode) {
+        while (!restart.condition.isDone()) {
+            state.context.client.checkInterrupted();
+            CompletableFuture<?> wakeUp = CompletableFuture.anyOf(
+                    restart.condition,
+                    Futures.createTimed(
+                            state.services.environment().scheduler(),
+                            state.services.getNanoTime() + INTERRUPT_CHECK_NANOS));
+            if (maySuspend) {
+                throw new StatementSuspension(wakeUp);
+            }
+            WorkerWaits.runWait(() -> wakeUp.handle((_, _) -> true).join());
+        }
+        Futures.getResult(restart.condition);
+        LockParticipant locks = state.context.participants.find(LockParticipant.class);
+        if (restart.advancesSnapshot) {
+            state.advanceSnapshot(requireNonNull(state.recording), mode);
+        } else if (locks != null) {
+            locks.visibility.requireCatchUp();
+        }
+    }
+
+    private void recordStep(StatementCall call, QueryResult result, BlockingMode mode) {
+        RecordingTransaction current = requireNonNull(state.recording);
+        PreparedSql statement = result.getStatement();
+        if (state.context.getAttempt().hasRunModification(statement)) {
+            state.recordModification(current);
+        }
+        if (!statement.isReadOnly()) {
+            state.mayGrow |= !result.isBuffered() || DiskFullGuard.mayGrow(result.getCommandTag());
+        }
+        if (mode == BlockingMode.BLOCKING) {
+            state.services.longStatements().recordExecution(statement, state.executor.isLong() || !result.isBuffered());
+        }
+        state.executor.steps.recordStatement(call.parameters(), result, current);
+    }
+}

@@ -1,0 +1,188 @@
+package dev.ordo.transaction.lock;
+
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.TransactionLocks;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.AdvisoryLockTable;
+import dev.ordo.statemachine.CapturedValues;
+import dev.ordo.statemachine.CommitGuards;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.participant.CommitBuilder;
+import dev.ordo.transaction.participant.CommitResult;
+import dev.ordo.transaction.participant.RollbackCause;
+import dev.ordo.transaction.participant.Savepoint;
+import dev.ordo.transaction.participant.TransactionParticipant;
+import dev.ordo.transaction.readset.BuiltInQueries;
+import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.record.StatementAttempt;
+import dev.ordo.transaction.retry.StatementAbort;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction's use of its session's advisory and table locks. The next attempt of a statement takes over the locks of the
+ * undone one, and the commit requires that the session still holds them all.
+ */
+public final class LockParticipant implements TransactionParticipant {
+    public final LockVisibility visibility = new LockVisibility();
+
+    private final LockManager manager;
+    private final AdvisoryLocks locks;
+
+    /** Returns the error with which a state refuses the transaction's request id, or null. */
+    private final Function<Snapshot, @Nullable SqlException> requestIdCheck;
+
+    /** The locks that the running attempt has acquired. */
+    private final List<AdvisoryLocks.Lock> acquiredLocks = new ArrayList<>();
+
+    /** The locks of earlier attempts that this one has not asked for yet. */
+    private final List<AdvisoryLocks.Lock> inheritedLocks = new ArrayList<>();
+
+    /** Whether it has a lock that only certification enforces, as below cluster version 3. */
+    private boolean hasCertifiedLock;
+
+    public LockParticipant(
+            LockManager manager, AdvisoryLocks locks, Function<Snapshot, @Nullable SqlException> requestIdCheck) {
+        this.manager = manager;
+        this.locks = locks;
+        this.requestIdCheck = requestIdCheck;
+    }
+
+    /** Returns whether it holds a lock, and has read a snapshot without the writes of the previous holder. */
+    public boolean needsCertification(RecordingTransaction recording) {
+        return visibility.missesPredecessor(recording) && locks.getTransactionLockCount() > 0;
+    }
+
+    /** Implements {@link dev.ordo.sql.ExecutionContext#acquireUnqueuedLock}. */
+    public boolean acquireUnqueuedLock(
+            @Nullable Object[] key, boolean isShared, boolean waits, StatementAttempt attempt) {
+        AdvisoryLocks.Lock lock =
+                new AdvisoryLocks.Lock(AdvisoryLockTable.computeLockId(key), false, AdvisoryLocks.Scope.TRANSACTION);
+        // The lock table of that version has no shared mode, and no sessions.
+        if (isShared || locks.hasSessionLock(lock.id())) {
+            hasCertifiedLock = true;
+            return true;
+        }
+        attempt.disableReplay("it takes an advisory lock before the upgrade of the cluster");
+        attempt.recordSideEffect();
+        return acquireLock(lock, waits, attempt);
+    }
+
+    public boolean acquireTransactionLock(
+            @Nullable Object[] key, boolean isShared, boolean waits, StatementAttempt attempt) {
+        long lockId = AdvisoryLockTable.computeLockId(key);
+        long call = CapturedValues.describeLock(lockId, isShared, waits);
+        // A table's lock is no side effect: a retry of the transaction releases it, and takes it again.
+        if (!TransactionLocks.isRelationKey(key)) {
+            attempt.recordSideEffect();
+        }
+        // As in replay, a refusal is an input: the session may hold the lock by now.
+        boolean isAcquired = attempt.getRepeatedValue(CapturedValues.ADVISORY_LOCK, call) != ~call
+                && acquireLock(
+                        new AdvisoryLocks.Lock(lockId, isShared, AdvisoryLocks.Scope.TRANSACTION), waits, attempt);
+        attempt.captureValue(CapturedValues.ADVISORY_LOCK, isAcquired ? call : ~call);
+        return isAcquired;
+    }
+
+    /** Returns whether the session holds lock. */
+    public boolean acquireLock(AdvisoryLocks.Lock lock, boolean waits, StatementAttempt attempt) {
+        attempt.requireWorker();
+        attempt.checkEffectsAllowed();
+        if (attempt.isInStatementLoop() && tryInheritLock(lock, waits)) {
+            return true;
+        }
+        int lockCount = locks.getTransactionLockCount();
+        long startNanos = manager.scheduler.getNanoTime();
+        AdvisoryLocks.Grant grant = locks.acquire(lock, waits);
+        attempt.excludeWait(manager.scheduler.getNanoTime() - startNanos);
+        if (grant == AdvisoryLocks.Grant.REFUSED) {
+            return false;
+        }
+        if (attempt.isInStatementLoop()
+                && (lock.scope() == AdvisoryLocks.Scope.SESSION || locks.getTransactionLockCount() > lockCount)) {
+            acquiredLocks.add(lock);
+        }
+        RecordingTransaction recording = attempt.findRecording();
+        if (recording != null) {
+            PreparedSql statement = attempt.findStatement();
+            visibility.handleGrant(
+                    recording,
+                    lock,
+                    grant == AdvisoryLocks.Grant.AFTER_WAIT,
+                    catalog -> attempt.hasQueriedCatalog()
+                            || statement == null
+                            || !BuiltInQueries.usesNoObject(statement, catalog));
+            SqlException refusal = requestIdCheck.apply(
+                    Objects.requireNonNullElse(recording.getGrantSnapshot(), recording.getSnapshot()));
+            if (refusal != null) {
+                throw new StatementAbort(refusal);
+            }
+        }
+        return true;
+    }
+
+    /** As {@link AdvisoryLocks#release}. */
+    public boolean releaseLock(AdvisoryLocks.Lock lock) {
+        if (!acquiredLocks.remove(lock)) {
+            inheritedLocks.remove(lock);
+        }
+        return locks.release(lock);
+    }
+
+    /** Returns whether an earlier attempt has acquired lock, which then counts as acquired by this one. */
+    private boolean tryInheritLock(AdvisoryLocks.Lock lock, boolean waits) {
+        if (waits && !inheritedLocks.contains(lock)) {
+            releaseInheritedLocks(); // Holding them during a wait would break the statement's lock order.
+        }
+        return inheritedLocks.remove(lock) && acquiredLocks.add(lock);
+    }
+
+    /** Releases the locks that only undone attempts have asked for, of which the client knows nothing. */
+    private void releaseInheritedLocks() {
+        inheritedLocks.forEach(locks::undoAcquisition);
+        inheritedLocks.clear();
+    }
+
+    @Override
+    public int createSavepoint() {
+        return locks.getTransactionLockCount();
+    }
+
+    @Override
+    public void rollbackTo(Savepoint savepoint, RollbackCause cause) {
+        switch (cause) {
+            case STATEMENT_RESTART, STATEMENT_ABORT -> {
+                inheritedLocks.addAll(acquiredLocks);
+                acquiredLocks.clear();
+            }
+            case STATEMENT_FAILURE -> {}
+            case SAVEPOINT -> locks.releaseTransactionLocks(savepoint.mark());
+        }
+    }
+
+    @Override
+    public void endStatement() {
+        releaseInheritedLocks();
+        acquiredLocks.clear();
+    }
+
+    @Override
+    public void prepareCommit(CommitBuilder commit) {
+        if (hasCertifiedLock && manager.database.getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION) {
+            throw new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "transaction aborted: it took an advisory lock before the upgrade of the cluster")
+                    .withHint("Retry the transaction.");
+        }
+        locks.addGuards(commit);
+    }
+
+    @Override
+    public void complete(CommitResult result) {
+        locks.releaseTransactionLocks(0);
+    }
+}

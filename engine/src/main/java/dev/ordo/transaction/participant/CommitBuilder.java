@@ -1,0 +1,69 @@
+package dev.ordo.transaction.participant;
+
+import dev.ordo.statemachine.CommitGuards;
+import dev.ordo.statemachine.IndexBuild;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.PredicateRead;
+import dev.ordo.statemachine.Step;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Collects what the participants add to a commit besides its steps. */
+public final class CommitBuilder {
+    private final long transactionTimestamp;
+    private final int clusterVersion;
+    private final boolean keepsLocks;
+    private byte @Nullable [] requestKey;
+    private byte @Nullable [] roleRequestKey;
+    private List<Long> lockTickets = List.of();
+    private List<Long> releasedLockTickets = List.of();
+    private List<IndexBuild> indexBuilds = List.of();
+    private List<PredicateRead> predicateReads = List.of();
+
+    /** With keepsLocks, the transaction may run again after an abort, so its session releases its locks. */
+    public CommitBuilder(long transactionTimestamp, int clusterVersion, boolean keepsLocks) {
+        this.transactionTimestamp = transactionTimestamp;
+        this.clusterVersion = clusterVersion;
+        this.keepsLocks = keepsLocks;
+    }
+
+    public long getTransactionTimestamp() {
+        return transactionTimestamp;
+    }
+
+    /** Sets the keys of the request id, under the session's user and under the role of SET ROLE. */
+    public void setRequestKeys(byte[] userKey, byte @Nullable [] roleKey) {
+        requestKey = userKey;
+        roleRequestKey = roleKey;
+    }
+
+    /** Sets the locks that the session must still hold at the commit's seqno, and those that end with the transaction. */
+    public void setLockTickets(List<Long> heldTickets, List<Long> transactionTickets) {
+        lockTickets = heldTickets;
+        releasedLockTickets = keepsLocks ? List.of() : transactionTickets;
+    }
+
+    public void setIndexBuilds(List<IndexBuild> builds) {
+        indexBuilds = builds;
+    }
+
+    public void setPredicateReads(List<PredicateRead> reads) {
+        predicateReads = reads;
+    }
+
+    public Message.Commit buildMessage(long snapshotSeqno, List<Step> steps, long chunkGroupId, int chunkCount) {
+        CommitGuards guards = clusterVersion >= CommitGuards.MIN_CLUSTER_VERSION
+                ? new CommitGuards(roleRequestKey, lockTickets, releasedLockTickets)
+                : CommitGuards.NONE;
+        return new Message.Commit(
+                snapshotSeqno,
+                transactionTimestamp,
+                requestKey,
+                steps,
+                chunkGroupId,
+                chunkCount,
+                guards,
+                indexBuilds,
+                predicateReads);
+    }
+}

@@ -1,0 +1,50 @@
+package dev.ordo.transaction.statement;
+
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.keyspace.RowFilter;
+import dev.ordo.statemachine.Message;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.lock.LockManager;
+import dev.ordo.transaction.lock.RowClaims;
+import dev.ordo.transaction.readset.FilteredScans;
+import dev.ordo.transaction.record.RecordingTransaction;
+
+/** Passes the SQL engine's special reads to the participants that implement them. */
+final class OriginTransaction extends RecordingTransaction {
+    private final LockManager lockManager;
+    private final boolean isAlwaysReadOnly;
+
+    OriginTransaction(
+            StatementEnvironment environment,
+            ClientContext client,
+            Snapshot snapshot,
+            StoreReader reader,
+            boolean isAlwaysReadOnly) {
+        super(environment.database(), environment.memory(), client, snapshot, reader, isAlwaysReadOnly);
+        this.lockManager = environment.locks();
+        this.isAlwaysReadOnly = isAlwaysReadOnly;
+    }
+
+    @Override
+    public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {
+        KeyValueCursor entries = scan(start, end, reverse);
+        return isRecording()
+                        && !isAlwaysReadOnly
+                        && database.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION
+                ? FilteredScans.of(this).recordScan(entries, filter)
+                : entries;
+    }
+
+    @Override
+    public KeyValueTransaction.ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral) {
+        return RowClaims.of(this, lockManager).tryClaim(rowKey, allowDeferral);
+    }
+
+    @Override
+    public void reportEndOfCandidates() {
+        RowClaims.of(this, lockManager).recordEndOfCandidates();
+    }
+}
