@@ -86,3 +86,51 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Logins fail at {{ $labels.instance }}."
+      - alert: OrdoArchiveFailing
+        expr: ordo_archive_failing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot archive; ordo status has the cause."
+      - alert: OrdoArchiveGap
+        expr: ordo_archive_gap == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.instance }} lacks entries after the latest backup; take a new backup."
+      - alert: OrdoArchiveRemoved
+        expr: sum by (job) (ordo_archive_enabled) < sum by (job) (ordo_archive_enabled offset 1d)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Fewer sites archive than a day ago; check archive.directory of a replaced site."
+      - alert: OrdoBackupOld
+        expr: time() - max by (job) (ordo_last_backup_timestamp_seconds) > min by (job) (ordo_backup_max_age_seconds)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "No site has taken a backup within backup.max_age."
+      - alert: OrdoSlotBehind
+        expr: max by (job, slot) (ordo_slot_retained_bytes / ignoring (slot) group_left ordo_slot_retention_bytes) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replication slot {{ $labels.slot }} has used over half of its retention."
+      - alert: OrdoSlotLost
+        expr: max by (job, slot) (ordo_slot_lost) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Replication slot {{ $labels.slot }} is lost; its consumer needs a new snapshot."
+      - alert: OrdoRowsDiffer
+        expr: ordo_verification_unresolved == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Rows of {{ $labels.instance }} differ or are unreadable, and no majority agrees on them; run ordo verify."
+      - alert: OrdoVerificationStalled
+        expr: increase(ordo_verified_bytes_total[1h]) == 0 and ordo_verified_bytes_total > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} no longer compares its rows with the other sites."

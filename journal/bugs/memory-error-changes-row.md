@@ -1,6 +1,6 @@
 # A row that changes in memory is served
 
-Status: open
+Status: a limit. The [continuous verification](../decisions/continuous-verification.md) bounds how long the row is served.
 
 Found by: the independent test of the project's records at 13a8d40.
 

@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadFactory;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +33,7 @@ public final class Archiver implements Closeable {
     private static final Duration SYNC_INTERVAL = Duration.ofMillis(200);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
     private static final long SEGMENT_BYTES = 64 << 20;
     private static final long MAX_UNSYNCED_BYTES = 4 << 20;
 
@@ -41,10 +41,16 @@ public final class Archiver implements Closeable {
     private final ArchiveContinuity continuity;
     private final UUID clusterId;
     private final AppliedLog log;
-    private final LongConsumer progressListener;
+
     private final CountDownLatch closeRequest = new CountDownLatch(1);
     private final Thread thread;
     private long nextSeqno;
+    private volatile long archivedSeqno;
+    private volatile long lastMissingSeqno;
+    private volatile @Nullable String failure;
+
+    /** When the archive last held all entries of the log. A hung or slow volume reports no error. */
+    private volatile long caughtUpNanos = System.nanoTime();
 
     /** Identifies the directory in which the end of the archive was found. */
     private @Nullable Object directoryKey;
@@ -57,7 +63,7 @@ public final class Archiver implements Closeable {
     /** The generation of the archive's last entry, until the log is known to continue that entry. */
     private @Nullable Long unverifiedGeneration;
 
-    /** Starts to archive. startView is that of log's last entry. progressListener gets the last durable seqno. */
+    /** Starts to archive. startView is that of log's last entry.  */
     public Archiver(
             Path archive,
             Path dataDirectory,
@@ -65,19 +71,28 @@ public final class Archiver implements Closeable {
             int siteId,
             AppliedLog log,
             long startView,
-            LongConsumer progressListener,
             ThreadFactory threadFactory) {
         this.directory = archive.toAbsolutePath().resolve(clusterId.toString()).resolve("site-" + siteId);
         this.continuity = new ArchiveContinuity(directory, dataDirectory);
         this.clusterId = clusterId;
         this.log = log;
-        this.progressListener = progressListener;
+
         this.startSeqno = log.getLastSeqno();
         this.startView = startView;
         this.nextSeqno = startSeqno + 1;
-        progressListener.accept(0);
+
         thread = threadFactory.newThread(this::runArchiver);
         thread.start();
+    }
+
+    /** Does not block. */
+    public ArchiveStatus getStatus() {
+        Duration lag = Duration.ofNanos(System.nanoTime() - caughtUpNanos);
+        String reason = failure;
+        if (reason == null && lag.compareTo(STALL_TIMEOUT) > 0) {
+            reason = "it has been behind the log for %d s".formatted(lag.toSeconds());
+        }
+        return new ArchiveStatus(archivedSeqno, lastMissingSeqno, reason);
     }
 
     private void runArchiver() {
@@ -92,6 +107,7 @@ public final class Archiver implements Closeable {
                 } while (!awaitClose(SYNC_INTERVAL));
                 writeSegment();
             } catch (IOException exception) {
+                failure = exception.toString();
                 LOGGER.error("Cannot archive seqno={} in directory={}: {}", nextSeqno, directory, exception.toString());
             }
         } while (!awaitClose(RETRY_DELAY));
@@ -180,6 +196,7 @@ public final class Archiver implements Closeable {
     /** Writes a segment until it is full, entries are missing or the archiver is closed. Creates none without an entry. */
     private void writeSegment() throws IOException {
         if (!verifyNextSeqno()) {
+            caughtUpNanos = System.nanoTime();
             return;
         }
         List<Entry> entries = log.readEntries(nextSeqno);
@@ -189,9 +206,11 @@ public final class Archiver implements Closeable {
                     "This site's archive lacks seqno={} through {}, which its log does not retain. Take a new backup, unless another site has archived them",
                     nextSeqno,
                     lastSeqno);
+            lastMissingSeqno = lastSeqno;
             nextSeqno = lastSeqno + 1;
         }
         if (entries == null || entries.isEmpty()) {
+            caughtUpNanos = System.nanoTime();
             return;
         }
         checkSameDirectory();
@@ -206,6 +225,9 @@ public final class Archiver implements Closeable {
                 nextSeqno += entries.size();
                 if (entries.isEmpty() || out.getChannel().position() - syncedBytes >= MAX_UNSYNCED_BYTES) {
                     syncSegment(segment, out);
+                    if (entries.isEmpty()) {
+                        caughtUpNanos = System.nanoTime();
+                    }
                     syncedBytes = out.getChannel().position();
                     if (awaitClose(entries.isEmpty() ? SYNC_INTERVAL : Duration.ZERO)) {
                         return;
@@ -223,7 +245,8 @@ public final class Archiver implements Closeable {
         if (Files.size(segment.file()) < out.getChannel().position()) {
             throw new IOException("file=%s has been replaced".formatted(segment.file()));
         }
-        progressListener.accept(isIncomplete ? 0 : nextSeqno - 1);
+        archivedSeqno = isIncomplete ? 0 : nextSeqno - 1;
+        failure = isIncomplete ? "directory=%s lacks this site's earlier files".formatted(directory) : null;
     }
 
     /** A volume that is mounted or unmounted hides the files that were written so far. */

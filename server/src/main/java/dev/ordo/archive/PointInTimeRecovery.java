@@ -1,7 +1,7 @@
 package dev.ordo.archive;
 
 import dev.ordo.engine.Engine;
-import dev.ordo.recovery.Recovery;
+import dev.ordo.recovery.api.AdminFunction;
 import dev.ordo.recovery.backup.Backup;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
@@ -71,7 +71,7 @@ public final class PointInTimeRecovery {
 
     private void applyThrough(Path storeDirectory, long lastSeqno) throws IOException {
         try (RocksStore store = RocksStore.openOffline(storeDirectory, StoreOptions.createDefault(CACHE_BYTES))) {
-            StateMachine machine = Engine.createOfflineStateMachine(store, Recovery.createRefusingAdminFunctions());
+            StateMachine machine = Engine.createOfflineStateMachine(store, AdminFunction.defineRefusingFunctions());
             for (long seqno = store.getPublishedSeqno() + 1; seqno <= lastSeqno; seqno++) {
                 applyEntry(machine, readEntry(seqno));
                 machine.publish();
@@ -83,7 +83,7 @@ public final class PointInTimeRecovery {
     /** Applies further entries, which are never published, until a digest that covers the stored state is confirmed. */
     private void verifyStore(Path storeDirectory) throws IOException {
         try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(CACHE_BYTES))) {
-            StateMachine machine = Engine.createOfflineStateMachine(store, Recovery.createRefusingAdminFunctions());
+            StateMachine machine = Engine.createOfflineStateMachine(store, AdminFunction.defineRefusingFunctions());
             for (long seqno = store.getPublishedSeqno() + 1; verifiedSeqno < store.getPublishedSeqno(); seqno++) {
                 applyEntry(machine, readEntry(seqno));
             }

@@ -6,11 +6,15 @@ import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.engine.Engine;
 import dev.ordo.engine.system.SiteFunction;
+import dev.ordo.recovery.api.AdminFunction;
+import dev.ordo.recovery.api.MemberList;
 import dev.ordo.recovery.api.RecoveryHost;
 import dev.ordo.recovery.backup.Backup;
+import dev.ordo.recovery.backup.LastBackupFile;
 import dev.ordo.recovery.files.Lineage;
 import dev.ordo.recovery.files.SkippedEntries;
 import dev.ordo.recovery.files.StoreDirectories;
+import dev.ordo.recovery.files.StoredOrderState;
 import dev.ordo.recovery.startup.QuarantinedLog;
 import dev.ordo.recovery.transfer.Donor;
 import dev.ordo.recovery.transfer.Joiner;
@@ -18,50 +22,40 @@ import dev.ordo.recovery.transfer.TransferPacer;
 import dev.ordo.recovery.transfer.TransferProgress;
 import dev.ordo.recovery.transfer.TransferSettings;
 import dev.ordo.recovery.verification.Command;
+import dev.ordo.recovery.verification.ContinuousVerifier;
 import dev.ordo.recovery.verification.StoreRepair;
 import dev.ordo.recovery.verification.VerificationReport;
+import dev.ordo.recovery.verification.VerificationStatus;
 import dev.ordo.recovery.verification.Verifier;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteConfiguration;
-import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StorageException;
-import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.persistent.RocksStore;
-import dev.ordo.storage.persistent.StoreFiles;
 import dev.ordo.transport.BulkTransport;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CancellationException;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The recovery services of one running site: both ends of state transfer, verification, backup and membership. */
 public final class Recovery implements AutoCloseable {
 
     private static final ObjectMapper JSON = new ObjectMapper();
-    /** How long a command may take through the order, and how long a site may be silent in a verification. */
-    public static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-
-    private interface AdminFunction {
-        String call(Object[] arguments) throws IOException, InterruptedException;
-    }
 
     private final SiteConfiguration configuration;
     private final RocksStore store;
@@ -76,6 +70,7 @@ public final class Recovery implements AutoCloseable {
     private final Thread timerThread =
             Thread.ofPlatform().name("ordo-recovery-timer").daemon().unstarted(this::runTimers);
     private final Donor donor;
+    private final ContinuousVerifier continuousVerifier;
     private volatile @Nullable Engine engine;
 
     public Recovery(SiteConfiguration configuration, RocksStore store, BulkTransport transport, RecoveryHost host)
@@ -95,26 +90,23 @@ public final class Recovery implements AutoCloseable {
         this.repair = new StoreRepair(
                 configuration.getSiteId(), host, directories, transport, transferSettings, this::submitCommand);
         this.donor = new Donor(new DonorSource(), directories.getCheckpoints(), transferSettings);
-        this.verifier = new Verifier(configuration.getSiteId(), COMMAND_TIMEOUT, repair);
+        this.verifier = new Verifier(configuration.getSiteId(), Command.TIMEOUT, repair);
+        this.continuousVerifier = new ContinuousVerifier(
+                configuration,
+                store,
+                repair,
+                () -> Objects.requireNonNull(engine).isCurrent(),
+                host::getBroadcastStatus);
         this.membership = new MembershipAdministration(host, transport, donor.recoveryConsent, () -> {
             try (Snapshot snapshot = store.acquireSnapshot()) {
-                return readOrderState(snapshot).getConfiguration();
+                return StoredOrderState.readState(snapshot).getConfiguration();
             }
         });
     }
 
     /** Returns the SQL functions for administrators. Each blocks its caller until it is done, and returns text. */
     public List<SiteFunction> getAdminFunctions() {
-        return defineAdminFunctions(() -> this);
-    }
-
-    /** Returns the same functions for a replica, where each refuses. */
-    public static List<SiteFunction> createRefusingAdminFunctions() {
-        return defineAdminFunctions(() -> {
-            throw new SqlException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "this function does not run at a replica; connect to a site");
-        });
+        return AdminFunction.defineFunctions(this::callFunction);
     }
 
     /** Returns the server of this site's checkpoints. */
@@ -127,49 +119,46 @@ public final class Recovery implements AutoCloseable {
         return donor.replicaLogRetention.getExtraBytes();
     }
 
-    private static List<SiteFunction> defineAdminFunctions(Supplier<Recovery> recovery) {
-        return List.of(
-                defineFunction(
-                        "ordo_verify",
-                        List.of(),
-                        _ -> JSON.writeValueAsString(recovery.get().verifySites())),
-                defineFunction(
-                        "ordo_backup",
-                        List.of(Types.TEXT),
-                        arguments ->
-                                JSON.writeValueAsString(recovery.get().createBackup((String) arguments[0], false))),
-                defineFunction(
-                        "ordo_backup_stale",
-                        List.of(Types.TEXT),
-                        arguments -> JSON.writeValueAsString(recovery.get().createBackup((String) arguments[0], true))),
-                defineFunction(
-                        "ordo_add_site",
-                        List.of(Types.INT4, Types.TEXT),
-                        arguments -> recovery.get().membership.addSite(((Number) arguments[0]).intValue(), (String)
-                                arguments[1])),
-                defineFunction(
-                        "ordo_replace_site",
-                        List.of(Types.INT4, Types.TEXT),
-                        arguments -> recovery.get().membership.replaceSite(((Number) arguments[0]).intValue(), (String)
-                                arguments[1])),
-                defineFunction(
-                        "ordo_remove_site",
-                        List.of(Types.INT4),
-                        arguments -> recovery.get().membership.removeSite(((Number) arguments[0]).intValue())),
-                defineFunction(
-                        "ordo_recover_majority",
-                        List.of(Types.BOOL),
-                        arguments -> recovery.get().membership.recoverMajority((Boolean) arguments[0])),
-                defineFunction(
-                        "ordo_list_unreachable_sites",
-                        List.of(),
-                        _ -> recovery.get().membership.listUnreachableSites()));
+    private String callFunction(AdminFunction function, Object[] arguments) throws IOException, InterruptedException {
+        return switch (function) {
+            case VERIFY -> JSON.writeValueAsString(verifySites());
+            case BACKUP -> JSON.writeValueAsString(createBackup((String) arguments[0], false));
+            case BACKUP_STALE -> JSON.writeValueAsString(createBackup((String) arguments[0], true));
+            case ADD_SITE -> membership.addSite(((Number) arguments[0]).intValue(), (String) arguments[1]);
+            case REPLACE_SITE -> membership.replaceSite(((Number) arguments[0]).intValue(), (String) arguments[1]);
+            case REMOVE_SITE -> membership.removeSite(((Number) arguments[0]).intValue());
+            case RECOVER_MAJORITY -> membership.recoverMajority((Boolean) arguments[0]);
+            case LIST_UNREACHABLE_SITES -> membership.listUnreachableSites();
+            case LIST_MEMBERS -> JSON.writeValueAsString(listMembers());
+        };
+    }
+
+    private MemberList listMembers() throws InterruptedException {
+        orderCommand(new Command.Barrier());
+        try (Snapshot snapshot = store.acquireSnapshot()) {
+            Map<Integer, String> addresses = new TreeMap<>();
+            StoredOrderState.readState(snapshot)
+                    .getConfiguration()
+                    .sites()
+                    .forEach(site -> addresses.put(site.id(), site.descriptor()));
+            return new MemberList(
+                    configuration.getClusterId(),
+                    addresses,
+                    ReplicaTable.readAll(snapshot).stream()
+                            .filter(ReplicaTable.Row::isMember)
+                            .map(ReplicaTable.Row::id)
+                            .toList());
+        }
     }
 
     /** Begins to serve checkpoints and to take part in verifications. Call it before the first entry is applied. */
     public void start(Engine siteEngine) {
         engine = siteEngine;
-        siteEngine.setCommandListener(verifier::handleCommand);
+        siteEngine.setCommandListener((originId, command, snapshot) -> {
+            verifier.handleCommand(originId, command, snapshot);
+            continuousVerifier.handleCommand(originId, command, snapshot);
+        });
+        continuousVerifier.start();
         transport.setBulkHandler(donor);
         timerThread.start();
     }
@@ -206,6 +195,10 @@ public final class Recovery implements AutoCloseable {
         return progress == null ? repair.getDigestMismatch() : progress.format();
     }
 
+    public VerificationStatus getVerificationStatus() {
+        return continuousVerifier.getStatus();
+    }
+
     private VerificationReport verifySites() throws InterruptedException {
         return verifier.awaitReport(orderCommand(new Command.StartVerification()));
     }
@@ -219,11 +212,11 @@ public final class Recovery implements AutoCloseable {
                             + " the setting backup.directory says where it is written");
         }
         long barrierSeqno = isStale ? store.getPublishedSeqno() : orderCommand(new Command.Barrier());
-        long deadlineNanos = System.nanoTime() + COMMAND_TIMEOUT.toNanos();
+        long deadlineNanos = System.nanoTime() + Command.TIMEOUT.toNanos();
         while (store.getCheckpointSeqno() < barrierSeqno) {
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IOException("the store did not reach seqno=%d within %d s"
-                        .formatted(barrierSeqno, COMMAND_TIMEOUT.toSeconds()));
+                        .formatted(barrierSeqno, Command.TIMEOUT.toSeconds()));
             }
             Thread.sleep(POLL_INTERVAL);
         }
@@ -232,13 +225,16 @@ public final class Recovery implements AutoCloseable {
                 .resolveSibling(configuration.get(Setting.BACKUP_DIRECTORY))
                 .resolve(name);
         // One thread, because the site keeps serving.
-        return Backup.create(directory, 1, store::createCheckpoint).getSummary();
+        Backup.Summary backup =
+                Backup.create(directory, 1, store::createCheckpoint).getSummary();
+        LastBackupFile.recordBackup(directories.dataDirectory(), backup);
+        return backup;
     }
 
     /** Returns the seqno of {@code command}, once this site has applied it. */
     private long orderCommand(Command command) throws InterruptedException {
         try {
-            return submitCommand(command).get(COMMAND_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+            return submitCommand(command).get(Command.TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
         } catch (ExecutionException | TimeoutException e) {
             throw e.getCause() instanceof SqlException refusal
                     ? refusal
@@ -250,32 +246,13 @@ public final class Recovery implements AutoCloseable {
         return Objects.requireNonNull(engine).submitCommand(command.encode());
     }
 
-    private static OrderState readOrderState(StoreReader reader) {
-        return Objects.requireNonNull(Engine.readOrderState(reader), "the store has no state");
-    }
-
-    public static OrderState readStoredOrderState(Path storeDirectory) {
-        return StoreFiles.readStore(storeDirectory, Recovery::readOrderState);
-    }
-
-    private static SiteFunction defineFunction(String name, List<SqlType> argumentTypes, AdminFunction function) {
-        return new SiteFunction(new SiteObjects.Function(name, argumentTypes, Types.TEXT, true), (arguments, _) -> {
-            try {
-                return function.call(arguments);
-            } catch (IOException | UncheckedIOException | StorageException e) {
-                throw new SqlException(SqlState.IO_ERROR, "%s failed: %s".formatted(name, e.getMessage()));
-            } catch (InterruptedException | CancellationException _) {
-                throw new SqlException(SqlState.ADMIN_SHUTDOWN, name + " was cancelled because the site is stopping");
-            }
-        });
-    }
-
     @Override
     public void close() {
         timerThread.interrupt();
         Uninterruptibles.joinUninterruptibly(timerThread);
         joiner.close();
         verifier.close();
+        continuousVerifier.close();
         repair.close();
     }
 
@@ -311,7 +288,7 @@ public final class Recovery implements AutoCloseable {
         public OrderState createCheckpoint(Path directory) throws IOException {
             store.createCheckpoint(directory);
             Lineage.writeOrigin(directory, repair.getLineageSiteId());
-            OrderState state = readStoredOrderState(directory);
+            OrderState state = StoredOrderState.readState(directory);
             // The log has that entry with its messages, and the joiner has no record of the skip.
             if (new SkippedEntries(directories.dataDirectory()).hasEntryAfter(state)) {
                 throw new StorageException(

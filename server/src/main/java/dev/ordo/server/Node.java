@@ -1,6 +1,8 @@
 package dev.ordo.server;
 
+import dev.ordo.archive.ArchiveStatus;
 import dev.ordo.coordinator.contention.HotRow;
+import dev.ordo.recovery.verification.VerificationStatus;
 import dev.ordo.server.status.SiteStatus;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +13,12 @@ interface Node {
     SiteStatus getStatus();
 
     List<HotRow> getHotRows();
+
+    /** Returns null unless the node archives. */
+    @Nullable
+    ArchiveStatus getArchiveStatus();
+
+    VerificationStatus getVerificationStatus();
 
     /** Describes a thread that has made no progress for {@code timeout}, or returns null. */
     @Nullable

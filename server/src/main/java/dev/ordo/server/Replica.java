@@ -3,6 +3,7 @@ package dev.ordo.server;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.RateLimiter;
+import dev.ordo.archive.ArchiveStatus;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.coordinator.Cluster;
@@ -12,9 +13,10 @@ import dev.ordo.engine.EngineStatistics;
 import dev.ordo.log.StateFile;
 import dev.ordo.pgwire.PgServer;
 import dev.ordo.recovery.PasswordReset;
-import dev.ordo.recovery.Recovery;
+import dev.ordo.recovery.api.AdminFunction;
 import dev.ordo.recovery.transfer.ReplicaTransfer;
 import dev.ordo.recovery.verification.ReplicaVerifier;
+import dev.ordo.recovery.verification.VerificationStatus;
 import dev.ordo.replica.AppliedLog;
 import dev.ordo.replica.Feed;
 import dev.ordo.replica.Follower;
@@ -62,6 +64,8 @@ final class Replica implements Node, Follower.Listener {
     private final ReplicaTransfer transfer;
     private final ReplicaCluster cluster;
     private final Engine engine;
+    private final ReplicaVerifier verifier;
+    private final ProtectionMonitor protection;
     private final ApplyPipeline pipeline;
     private final PgServer clientListener;
     private final RateLimiter warningLimiter = RateLimiter.create(0.1);
@@ -123,8 +127,9 @@ final class Replica implements Node, Follower.Listener {
                 cluster,
                 scheduler,
                 new SecureRandom(),
-                Recovery.createRefusingAdminFunctions());
-        closer.register(new ReplicaVerifier(engine, transfer)::close);
+                AdminFunction.defineRefusingFunctions());
+        verifier = new ReplicaVerifier(configuration, store, engine, transfer, restartRequester);
+        closer.register(verifier::close);
         AppliedLog appliedLog = AppliedLog.createInMemory(
                 store.getPublishedSeqno(), configuration.getHeapBytes() / HEAP_BYTES_PER_LOG_BYTE);
         pipeline = new ApplyPipeline(
@@ -172,6 +177,9 @@ final class Replica implements Node, Follower.Listener {
         SystemScheduler monitor = new SystemScheduler("monitor", threads);
         closer.register(monitor::close);
         sampleMetrics(metrics, monitor);
+        protection = new ProtectionMonitor(configuration, store, this, metrics, threads);
+        closer.register(protection::close);
+        protection.start();
         closer.register(PasswordReset.startPolling(configuration, engine, threads.createFactory("password-reset")));
     }
 
@@ -259,7 +267,18 @@ final class Replica implements Node, Follower.Listener {
                 store.getFlushedSeqno(),
                 statistics.inFlightCount(),
                 List.of(member),
-                List.of());
+                List.of(),
+                protection.getWarnings());
+    }
+
+    @Override
+    public @Nullable ArchiveStatus getArchiveStatus() {
+        return null;
+    }
+
+    @Override
+    public VerificationStatus getVerificationStatus() {
+        return verifier.getStatus();
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.ordo.server;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.archive.ArchiveStatus;
 import dev.ordo.archive.Archiver;
 import dev.ordo.archive.DroppedEntries;
 import dev.ordo.broadcast.Broadcast;
@@ -31,6 +32,7 @@ import dev.ordo.recovery.evidence.VoterCountFile;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.recovery.startup.LogRecovery;
 import dev.ordo.recovery.startup.QuarantinedLog;
+import dev.ordo.recovery.verification.VerificationStatus;
 import dev.ordo.replica.AppliedLog;
 import dev.ordo.replica.Feed;
 import dev.ordo.replica.ReportRouter;
@@ -74,11 +76,14 @@ final class Site implements Node, SiteMonitor.Source {
     /** Lets the detach messages commit, and the commits before them get this site's progress reports. */
     private static final Duration DETACH_DELAY = Duration.ofMillis(500);
 
-    private final RocksStore store;
+    @VisibleForTesting
+    final RocksStore store;
+
     private final ProtocolThread protocolThread;
     private final DurableLogStore logStore;
     private final PeerNetwork network;
     private final SiteMonitor monitor;
+    private final Optional<Archiver> archiver;
     private final SiteCluster cluster;
     private final Recovery recovery;
     private final Engine engine;
@@ -171,7 +176,8 @@ final class Site implements Node, SiteMonitor.Source {
                 metrics::recordLogSync,
                 threads);
         closer.register(logStore::close);
-        monitor = new SiteMonitor(configuration, this, metrics, network, threads);
+        ProtectionMonitor protection = new ProtectionMonitor(configuration, store, this, metrics, threads);
+        monitor = new SiteMonitor(configuration, this, metrics, network, protection, threads);
         ReportRouter router = new ReportRouter(configuration.getSiteId(), this::handleReport, this::forwardReport);
         network.setTopicHandler(PeerNetwork.REPLICA_TOPIC, router::handleSiteFrame);
         cluster = new SiteCluster(
@@ -195,9 +201,9 @@ final class Site implements Node, SiteMonitor.Source {
                 recovery.getAdminFunctions());
         AppliedLog appliedLog = AppliedLog.createOnDisk(
                 store.getPublishedSeqno(), skip.withholdVotedEntries(logStore::readAvailableEntries));
-        configuration
+        archiver = configuration
                 .get(Setting.ARCHIVE_DIRECTORY)
-                .ifPresent(archive -> closer.register(new Archiver(
+                .map(archive -> closer.register(new Archiver(
                         configuration.getFile().resolveSibling(archive),
                         directory.getPath(),
                         configuration.getClusterId(),
@@ -206,7 +212,6 @@ final class Site implements Node, SiteMonitor.Source {
                         Optional.ofNullable(readAppliedState(store))
                                 .map(OrderState::getView)
                                 .orElse(0L),
-                        metrics::setArchivedSeqno,
                         threads.createFactory("archive"))));
         Feed feed = new Feed(
                 engine,
@@ -293,6 +298,8 @@ final class Site implements Node, SiteMonitor.Source {
         }
         closer.register(monitor::close);
         monitor.start();
+        closer.register(protection::close);
+        protection.start();
     }
 
     static RocksStore openStore(SiteConfiguration configuration, DataDirectory directory) throws IOException {
@@ -405,6 +412,16 @@ final class Site implements Node, SiteMonitor.Source {
     @Override
     public List<HotRow> getHotRows() {
         return engine.getHotRows(HOT_ROW_COUNT);
+    }
+
+    @Override
+    public @Nullable ArchiveStatus getArchiveStatus() {
+        return archiver.map(Archiver::getStatus).orElse(null);
+    }
+
+    @Override
+    public VerificationStatus getVerificationStatus() {
+        return recovery.getVerificationStatus();
     }
 
     @Override

@@ -44,6 +44,9 @@ final class SiteMonitor implements AutoCloseable {
     private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+    /** Keeps a report small. The warnings about slots come last, and all sites have them. */
+    private static final int MAX_REPORTED_WARNING_COUNT = 4;
+
     /** The parts of the site that the monitor reads. */
     interface Source {
         /** Does not block. */
@@ -65,6 +68,7 @@ final class SiteMonitor implements AutoCloseable {
     private final Source source;
     private final SiteMetrics metrics;
     private final PeerNetwork network;
+    private final ProtectionMonitor protection;
     private final SystemScheduler reportThread;
     private final SystemScheduler loggerThread;
     private final Map<Integer, ReceivedReport> reports = new ConcurrentHashMap<>();
@@ -79,11 +83,13 @@ final class SiteMonitor implements AutoCloseable {
             Source source,
             SiteMetrics metrics,
             PeerNetwork network,
+            ProtectionMonitor protection,
             SiteThreads threads) {
         this.localSite = configuration.getLocalSite();
         this.source = source;
         this.metrics = metrics;
         this.network = network;
+        this.protection = protection;
         reportThread = new SystemScheduler("report", threads);
         loggerThread = new SystemScheduler("status-logger", threads);
     }
@@ -128,7 +134,8 @@ final class SiteMonitor implements AutoCloseable {
                 status.durableSeqno(),
                 source.getEngineStatistics().inFlightCount(),
                 getMembers(status),
-                describeViews(status));
+                describeViews(status),
+                protection.getWarnings());
     }
 
     List<Member> getMembers(BroadcastStatus status) {
@@ -248,7 +255,11 @@ final class SiteMonitor implements AutoCloseable {
                 rates.computeRate(outcomes.abortCount()),
                 outcomes.p50Millis(),
                 outcomes.p99Millis(),
-                Release.VERSION));
+                Release.VERSION,
+                protection.getWarnings().stream()
+                        .limit(MAX_REPORTED_WARNING_COUNT)
+                        .toList(),
+                protection.getLastBackup()));
         storeReport(localSite.id(), json);
         for (PeerStatus peer : Objects.requireNonNull(current.broadcast()).peers()) {
             network.sendMessage(peer.siteId(), PeerNetwork.REPORT_TOPIC, json);

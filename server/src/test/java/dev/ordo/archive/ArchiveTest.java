@@ -31,7 +31,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -47,7 +46,7 @@ class ArchiveTest {
     @TempDir
     Path directory;
 
-    private final AtomicLong archivedSeqno = new AtomicLong();
+    private Archiver lastArchiver;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
@@ -99,7 +98,8 @@ class ArchiveTest {
                     return reader.readEntry(20) != null;
                 }
             });
-            await().during(Duration.ofMillis(300)).until(() -> archivedSeqno.get() == 0);
+            await().during(Duration.ofMillis(300))
+                    .until(() -> lastArchiver.getStatus().archivedSeqno() == 0);
 
             Files.move(getArchive(), directory.resolve("hidden"));
             Files.move(volume, getArchive());
@@ -276,11 +276,12 @@ class ArchiveTest {
     }
 
     private Archiver startArchiver(AppliedLog log, long view) {
-        return new Archiver(getArchive(), directory, CLUSTER_ID, 1, log, view, archivedSeqno::set, Thread::new);
+        lastArchiver = new Archiver(getArchive(), directory, CLUSTER_ID, 1, log, view, Thread::new);
+        return lastArchiver;
     }
 
     private void waitForArchivedSeqno(long seqno) {
-        await().atMost(TestSites.TIMEOUT).until(() -> archivedSeqno.get() == seqno);
+        await().atMost(TestSites.TIMEOUT).until(() -> lastArchiver.getStatus().archivedSeqno() == seqno);
     }
 
     private static AppliedLog createLog(List<Entry> entries, long appliedSeqno) {

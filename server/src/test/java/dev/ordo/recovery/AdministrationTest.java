@@ -341,7 +341,10 @@ class AdministrationTest {
         startSites(2);
         execute(sites.getConfiguration(1), "CREATE USER \"night shift\" PASSWORD 'lost'");
         CertificateRotation.writeSteps(
-                sites.getConfiguration(1), directory.resolve("authority"), directory.resolve("rotation"));
+                sites.getConfiguration(1).getClusterId(),
+                sites.getConfiguration(1).getSites(),
+                directory.resolve("authority"),
+                directory.resolve("rotation"));
         for (int step = 1; step <= 3; step++) {
             for (int siteId = 1; siteId <= 2; siteId++) {
                 sites.stopSite(siteId);

@@ -2,13 +2,17 @@ package dev.ordo.server;
 
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Resources;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.SiteState;
+import dev.ordo.storage.Snapshot;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -144,6 +148,32 @@ public final class TestSites implements AutoCloseable {
     public Connection connect(int siteId) throws SQLException {
         int port = getConfiguration(siteId).getLocalSite().clientPort();
         return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:%d/ordo".formatted(port), "ordo", PASSWORD);
+    }
+
+    /** Runs {@code sql} at the site, and returns the first value of its result, or null. */
+    public String execute(int siteId, String sql) throws SQLException {
+        try (Connection connection = connect(siteId);
+                Statement statement = connection.createStatement()) {
+            return statement.execute(sql) && statement.getResultSet().next()
+                    ? statement.getResultSet().getString(1)
+                    : null;
+        }
+    }
+
+    /** Returns the value of the site's metric {@code series}, which includes its labels, or NaN if it has none. */
+    public double readMetric(int siteId, String series) throws IOException {
+        URI uri = URI.create("http://127.0.0.1:%d/metrics"
+                .formatted(getConfiguration(siteId).getLocalSite().adminPort()));
+        return Resources.readLines(uri.toURL(), StandardCharsets.UTF_8).stream()
+                .filter(line -> line.startsWith(series + " "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+                .findAny()
+                .orElse(Double.NaN);
+    }
+
+    /** Returns a snapshot of a running site, whose rows are the objects that it serves. */
+    public Snapshot acquireSnapshot(int siteId) {
+        return ((Site) getServer(siteId).site).store.acquireSnapshot();
     }
 
     private static void checkNoFailure(SiteServer server) {

@@ -184,10 +184,7 @@ public final class LocalCluster {
                 statement.execute();
             }
             SiteConfiguration upstream = SiteConfiguration.load(getConfigurationFile(upstreamId));
-            Map<String, String> settings = new HashMap<>(upstream.getExplicitSettings());
-            settings.remove(Setting.PEER_PROXY.key());
-            settings.remove(Setting.ARCHIVE_DIRECTORY.key());
-            settings.put(Setting.REPLICA_UPSTREAM.key(), String.valueOf(upstreamId));
+            Map<String, String> settings = Map.of(Setting.REPLICA_UPSTREAM.key(), String.valueOf(upstreamId));
             ClusterInitializer.initializeJoiningSite(
                     describeSite(replicaId), upstream, directory.resolve("authority"), settings);
             startSite(replicaId);

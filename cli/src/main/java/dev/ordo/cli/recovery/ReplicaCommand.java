@@ -57,7 +57,7 @@ public final class ReplicaCommand {
             MoreFiles.deleteRecursively(replica.outputDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
             throw exception;
         }
-        printLine("Start it with: ordo server --config " + configuration.getFile());
+        replica.printSummary(member, configuration, specification.commandLine().getOut());
     }
 
     @Command(description = "Removes a replica, whether it runs or not. It gets no further rows.")

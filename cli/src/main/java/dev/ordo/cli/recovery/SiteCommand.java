@@ -5,12 +5,16 @@ import dev.ordo.recovery.PasswordReset;
 import dev.ordo.recovery.startup.OfflineSite;
 import dev.ordo.server.config.CertificateRotation;
 import dev.ordo.server.config.ClusterInitializer;
+import dev.ordo.server.config.JoiningSettings;
+import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,7 +54,8 @@ public final class SiteCommand {
                 names = "--member-config",
                 required = true,
                 paramLabel = "FILE",
-                description = "The ordo.conf of an existing site.")
+                description =
+                        "The ordo.conf whose settings are copied: that of the replaced site, or of a similar one.")
         Path memberConfigurationFile;
 
         @Option(
@@ -62,6 +67,21 @@ public final class SiteCommand {
 
         @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the new ordo.conf.")
         Map<String, String> settings = new HashMap<>();
+
+        /** Prints the settings of {@code created}, those of {@code member} that it lacks, and how to start it. */
+        void printSummary(SiteConfiguration member, SiteConfiguration created, PrintWriter output) {
+            JoiningSettings derived = JoiningSettings.deriveFrom(member, created.getLocalSite(), settings);
+            derived.values().forEach((key, value) -> output.printf("Set: %s = %s%n", key, value));
+            derived.omittedValues()
+                    .forEach((key, value) -> output.printf(
+                            "Not copied, because it applies only to site %d: %s = %s%n",
+                            member.getSiteId(), key, value));
+            if (!created.getLocalSite().isReplica()
+                    && created.get(Setting.ARCHIVE_DIRECTORY).isEmpty()) {
+                output.println("The site does not archive, because archive.directory is not set.");
+            }
+            output.println("Start it with: ordo server --config " + created.getFile());
+        }
     }
 
     @Command(description = "Adds a site. Once started, it copies the rows and then begins to vote.")
@@ -137,13 +157,21 @@ public final class SiteCommand {
 
     @Command(
             name = "rotate-certificates",
-            description = "Writes a new authority and new keys for all sites, to install in three rolling restarts.")
+            description = {
+                "Writes a new authority and new keys for all sites, to install in three rolling restarts.",
+                "It asks the site of --member-config, or of --url, for the current sites. The password comes from ORDO_PASSWORD."
+            })
     void rotateCertificates(
+            @Mixin ConnectionOptions connection,
+            @Option(
+                            names = "--offline",
+                            description = "Asks no site, and takes the sites and replicas that --member-config lists.")
+                    boolean isOffline,
             @Option(
                             names = "--member-config",
                             required = true,
                             paramLabel = "FILE",
-                            description = "An ordo.conf that lists all current sites.")
+                            description = "The ordo.conf of a site, with a line for each replica.")
                     Path memberConfigurationFile,
             @Option(
                             names = "--authority",
@@ -158,8 +186,13 @@ public final class SiteCommand {
                             description = "A new directory for the files.")
                     Path outputDirectory)
             throws IOException {
-        CertificateRotation.writeSteps(
-                SiteConfiguration.load(memberConfigurationFile), authorityDirectory, outputDirectory);
+        SiteConfiguration member = SiteConfiguration.load(memberConfigurationFile);
+        List<SiteAddress> addresses = isOffline
+                ? member.getSitesAndReplicas()
+                : CurrentMembers.listAddresses(connection, member, authorityDirectory);
+        CertificateRotation.writeSteps(member.getClusterId(), addresses, authorityDirectory, outputDirectory);
+        addresses.forEach(
+                address -> printLine("Issued a key for site %d at %s".formatted(address.id(), address.host())));
         printLine("""
       Wrote %s. Give clients step-1/site-*/ca.crt, which trusts both authorities.
       For step 1, 2 and 3: at one site at a time, copy step-K/site-N/* into its tls directory and restart it.
@@ -177,7 +210,7 @@ public final class SiteCommand {
                 member,
                 site.authorityDirectory,
                 site.settings);
-        printLine("Start it with: ordo server --config " + configuration.getFile());
+        site.printSummary(member, configuration, specification.commandLine().getOut());
     }
 
     private void printLine(String line) {

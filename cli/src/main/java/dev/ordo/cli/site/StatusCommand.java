@@ -75,6 +75,8 @@ public final class StatusCommand implements Callable<Integer> {
             output.printf(
                     "%nLatest view change: %s%n", status.recentViews().getLast().description());
         }
+        status.collectWarnings()
+                .forEach((warning, siteIds) -> output.printf("Warning from %s: %s.%n", siteIds, warning));
     }
 
     private static void printRow(PrintWriter output, Object... cells) {

@@ -6,10 +6,10 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.coordinator.admission.CpuPacer;
 import dev.ordo.log.StateFile;
-import dev.ordo.recovery.Recovery;
 import dev.ordo.recovery.files.CheckpointFile;
 import dev.ordo.recovery.files.Lineage;
 import dev.ordo.recovery.files.StoreDirectories;
+import dev.ordo.recovery.files.StoredOrderState;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.PrivateFiles;
 import dev.ordo.statemachine.StateMachine;
@@ -136,7 +136,7 @@ public final class Backup {
     }
 
     public OrderState readOrderState() {
-        return Recovery.readStoredOrderState(directory.resolve(STORE_DIRECTORY));
+        return StoredOrderState.readState(directory.resolve(STORE_DIRECTORY));
     }
 
     public Summary getSummary() {
@@ -156,7 +156,7 @@ public final class Backup {
                 StateMachine.refoundState(store, membership, restoreTime);
                 store.advanceDurableLogSeqno(store.getPublishedSeqno());
             }
-            return Recovery.readStoredOrderState(storeDirectory);
+            return StoredOrderState.readState(storeDirectory);
         };
     }
 

@@ -3,7 +3,7 @@ package dev.ordo.recovery.bulkimport;
 import com.google.common.io.ByteSource;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.engine.Engine;
-import dev.ordo.recovery.Recovery;
+import dev.ordo.recovery.api.AdminFunction;
 import dev.ordo.recovery.backup.Backup;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.sql.ast.SessionStatement.Copy;
@@ -56,7 +56,7 @@ public final class BulkImport {
         }
     }
 
-    private final SqlEngine sqlEngine = Engine.createOfflineSqlEngine(Recovery.createRefusingAdminFunctions());
+    private final SqlEngine sqlEngine = Engine.createOfflineSqlEngine(AdminFunction.defineRefusingFunctions());
     private final long timestamp = DateTimes.fromInstant(Instant.now());
     private final Path storeDirectory;
     private final Consumer<String> progress;

@@ -3,7 +3,7 @@ package dev.ordo.recovery.files;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.engine.Engine;
 import dev.ordo.log.LogReader;
-import dev.ordo.recovery.Recovery;
+import dev.ordo.recovery.api.AdminFunction;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.StateMachine;
@@ -49,7 +49,7 @@ public final class LogReplay {
                     new DecodedEntry(entry).getMessages().stream().anyMatch(Message.Commit.class::isInstance);
             lastSeqno = Math.max(lastSeqno, hasCommit ? entry.seqno() : entry.stableSeqno());
         });
-        StateMachine machine = Engine.createOfflineStateMachine(store, Recovery.createRefusingAdminFunctions());
+        StateMachine machine = Engine.createOfflineStateMachine(store, AdminFunction.defineRefusingFunctions());
         readEntries(firstSeqno, entry -> {
             if (entry.seqno() <= lastSeqno) {
                 machine.apply(new DecodedEntry(entry));

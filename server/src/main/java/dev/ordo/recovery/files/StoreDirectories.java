@@ -5,7 +5,6 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
-import dev.ordo.recovery.Recovery;
 import dev.ordo.recovery.backup.Backup;
 import dev.ordo.recovery.startup.QuarantinedLog;
 import dev.ordo.server.config.DataDirectory;
@@ -142,7 +141,7 @@ public record StoreDirectories(Path dataDirectory) {
 
     /** Discards the log if a state transfer has reset it to a checkpoint that the store does not reach. */
     public void discardLogOfLaterCheckpoint(Path logDirectory) throws IOException {
-        OrderState storedState = Recovery.readStoredOrderState(getStore());
+        OrderState storedState = StoredOrderState.readState(getStore());
         byte[] encodedBase;
         try (SegmentedLog log = SegmentedLog.open(logDirectory, 0)) {
             encodedBase = log.getBase();

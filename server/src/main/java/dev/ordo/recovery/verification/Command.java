@@ -2,9 +2,13 @@ package dev.ordo.recovery.verification;
 
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import java.time.Duration;
 
 /** A message that recovery sends through the total order. It changes no row. The first byte is its kind. */
 public sealed interface Command {
+    /** How long a command may take through the order, and how long a site may be silent in a verification. */
+    Duration TIMEOUT = Duration.ofSeconds(10);
+
     /** Has no effect. Its seqno follows every commit that was acknowledged before it was submitted. */
     record Barrier() implements Command {}
 
@@ -20,6 +24,12 @@ public sealed interface Command {
     /** The origin could not read its rows at {@code seqno}. */
     record ReportDamage(long seqno) implements Command {}
 
+    /** Makes every current site compute the checksum of about {@code maxBytes} of rows, from {@code firstKey} on, at this command's seqno. */
+    record CompareRange(byte[] firstKey, long maxBytes) implements Command {}
+
+    /** The {@link ReportChecksum} or {@link ReportDamage} for a {@link CompareRange}, whose seqno a full verification can share. */
+    record ReportRange(Command report) implements Command {}
+
     default byte[] encode() {
         ByteWriter writer = new ByteWriter(96);
         switch (this) {
@@ -34,6 +44,9 @@ public sealed interface Command {
                         .writeString(checksum.sha256())
                         .writeByte(lineageSiteId);
             case ReportDamage(long seqno) -> writer.writeByte(4).writeVarLong(seqno);
+            case CompareRange(byte[] firstKey, long maxBytes) ->
+                writer.writeByte(5).writeSizedBytes(firstKey).writeVarLong(maxBytes);
+            case ReportRange(Command report) -> writer.writeByte(6).writeSizedBytes(report.encode());
         }
         return writer.toByteArray();
     }
@@ -50,6 +63,8 @@ public sealed interface Command {
                         new StateChecksum(reader.readVarLong(), reader.readVarLong(), reader.readString()),
                         reader.hasRemaining() ? reader.readByte() : 0);
             case 4 -> new ReportDamage(reader.readVarLong());
+            case 5 -> new CompareRange(reader.readSizedBytes(), reader.readVarLong());
+            case 6 -> new ReportRange(decode(reader.readSizedBytes()));
             default -> new Barrier();
         };
     }

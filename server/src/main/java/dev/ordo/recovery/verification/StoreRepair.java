@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Acts on what the digests and the verifications say about this site's store. Only a verification replaces it. */
-public final class StoreRepair implements Verifier.Host, AutoCloseable {
+public final class StoreRepair implements VerifiedSite, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoreRepair.class);
 
     private final int siteId;
@@ -142,6 +142,11 @@ public final class StoreRepair implements Verifier.Host, AutoCloseable {
             quarantineStore(reason);
             host.requestRestart(reason);
         }
+    }
+
+    @Override
+    public void discardCaches(String reason) {
+        host.requestRestart(reason);
     }
 
     @Override

@@ -52,9 +52,20 @@ final class VerificationRound {
     /** Returns whether every site has a result or has been silent for {@code timeoutNanos}. */
     boolean isFinished(long nowNanos, long timeoutNanos) {
         return participantIds.stream()
-                .allMatch(siteId -> checksums.containsKey(siteId)
-                        || damagedSiteIds.contains(siteId)
+                .allMatch(siteId -> hasResult(siteId)
                         || nowNanos - lastProgressNanos.getOrDefault(siteId, startNanos) > timeoutNanos);
+    }
+
+    boolean hasResult(int siteId) {
+        return checksums.containsKey(siteId) || damagedSiteIds.contains(siteId);
+    }
+
+    boolean isComplete() {
+        return participantIds.stream().allMatch(this::hasResult);
+    }
+
+    boolean hasDifferentChecksums() {
+        return Set.copyOf(checksums.values()).size() > 1;
     }
 
     Verdict getVerdict(int siteId) {

@@ -15,7 +15,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -39,24 +38,9 @@ public final class Verifier implements AutoCloseable {
     private static final int MAX_ROUND_COUNT = 16;
     private static final int MAX_REPORT_ATTEMPT_COUNT = 5;
 
-    /** The verified site. */
-    interface Host {
-        /** Orders a command, and completes with its seqno once this site has applied it. */
-        CompletableFuture<Long> submitCommand(Command command);
-
-        /** Returns the origin of the store's {@link dev.ordo.recovery.files.Lineage}. */
-        int getLineageSiteId();
-
-        /** Is told that the store counts as independent from now on. */
-        void confirmStore();
-
-        /** Is told that the store is wrong or damaged, and that a majority agrees on another. */
-        void replaceStore(String reason);
-    }
-
     private final int siteId;
     private final Duration silenceTimeout;
-    private final Host host;
+    private final VerifiedSite host;
     private final Semaphore scanPermits = new Semaphore(MAX_SCAN_COUNT);
     private final ExecutorService scanners =
             Executors.newThreadPerTaskExecutor(ThreadPriority.createBackgroundFactory("ordo-verify"));
@@ -65,7 +49,7 @@ public final class Verifier implements AutoCloseable {
 
     private volatile boolean isClosed;
 
-    public Verifier(int siteId, Duration silenceTimeout, Host host) {
+    public Verifier(int siteId, Duration silenceTimeout, VerifiedSite host) {
         this.siteId = siteId;
         this.silenceTimeout = silenceTimeout;
         this.host = host;

@@ -1,5 +1,6 @@
 package dev.ordo.server.config;
 
+import com.google.common.collect.Lists;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.engine.Engine;
@@ -81,7 +82,7 @@ public final class ClusterInitializer {
         List<SiteAddress> addresses = sites.stream().map(Site::address).toList();
         List<String> contents = new ArrayList<>();
         for (Site site : sites) {
-            contents.add(formatConfiguration(clusterId, site, addresses, settings));
+            contents.add(formatConfiguration(clusterId, site, addresses, settings, true));
         }
         CertificateAuthority authority = CertificateAuthority.generate(clusterId);
         PrivateFiles.createDirectories(authorityDirectory);
@@ -106,7 +107,7 @@ public final class ClusterInitializer {
 
     /**
      * Writes the files of a site or replica that joins the cluster of {@code member}, or replaces a site's machine. Its data
-     * directory is empty, so it copies the rows from the other sites.
+     * directory is empty, so it copies the rows from the other sites. {@code settings} override the {@link JoiningSettings} of {@code member}.
      */
     public static SiteConfiguration initializeJoiningSite(
             Site site, SiteConfiguration member, Path authorityDirectory, Map<String, String> settings)
@@ -121,20 +122,28 @@ public final class ClusterInitializer {
         addresses.add(site.address());
         return writeSite(
                 site,
-                formatConfiguration(member.getClusterId(), site, addresses, settings),
+                formatConfiguration(
+                        member.getClusterId(),
+                        site,
+                        addresses,
+                        JoiningSettings.deriveFrom(member, site.address(), settings)
+                                .values(),
+                        false),
                 CertificateAuthority.load(authorityDirectory),
                 member.getSecurityFiles().readMonitorPassword());
     }
 
     private static String formatConfiguration(
-            UUID clusterId, Site site, List<SiteAddress> addresses, Map<String, String> settings) {
+            UUID clusterId, Site site, List<SiteAddress> addresses, Map<String, String> settings, boolean isFounding) {
         Path file = site.getConfigurationFile();
         String content = SiteConfiguration.format(clusterId, site.address().id(), addresses, settings);
         SiteConfiguration configuration = SiteConfiguration.parse(file, content);
-        for (Path path : List.of(
-                file,
-                configuration.getDataDirectory(),
-                configuration.getSecurityFiles().directory())) {
+        List<Path> newPaths =
+                Lists.newArrayList(file, configuration.getSecurityFiles().directory());
+        if (isFounding || containsDataDirectory(site, configuration)) {
+            newPaths.add(configuration.getDataDirectory());
+        }
+        for (Path path : newPaths) {
             if (Files.exists(path)) {
                 throw new ConfigurationException("%s already exists: choose an empty directory".formatted(path));
             }
@@ -151,7 +160,17 @@ public final class ClusterInitializer {
         PrivateFiles.createDirectories(files.directory());
         authority.issueCertificate(configuration.getClusterId(), site.address(), files);
         PrivateFiles.createFile(files.getMonitorPassword(), monitorPassword + "\n");
-        PrivateFiles.createDirectories(configuration.getDataDirectory());
+        if (containsDataDirectory(site, configuration)) {
+            PrivateFiles.createDirectories(configuration.getDataDirectory());
+        }
         return configuration;
+    }
+
+    /** A data directory elsewhere is a path on the site's own machine. */
+    private static boolean containsDataDirectory(Site site, SiteConfiguration configuration) {
+        return configuration
+                .getDataDirectory()
+                .normalize()
+                .startsWith(site.directory().toAbsolutePath().normalize());
     }
 }

@@ -24,7 +24,7 @@ import java.util.regex.Pattern;
 public record Setting<T>(String key, String defaultText, String description, Function<String, T> parser) {
     private static final List<Setting<?>> ALL = new ArrayList<>();
     private static final Pattern SIZE_PATTERN = Pattern.compile("(\\d{1,9})\\s*([KMGT])i?B?");
-    private static final Pattern DURATION_PATTERN = Pattern.compile("(\\d{1,6})\\s*(us|ms|s)");
+    private static final Pattern DURATION_PATTERN = Pattern.compile("(\\d{1,6})\\s*(us|ms|s|min|h)");
     private static final String AUTOMATIC = "auto";
 
     public static final Setting<String> DATA_DIRECTORY = define(
@@ -106,11 +106,26 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "backups",
             "Receives backups. A relative path starts at this file.",
             Setting::parsePath);
+    public static final Setting<Optional<Duration>> BACKUP_MAX_AGE = define(
+            "backup.max_age",
+            "26h",
+            "The age of the cluster's latest backup from which the status and the alerts report it, or none.",
+            allowNone(text -> parseDuration(text, Duration.ofSeconds(1))));
     public static final Setting<Optional<String>> ARCHIVE_DIRECTORY = define(
             "archive.directory",
             "none",
             "Receives every entry that this site applies, for point-in-time recovery. A relative path starts at this file.",
-            text -> text.equals("none") ? Optional.empty() : Optional.of(parsePath(text)));
+            allowNone(Setting::parsePath));
+    public static final Setting<Optional<Long>> VERIFICATION_RATE = define(
+            "verification.rate",
+            "4MB",
+            "The rows that the sites compare per second, at a low priority; none turns that off. The sequencer's value applies.",
+            allowNone(text -> parseSize(text, 16L << 10)));
+    public static final Setting<Duration> VERIFICATION_DELAY = define(
+            "verification.delay",
+            "30s",
+            "The delay before each pass of that comparison over all rows.",
+            text -> parseDuration(text, Duration.ofMillis(100)));
     public static final Setting<Duration> DRAIN_TIMEOUT = define(
             "shutdown.drain_timeout",
             "10s",
@@ -188,6 +203,10 @@ public record Setting<T>(String key, String defaultText, String description, Fun
         return text -> text.equals(AUTOMATIC) ? Optional.empty() : Optional.of(parser.apply(text));
     }
 
+    private static <T> Function<String, Optional<T>> allowNone(Function<String, T> parser) {
+        return text -> text.equals("none") ? Optional.empty() : Optional.of(parser.apply(text));
+    }
+
     private static String parsePath(String text) {
         if (text.startsWith("'") || text.startsWith("\"")) {
             throw new IllegalArgumentException(
@@ -222,6 +241,8 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             ChronoUnit unit = switch (matcher.group(2)) {
                 case "us" -> ChronoUnit.MICROS;
                 case "ms" -> ChronoUnit.MILLIS;
+                case "min" -> ChronoUnit.MINUTES;
+                case "h" -> ChronoUnit.HOURS;
                 default -> ChronoUnit.SECONDS;
             };
             Duration duration = Duration.of(Long.parseLong(matcher.group(1)), unit);

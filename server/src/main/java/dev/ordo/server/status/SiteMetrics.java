@@ -1,18 +1,15 @@
 package dev.ordo.server.status;
 
 import dev.ordo.broadcast.site.BroadcastStatus;
-import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
-import org.jspecify.annotations.Nullable;
 
 /** A site's Prometheus metrics. The components keep plain counters, which are exported from their latest sample. */
 public final class SiteMetrics {
@@ -35,8 +32,8 @@ public final class SiteMetrics {
             .classicExponentialUpperBounds(.00025, 2, 14)
             .withoutExemplars()
             .register(registry);
-    private volatile @Nullable SiteMeasurements sample;
-    private volatile @Nullable Long archivedSeqno;
+    private final SampledMetrics<SiteMeasurements> metrics = new SampledMetrics<>(registry);
+    private final ProtectionMetrics protectionMetrics = new ProtectionMetrics(registry);
 
     public SiteMetrics(Supplier<SiteStatus> status) {
         this.status = status;
@@ -53,15 +50,15 @@ public final class SiteMetrics {
     }
 
     public void setSample(SiteMeasurements measurements) {
-        sample = measurements;
+        metrics.setSample(measurements);
     }
 
     public void recordCommit(long durationNanos) {
         commitDuration.observe((double) durationNanos / NANOS_PER_SECOND);
     }
 
-    public void setArchivedSeqno(long seqno) {
-        archivedSeqno = seqno;
+    public void setProtectionStatus(ProtectionStatus protection) {
+        protectionMetrics.setSample(protection);
     }
 
     public void recordLogSync(long durationNanos) {
@@ -85,175 +82,176 @@ public final class SiteMetrics {
         addMemberGauge("ordo_site_lag_entries", "Entries behind the most advanced site", site -> (double) site.lag());
         addMemberGauge(
                 "ordo_site_round_trip_seconds", "The round trip to a site", site -> site.roundTripMillis() / 1e3);
-        addGauge("ordo_ready", "1 if this site is active", _ -> status.get().state() == SiteState.ACTIVE ? 1 : 0);
-        addGauge(
+        metrics.addGauge(
+                "ordo_ready", "1 if this site is active", _ -> status.get().state() == SiteState.ACTIVE ? 1 : 0);
+        metrics.addGauge(
                 "ordo_is_sequencer", "1 at the sequencer", fromBroadcast(broadcast -> broadcast.isSequencer() ? 1 : 0));
-        addGauge("ordo_view", "The view number", fromBroadcast(broadcast -> broadcast.view()));
-        addGauge(
+        metrics.addGauge("ordo_view", "The view number", fromBroadcast(broadcast -> broadcast.view()));
+        metrics.addGauge(
                 "ordo_durable_seqno",
                 "The last entry that is durable in this site's log",
                 fromBroadcast(broadcast -> broadcast.durableSeqno()));
-        addGauge(
+        metrics.addGauge(
                 "ordo_stable_seqno",
                 "The last entry known to be stable",
                 fromBroadcast(broadcast -> broadcast.stableSeqno()));
-        addGauge(
+        metrics.addGauge(
                 "ordo_applied_seqno",
                 "The last applied entry",
                 site -> site.engine().appliedSeqno());
-        addCounter(
+        metrics.addCounter(
                 "ordo_view_changes",
                 "View changes",
                 fromBroadcast(broadcast -> broadcast.counters().viewChangeCount()));
-        addCounter(
+        metrics.addCounter(
                 "ordo_repaired_entries",
                 "Entries received from another site's log",
                 fromBroadcast(broadcast -> broadcast.counters().repairedEntryCount()));
-        addCounter(
+        metrics.addCounter(
                 "ordo_requested_payloads",
                 "Payloads requested because their seqno arrived first",
                 fromBroadcast(broadcast -> broadcast.counters().requestedPayloadCount()));
-        addCounter(
+        metrics.addCounter(
                 "ordo_resubmitted_payloads",
                 "Payloads that this site submitted again, after a view change or a timeout",
                 fromBroadcast(broadcast -> broadcast.counters().resubmittedPayloadCount()));
-        addCounter(
+        metrics.addCounter(
                 "ordo_forwarded_frames",
                 "Frames that this site relayed between two sites without a working link",
                 fromBroadcast(broadcast -> broadcast.counters().forwardedFrameCount()));
-        addCounter(
+        metrics.addCounter(
                 "ordo_timestamp_ordered_entries",
                 "Entries that this site ordered by their timestamps, without the sequencer",
                 fromBroadcast(broadcast -> broadcast.counters().mergedEntryCount()));
     }
 
     private void registerTransactionMetrics() {
-        addCounter(
+        metrics.addCounter(
                 "ordo_transactions_certified",
                 "Certified, of all sites",
                 site -> site.engine().certifiedCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_transactions_replayed",
                 "Committed by replay, of all sites",
                 site -> site.engine().replayedCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_transactions_aborted",
                 "Aborted at delivery, of all sites",
                 site -> site.engine().abortedCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_early_aborts",
                 "40001 before broadcast",
                 site -> site.engine().earlyAbortCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_overload_refusals",
                 "Updates refused with 53000",
                 site -> site.engine().overloadRefusalCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_cut_off_refusals",
                 "Refusals with 25006 or 57P03",
                 site -> site.engine().cutOffRefusalCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_unknown_outcomes",
                 "Commits answered with 40003",
                 site -> site.engine().unknownOutcomeCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_attachment_waits",
                 "Commits that waited for another site where their client is attached",
                 site -> site.engine().attachmentWaitCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_attachment_wait_seconds",
                 "The duration of those waits",
                 site -> (double) site.engine().attachmentWaitNanos() / NANOS_PER_SECOND);
-        addGauge(
+        metrics.addGauge(
                 "ordo_transactions_in_flight",
                 "Submitted, without an outcome",
                 site -> site.engine().inFlightCount());
-        addGauge(
+        metrics.addGauge(
                 "ordo_client_sessions",
                 "Open client sessions",
                 site -> site.clients().openSessionCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_statements", "Executed statements", site -> site.clients().statementCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_worker_statements",
                 "Statements run on a worker",
                 site -> site.clients().workerStatementCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_client_errors", "Error responses", site -> site.clients().errorCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_client_refusals",
                 "Refused client connections",
                 site -> site.clients().refusedConnectionCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_authentication_failures",
                 "Wrong users or passwords",
                 site -> site.clients().authenticationFailureCount());
     }
 
     private void registerResourceMetrics() {
-        addGauge("ordo_archived_seqno", "The last entry that is durable in archive.directory", _ -> archivedSeqno);
-        addGauge("ordo_log_bytes", "The retained log", SiteMeasurements::logBytes);
-        addGauge(
+
+        metrics.addGauge("ordo_log_bytes", "The retained log", SiteMeasurements::logBytes);
+        metrics.addGauge(
                 "ordo_store_disk_bytes",
                 "The live table files",
                 site -> site.store().diskBytes());
-        addGauge(
+        metrics.addGauge(
                 "ordo_store_overlay_bytes",
                 "Rows not yet in RocksDB",
                 site -> site.store().overlayBytes());
-        addGauge(
+        metrics.addGauge(
                 "ordo_store_native_bytes",
                 "The range cache and RocksDB's memory",
                 site -> site.store().nativeMemoryBytes());
-        addGauge(
+        metrics.addGauge(
                 "ordo_store_pending_compaction_bytes",
                 "Compaction debt",
                 site -> site.store().pendingCompactionBytes());
-        addGauge(
+        metrics.addGauge(
                 "ordo_store_write_pressure",
                 "Updates are refused at 1",
                 site -> site.store().writePressure());
-        addCounter(
+        metrics.addCounter(
                 "ordo_store_point_reads",
                 "Point reads that neither the overlay nor the row cache answered",
                 site -> site.store().rocksGetCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_store_would_block_reads",
                 "Non-blocking reads that missed the block cache",
                 site -> site.store().wouldBlockCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_peer_sent_bytes",
                 "Protocol messages, before TLS",
                 site -> site.transport().getSentBytes());
-        addCounter(
+        metrics.addCounter(
                 "ordo_peer_received_bytes",
                 "Protocol messages, after TLS",
                 site -> site.transport().getReceivedBytes());
-        addCounter(
+        metrics.addCounter(
                 "ordo_peer_flushes",
                 "Writes to TCP connections",
                 site -> site.transport().getFlushCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_peer_sent_datagrams",
                 "Sent datagrams",
                 site -> site.transport().getSentDatagramCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_peer_missing_datagrams",
                 "Lost or overtaken datagrams from peers",
                 site -> site.transport().getMissingDatagramCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_peer_restored_datagrams",
                 "Missing datagrams restored from parity",
                 site -> site.transport().getRestoredDatagramCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_peer_dropped_messages",
                 "Messages for a connection that was down or full",
                 site -> site.transport().getDroppedMessageCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_peer_connections",
                 "Established peer connections",
                 site -> site.transport().getConnectionCount());
-        addCounter(
+        metrics.addCounter(
                 "ordo_peer_refusals",
                 "Incoming peer connections that failed the preamble or TLS",
                 site -> site.transport().getRefusedConnectionCount());
@@ -269,37 +267,7 @@ public final class SiteMetrics {
                 .register(registry);
     }
 
-    private void addGauge(String name, String help, Extractor value) {
-        GaugeWithCallback.builder()
-                .name(name)
-                .help(help)
-                .callback(callback -> exportValue(value, callback::call))
-                .register(registry);
-    }
-
-    private void addCounter(String name, String help, Extractor value) {
-        CounterWithCallback.builder()
-                .name(name)
-                .help(help)
-                .callback(callback -> exportValue(value, callback::call))
-                .register(registry);
-    }
-
-    private void exportValue(Extractor value, DoubleConsumer target) {
-        SiteMeasurements measurements = sample;
-        Number number = measurements == null ? null : value.extractValue(measurements);
-        if (number != null) {
-            target.accept(number.doubleValue());
-        }
-    }
-
-    private static Extractor fromBroadcast(Function<BroadcastStatus, Number> value) {
+    private static SampledMetrics.Extractor<SiteMeasurements> fromBroadcast(Function<BroadcastStatus, Number> value) {
         return site -> site.broadcast() == null ? null : value.apply(site.broadcast());
-    }
-
-    private interface Extractor {
-        /** Returns null if the metric does not apply. */
-        @Nullable
-        Number extractValue(SiteMeasurements measurements);
     }
 }

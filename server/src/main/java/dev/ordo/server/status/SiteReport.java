@@ -1,5 +1,7 @@
 package dev.ordo.server.status;
 
+import dev.ordo.recovery.backup.LastBackupFile;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param clientAbortsPerSecond their answers with 40001
  * @param commitP99Millis from the start of the request that commits an update to its outcome
  * @param release null for 0.1.0, which does not report it
+ * @param warnings as in {@link SiteStatus}; null for 0.3.0 and earlier
+ * @param lastBackup the latest backup that the site knows of; null for those releases too
  */
 public record SiteReport(
         SiteState state,
@@ -22,4 +26,6 @@ public record SiteReport(
         double clientAbortsPerSecond,
         double commitP50Millis,
         double commitP99Millis,
-        @Nullable String release) {}
+        @Nullable String release,
+        @Nullable List<String> warnings,
+        LastBackupFile.@Nullable LastBackup lastBackup) {}

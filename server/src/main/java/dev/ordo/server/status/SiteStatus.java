@@ -2,6 +2,11 @@ package dev.ordo.server.status;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequencerId 0 if no working sequencer is known
  * @param inFlightCount this site's submitted transactions without an outcome
  * @param recentViews oldest first
+ * @param warnings the problems in this site's {@link ProtectionStatus}
  */
 public record SiteStatus(
         int id,
@@ -22,7 +28,13 @@ public record SiteStatus(
         long durableSeqno,
         long inFlightCount,
         List<Member> sites,
-        List<ViewChange> recentViews) {
+        List<ViewChange> recentViews,
+        List<String> warnings) {
+    public SiteStatus {
+        // Release 0.3.0 sends none.
+        warnings = Objects.requireNonNullElse(warnings, List.of());
+    }
+
     /**
      * A site of the configuration.
      *
@@ -49,6 +61,22 @@ public record SiteStatus(
 
     /** Returns the status of a site that has not opened its files yet. */
     public static SiteStatus createStarting(int id, String name) {
-        return new SiteStatus(id, name, SiteState.STARTING, false, 0, 0, 0, 0, 0, List.of(), List.of());
+        return new SiteStatus(id, name, SiteState.STARTING, false, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
+    }
+
+    /** Returns each warning of this site and of the others, with the ids of the sites that report it. */
+    public Map<String, Set<Integer>> collectWarnings() {
+        Map<String, Set<Integer>> siteIdsByWarning = new TreeMap<>();
+        warnings.forEach(warning -> siteIdsByWarning.put(warning, new TreeSet<>(Set.of(id))));
+        for (Member site : sites) {
+            if (site.id() != id && site.report() != null && site.report().warnings() != null) {
+                site.report()
+                        .warnings()
+                        .forEach(warning -> siteIdsByWarning
+                                .computeIfAbsent(warning, _ -> new TreeSet<>())
+                                .add(site.id()));
+            }
+        }
+        return siteIdsByWarning;
     }
 }

@@ -124,6 +124,18 @@ function renderStatus(status) {
   ]));
   renderTable("views", status.recent_views.slice(-MAX_LIST_ROWS).reverse().map((change) =>
     [createNumberCell(change.view), createNumberCell(change.seqno), createCell(change.description)]));
+  renderWarnings(status);
+}
+
+function renderWarnings(status) {
+  const siteNamesByWarning = new Map();
+  for (const site of status.sites) {
+    for (const warning of (site.id === status.id ? status.warnings : site.report?.warnings) ?? []) {
+      siteNamesByWarning.set(warning, [...siteNamesByWarning.get(warning) ?? [], site.name]);
+    }
+  }
+  document.getElementById("warning-section").hidden = siteNamesByWarning.size === 0;
+  renderTable("warnings", [...siteNamesByWarning].map(([warning, names]) => [createCell(warning), createCell(names.join(", "))]));
 }
 
 function renderHotRows(rows) {

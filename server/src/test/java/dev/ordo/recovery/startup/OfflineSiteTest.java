@@ -9,10 +9,10 @@ import dev.ordo.log.LogReader;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
 import dev.ordo.recovery.PasswordReset;
-import dev.ordo.recovery.Recovery;
 import dev.ordo.recovery.backup.Backup;
 import dev.ordo.recovery.files.CheckpointFile;
 import dev.ordo.recovery.files.StoreDirectories;
+import dev.ordo.recovery.files.StoredOrderState;
 import dev.ordo.server.TestSites;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.DataDirectory;
@@ -275,7 +275,7 @@ class OfflineSiteTest {
             unreadableStore.beginQuarantine("test");
             StateFile.write(data.getVoteFile(), vote.encode());
             try (SegmentedLog log = SegmentedLog.open(data.getLogDirectory(), 1 << 20)) {
-                log.reset(2, Recovery.readStoredOrderState(store).encode());
+                log.reset(2, StoredOrderState.readState(store).encode());
             }
             return unreadableStore;
         }

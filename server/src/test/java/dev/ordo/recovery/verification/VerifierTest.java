@@ -25,7 +25,7 @@ class VerifierTest {
 
     private final Map<Integer, Integer> lineageSiteIds = new ConcurrentHashMap<>();
 
-    private final class TestHost implements Verifier.Host {
+    private final class TestHost implements VerifiedSite {
         private final int siteId;
 
         TestHost(int siteId) {
@@ -45,6 +45,11 @@ class VerifierTest {
         @Override
         public void confirmStore() {
             lineageSiteIds.remove(siteId);
+        }
+
+        @Override
+        public void discardCaches(String reason) {
+            throw new AssertionError(reason);
         }
 
         @Override

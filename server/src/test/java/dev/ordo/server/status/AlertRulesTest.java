@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Resources;
 import dev.ordo.server.TestSites;
-import java.io.IOException;
 import java.net.URI;
 import java.net.URL;
 import java.nio.charset.StandardCharsets;
@@ -20,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AlertRulesTest {
     @Test
-    void usesOnlyMetricsThatASiteExports(@TempDir Path directory) throws IOException {
+    void usesOnlyMetricsThatASiteExports(@TempDir Path directory) throws Exception {
         List<String> metricNames = Files.readAllLines(Path.of("..", "packaging", "alerts.yml")).stream()
                 .filter(line -> line.contains("expr:"))
                 .flatMap(line -> Pattern.compile("ordo_\\w+").matcher(line).results())
@@ -29,6 +28,7 @@ class AlertRulesTest {
         assertThat(metricNames).isNotEmpty();
         try (TestSites sites = new TestSites(directory, 1, Map.of())) {
             sites.startAll();
+            sites.execute(1, "SELECT pg_create_logical_replication_slot('warehouse', 'pgoutput')");
             URL url = URI.create("http://127.0.0.1:"
                             + sites.getConfiguration(1).getLocalSite().adminPort() + "/metrics")
                     .toURL();

@@ -24,9 +24,21 @@ class StatusPageTest {
     void showsSitesAndKeepsRowKeysAsText(@TempDir Path directory) throws Exception {
         assumeTrue(Files.isExecutable(CHROMIUM), CHROMIUM + " is not installed");
         SiteConfiguration configuration = new TestSites(directory, 1, Map.of()).getConfiguration(1);
-        SiteReport localReport = new SiteReport(SiteState.ACTIVE, null, 3, 500, 20_000, 4_000, 2, 100, 131, "0.2.0");
-        SiteReport failedReport =
-                new SiteReport(SiteState.DISK_FAILED, "No space left on device", 0, 0, 300, 0, 0, 0, 0, null);
+        SiteReport localReport =
+                new SiteReport(SiteState.ACTIVE, null, 3, 500, 20_000, 4_000, 2, 100, 131, "0.2.0", null, null);
+        SiteReport failedReport = new SiteReport(
+                SiteState.DISK_FAILED,
+                "No space left on device",
+                0,
+                0,
+                300,
+                0,
+                0,
+                0,
+                0,
+                null,
+                List.of("The archive is failing"),
+                null);
         SiteStatus status = new SiteStatus(
                 1,
                 "north",
@@ -43,7 +55,8 @@ class StatusPageTest {
                         new SiteStatus.Member(
                                 2, "south", "b:1", SiteState.DISK_FAILED, false, true, 50, 40, 44, 0, failedReport),
                         new SiteStatus.Member(3, "west", "c:1", SiteState.UNREACHABLE, false, true, 0, 90, 0, 0, null)),
-                List.of(new SiteStatus.ViewChange(60, 7, "The sequencer is north")));
+                List.of(new SiteStatus.ViewChange(60, 7, "The sequencer is north")),
+                List.of("Replication slot sales is lost"));
         Path document = directory.resolve("document.html");
         try (AdminServer server = new AdminServer(
                 configuration.getAdminListenAddress(),
@@ -79,6 +92,7 @@ class StatusPageTest {
                 .contains("1 of 3 sites are active, in view 7", "<output>20,300</output>", "<output>131</output>")
                 .contains(">disk failed<", "No space left on device", ">unreachable<", "The sequencer is north")
                 .contains("south is disk failed. west is unreachable.")
+                .contains("The archive is failing", "Replication slot sales is lost")
                 .contains("&lt;img src=x&gt;")
                 .doesNotContain("<img");
     }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Page implements PageDirectory.Entry {
     public static final int SIZE_BYTES = 8192;
     /** The largest sum of a key's and a value's length. */
-    static final int MAX_ROW_BYTES = 2047;
+    public static final int MAX_ROW_BYTES = 2047;
 
     /** The result of {@link #beginRead()} while the page is being changed, and after it was retired. */
     public static final long LOCKED = -1;
@@ -55,9 +55,9 @@ public final class Page implements PageDirectory.Entry {
 
     public final byte[] from;
     public final byte @Nullable [] to;
-    final int frame;
+    public final int frame;
     /** Set by readers and cleared by the eviction. Races only change what is evicted. */
-    boolean isReferenced;
+    public boolean isReferenced;
 
     private final MemorySegment memory;
     private final int prefixLength;

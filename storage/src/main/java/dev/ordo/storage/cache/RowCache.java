@@ -82,6 +82,14 @@ public final class RowCache {
         }
     }
 
+    public int getSlotCount() {
+        return slots.length();
+    }
+
+    public @Nullable Entry getEntry(int slot) {
+        return slots.getAcquire(slot);
+    }
+
     public long getSizeBytes() {
         return sizeBytes.get();
     }

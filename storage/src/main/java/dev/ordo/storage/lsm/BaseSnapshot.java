@@ -79,12 +79,13 @@ public final class BaseSnapshot {
         get(key, Keys.computeHash(key), Long.MAX_VALUE, BlockingMode.BLOCKING, true);
     }
 
-    RangeCache getRangeCache() {
+    public RangeCache getRangeCache() {
         return context.rangeCache();
     }
 
     /** Opens a cursor that bypasses the range cache. */
-    TreeCursor scanTree(byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode, boolean fillsCache) {
+    public TreeCursor scanTree(
+            byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode, boolean fillsCache) {
         return new TreeCursor(
                 context,
                 List.of(),

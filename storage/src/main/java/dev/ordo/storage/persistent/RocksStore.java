@@ -225,6 +225,10 @@ public final class RocksStore implements Store {
         }
     }
 
+    public CacheVerifier createCacheVerifier() {
+        return new CacheVerifier(this::acquireLayeredSnapshot, context.rangeCache(), context.rowCache());
+    }
+
     public StoreStatistics getStatistics() {
         // The snapshot keeps RocksDB open while its properties are read.
         try (Snapshot _ = acquireSnapshot()) {

@@ -1,0 +1,22 @@
+package dev.ordo.recovery.files;
+
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.engine.Engine;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.persistent.StoreFiles;
+import java.nio.file.Path;
+import java.util.Objects;
+
+/** Reads the broadcast's state from a store that has rows. */
+public final class StoredOrderState {
+    private StoredOrderState() {}
+
+    public static OrderState readState(StoreReader reader) {
+        return Objects.requireNonNull(Engine.readOrderState(reader), "the store has no state");
+    }
+
+    /** Reads the closed store in {@code storeDirectory}. */
+    public static OrderState readState(Path storeDirectory) {
+        return StoreFiles.readStore(storeDirectory, StoredOrderState::readState);
+    }
+}
