@@ -2,7 +2,7 @@ package dev.ordo.coordinator;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.message.Outcome;
 
 /** Hands out the keys of rows in tables without a primary key, from a block that a lease message has reserved. */
 public final class RowIds {

@@ -2,6 +2,8 @@ package dev.ordo.statemachine;
 
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.keyspace.SystemKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -11,6 +11,15 @@ import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.ValueContext;
+import dev.ordo.statemachine.certification.BufferedTransaction;
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.cluster.ClusterRecord;
+import dev.ordo.statemachine.cluster.HeapSizeTable;
+import dev.ordo.statemachine.keyspace.Hashes;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
@@ -25,7 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Appends the published changes of each commit to the {@link StreamLog}, while a slot retains them. Apply thread only. */
-final class ChangeCapture {
+public final class ChangeCapture {
     private static final int PART_BYTES = 32 << 10;
 
     /** Each range deletion slows reads slightly, so the log is deleted in steps of up to this size. */
@@ -66,8 +75,7 @@ final class ChangeCapture {
     }
 
     /** Thread-safe. */
-    @Nullable
-    CapturedTables getTables() {
+    public @Nullable CapturedTables getTables() {
         return tables;
     }
 

@@ -1,5 +1,10 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.keyspace.Hashes;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Step;
+import dev.ordo.statemachine.request.RequestTable;
 import dev.ordo.storage.Store;
 import java.util.Arrays;
 import java.util.List;

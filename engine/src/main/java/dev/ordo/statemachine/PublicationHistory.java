@@ -5,6 +5,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.StoreReader;

@@ -1,6 +1,7 @@
 package dev.ordo.statemachine;
 
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.statemachine.certification.Write;
 import dev.ordo.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,7 +11,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The stream's records of a large transaction, prepared as its chunks arrive. They hold until another writes one of its rows. */
-final class StagedCapture {
+public final class StagedCapture {
     private static final int HEAP_BYTES_PER_KEY = 48;
 
     private final StoreReader state;
@@ -22,12 +23,12 @@ final class StagedCapture {
 
     private long heapBytes;
 
-    StagedCapture(StoreReader state, CapturedTables tables) {
+    public StagedCapture(StoreReader state, CapturedTables tables) {
         this.state = state;
         this.tables = tables;
     }
 
-    void addWrite(Write write) {
+    public void addWrite(Write write) {
         CapturedTables.Entry entry = tables.findEntry(write);
         if (entry == null) {
             return;
@@ -54,11 +55,11 @@ final class StagedCapture {
         return tables.equals(currentTables);
     }
 
-    boolean sharesRow(List<Write> writes) {
+    public boolean sharesRow(List<Write> writes) {
         return writes.stream().anyMatch(write -> lastWritesByKey.containsKey(write.key()));
     }
 
-    long getHeapBytes() {
+    public long getHeapBytes() {
         return heapBytes;
     }
 }

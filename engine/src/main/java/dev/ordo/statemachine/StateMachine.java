@@ -8,6 +8,24 @@ import dev.ordo.broadcast.entry.Rejoin;
 import dev.ordo.broadcast.entry.View;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.statemachine.certification.BufferedTransaction;
+import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.chunk.ChunkTable;
+import dev.ordo.statemachine.chunk.HeapShortageDetector;
+import dev.ordo.statemachine.cluster.AttachmentTable;
+import dev.ordo.statemachine.cluster.ClusterRecord;
+import dev.ordo.statemachine.cluster.HeapSizeTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
+import dev.ordo.statemachine.evaluation.Replayer;
+import dev.ordo.statemachine.evaluation.StatementDictionary;
+import dev.ordo.statemachine.keyspace.Hashes;
+import dev.ordo.statemachine.keyspace.SystemKeys;
+import dev.ordo.statemachine.lock.LockTable;
+import dev.ordo.statemachine.message.DecodedEntry;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.message.ReplicaHeader;
+import dev.ordo.statemachine.request.RequestTable;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
@@ -36,7 +54,7 @@ public final class StateMachine {
     private final ClusterRecord record;
     private final StatementDictionary dictionary;
     private final Replayer replayer;
-    private final AdvisoryLockTable locks;
+    private final LockTable locks;
     private final ChunkTable chunks;
     private final TableWatches watches;
     private final ChangeCapture changes;
@@ -59,7 +77,7 @@ public final class StateMachine {
         this.record = ClusterRecord.read(writer, BlockingMode.BLOCKING);
         this.dictionary = new StatementDictionary(writer);
         this.replayer = new Replayer(sqlEngine, dictionary, record::getClusterVersion);
-        this.locks = new AdvisoryLockTable(writer);
+        this.locks = new LockTable(writer);
         this.chunks = new ChunkTable(writer);
         this.watches = new TableWatches(writer);
         this.changes = new ChangeCapture(writer, record, catalogStore);
@@ -119,7 +137,7 @@ public final class StateMachine {
         return dictionary;
     }
 
-    public AdvisoryLockTable getLocks() {
+    public LockTable getLocks() {
         return locks;
     }
 

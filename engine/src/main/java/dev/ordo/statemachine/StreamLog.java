@@ -6,6 +6,8 @@ import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.statemachine.keyspace.SystemKeys;
+import dev.ordo.statemachine.message.MessageCodec;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.StoreReader;

@@ -4,6 +4,24 @@ import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.certification.Certifier;
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.chunk.ChunkTable;
+import dev.ordo.statemachine.chunk.StagedChunks;
+import dev.ordo.statemachine.cluster.ClusterRecord;
+import dev.ordo.statemachine.evaluation.EntryBudget;
+import dev.ordo.statemachine.evaluation.IndexCatchUp;
+import dev.ordo.statemachine.evaluation.ReplayContext;
+import dev.ordo.statemachine.evaluation.Replayer;
+import dev.ordo.statemachine.keyspace.Hashes;
+import dev.ordo.statemachine.lock.LockTable;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.message.PredicateRead;
+import dev.ordo.statemachine.message.Step;
+import dev.ordo.statemachine.request.RequestTable;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreWriter;
 import java.util.List;
@@ -17,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class TransactionProcessor {
     private final StoreWriter writer;
     private final ClusterRecord record;
-    private final AdvisoryLockTable locks;
+    private final LockTable locks;
     private final ChunkTable chunks;
     private final TableWatches watches;
     private final ChangeCapture changes;
@@ -33,7 +51,7 @@ final class TransactionProcessor {
     TransactionProcessor(
             StoreWriter writer,
             ClusterRecord record,
-            AdvisoryLockTable locks,
+            LockTable locks,
             ChunkTable chunks,
             TableWatches watches,
             ChangeCapture changes,

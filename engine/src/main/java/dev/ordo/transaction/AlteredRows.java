@@ -5,7 +5,7 @@ import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.executor.table.TableLayout;
-import dev.ordo.statemachine.Write;
+import dev.ordo.statemachine.certification.Write;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.transaction.record.RecordingTransaction;

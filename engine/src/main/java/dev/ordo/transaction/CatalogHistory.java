@@ -1,9 +1,9 @@
 package dev.ordo.transaction;
 
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.statemachine.BufferedTransaction;
-import dev.ordo.statemachine.TableWatches;
-import dev.ordo.statemachine.Write;
+import dev.ordo.statemachine.certification.BufferedTransaction;
+import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.certification.Write;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.snapshot.LocalDatabase;

@@ -1,7 +1,7 @@
 package dev.ordo.transaction;
 
-import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.StoreReader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

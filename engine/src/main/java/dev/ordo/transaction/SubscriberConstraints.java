@@ -19,7 +19,7 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
-import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.math.BigDecimal;

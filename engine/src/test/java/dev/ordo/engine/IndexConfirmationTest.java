@@ -3,8 +3,8 @@ package dev.ordo.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.broadcast.entry.Configuration;
-import dev.ordo.statemachine.ClusterRecord;
-import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.cluster.ClusterRecord;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import java.time.Duration;

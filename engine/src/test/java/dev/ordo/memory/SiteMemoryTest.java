@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.Step;
-import dev.ordo.statemachine.Write;
+import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Step;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.transaction.client.ClientContext;

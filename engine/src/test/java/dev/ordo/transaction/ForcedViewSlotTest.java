@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.broadcast.entry.Configuration;
-import dev.ordo.statemachine.ClusterRecord;
-import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StreamLog;
+import dev.ordo.statemachine.cluster.ClusterRecord;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;

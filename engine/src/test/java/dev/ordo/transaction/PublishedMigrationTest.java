@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StreamLog;
 import dev.ordo.statemachine.StreamRecord;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.testkit.TestClient;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.engine.Engine;
-import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.SlotTable.Action;
 import dev.ordo.statemachine.StreamLog;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.testkit.TestClient;

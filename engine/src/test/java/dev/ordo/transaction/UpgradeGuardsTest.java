@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.broadcast.entry.Rejoin;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.MessageCodec;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.MessageCodec;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.transaction.client.ReadConsistency;

@@ -1,14 +1,14 @@
 package dev.ordo.transaction;
 
-import static dev.ordo.statemachine.ClusterRecord.SUPPORTED_VERSION;
+import static dev.ordo.statemachine.cluster.ClusterRecord.SUPPORTED_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.engine.Engine;
 import dev.ordo.sql.codec.ByteWriter;
-import dev.ordo.statemachine.ClusterRecord;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.MessageCodec;
+import dev.ordo.statemachine.cluster.ClusterRecord;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.MessageCodec;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.testkit.TestClient;

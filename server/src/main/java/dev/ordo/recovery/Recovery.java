@@ -31,7 +31,7 @@ import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.persistent.RocksStore;

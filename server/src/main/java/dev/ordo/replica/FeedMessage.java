@@ -38,7 +38,7 @@ sealed interface FeedMessage {
      */
     record Entries(boolean isCurrent, List<Entry> entries) implements FeedMessage {}
 
-    /** A payload for the order, with its {@link dev.ordo.statemachine.ReplicaHeader}. */
+    /** A payload for the order, with its {@link dev.ordo.statemachine.message.ReplicaHeader}. */
     record Submit(byte[] payload) implements FeedMessage {}
 
     /** A message of {@link Cluster#sendToPeer} from or to a replica. */

@@ -1,8 +1,8 @@
 package dev.ordo.replica;
 
 import dev.ordo.coordinator.Cluster;
-import dev.ordo.statemachine.ReplicaHeader;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
+import dev.ordo.statemachine.message.ReplicaHeader;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import java.security.SecureRandom;

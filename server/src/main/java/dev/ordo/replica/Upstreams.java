@@ -4,7 +4,7 @@ import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.transport.BulkChannel;
 import dev.ordo.transport.BulkTransport;
 import dev.ordo.transport.Transport;

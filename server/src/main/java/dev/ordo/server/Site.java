@@ -45,7 +45,7 @@ import dev.ordo.server.status.SiteMetrics;
 import dev.ordo.server.status.SiteStatus;
 import dev.ordo.session.ClientSessionFactory;
 import dev.ordo.sql.type.ValueContext;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreOptions;
 import dev.ordo.storage.persistent.RocksStore;

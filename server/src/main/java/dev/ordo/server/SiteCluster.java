@@ -10,7 +10,7 @@ import dev.ordo.coordinator.Cluster;
 import dev.ordo.recovery.api.RecoveryHost;
 import dev.ordo.replica.ReportRouter;
 import dev.ordo.server.status.SiteMetrics;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;

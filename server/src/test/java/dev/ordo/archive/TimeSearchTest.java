@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.Payload;
-import dev.ordo.statemachine.DecodedEntry;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.MessageCodec;
+import dev.ordo.statemachine.message.DecodedEntry;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.MessageCodec;
 import java.time.Instant;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

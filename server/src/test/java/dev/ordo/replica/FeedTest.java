@@ -10,7 +10,7 @@ import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.engine.Engine;
 import dev.ordo.engine.EngineConfig;
-import dev.ordo.statemachine.ReplicaHeader;
+import dev.ordo.statemachine.message.ReplicaHeader;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.transport.BulkChannel;
 import java.io.IOException;

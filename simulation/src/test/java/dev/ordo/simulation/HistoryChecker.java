@@ -3,12 +3,12 @@ package dev.ordo.simulation;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 
 import dev.ordo.simulation.TableModel.Result;
-import dev.ordo.statemachine.DecodedEntry;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.Outcome;
-import dev.ordo.statemachine.ReplicaTable;
-import dev.ordo.statemachine.RequestTable;
 import dev.ordo.statemachine.StateMachine;
+import dev.ordo.statemachine.cluster.ReplicaTable;
+import dev.ordo.statemachine.message.DecodedEntry;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.request.RequestTable;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;

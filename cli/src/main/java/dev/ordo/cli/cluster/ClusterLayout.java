@@ -1,6 +1,6 @@
 package dev.ordo.cli.cluster;
 
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -10,7 +10,7 @@ import dev.ordo.checker.Recorder;
 import dev.ordo.checker.StreamConsumer;
 import dev.ordo.cli.cluster.LocalCluster;
 import dev.ordo.server.config.Setting;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.management.ManagementFactory;

@@ -6,7 +6,7 @@ import dev.ordo.checker.HistoryDirectory;
 import dev.ordo.checker.ListTable;
 import dev.ordo.checker.Recorder;
 import dev.ordo.cli.bench.TargetOptions;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.ordo.coordinator.admission;
 
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 
 /** Compares this site's part of the recent order with that of the other busy sites. Runs on the scheduler. */
 final class TrafficShare {

@@ -3,7 +3,7 @@ package dev.ordo.coordinator.commit;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.message.Outcome;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;

@@ -2,8 +2,8 @@ package dev.ordo.coordinator.commit;
 
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.sql.catalog.Sequence;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package dev.ordo.coordinator.commit;
 
-import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.message.Message;
 
 /** Decides when a message leaves its site. Messages of one class keep their order. */
 public enum TrafficClass {

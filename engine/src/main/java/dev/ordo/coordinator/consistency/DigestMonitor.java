@@ -1,8 +1,8 @@
 package dev.ordo.coordinator.consistency;
 
 import dev.ordo.coordinator.Cluster;
-import dev.ordo.statemachine.DecodedEntry;
-import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.message.DecodedEntry;
+import dev.ordo.statemachine.message.Message;
 import java.util.LinkedHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

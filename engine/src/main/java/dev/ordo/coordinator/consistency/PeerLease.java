@@ -1,7 +1,7 @@
 package dev.ordo.coordinator.consistency;
 
 import dev.ordo.coordinator.Timeouts;
-import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.message.Message;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 

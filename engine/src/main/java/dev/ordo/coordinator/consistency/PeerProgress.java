@@ -4,7 +4,7 @@ import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.storage.Store;
 import java.util.ArrayDeque;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
 package dev.ordo.coordinator.consistency;
 
 import dev.ordo.coordinator.commit.Submitter;
-import dev.ordo.statemachine.DecodedEntry;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
+import dev.ordo.statemachine.message.DecodedEntry;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import java.util.Map;

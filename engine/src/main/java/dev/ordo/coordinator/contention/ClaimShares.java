@@ -2,8 +2,8 @@ package dev.ordo.coordinator.contention;
 
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.coordinator.Scheduler;
-import dev.ordo.statemachine.Hashes;
-import dev.ordo.statemachine.TableWatches;
+import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.keyspace.Hashes;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;

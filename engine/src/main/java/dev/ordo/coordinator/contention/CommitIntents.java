@@ -1,10 +1,10 @@
 package dev.ordo.coordinator.contention;
 
-import dev.ordo.statemachine.Invocation;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.Read;
-import dev.ordo.statemachine.Step;
-import dev.ordo.statemachine.Write;
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.message.Invocation;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Step;
 import java.util.ArrayList;
 import java.util.List;
 

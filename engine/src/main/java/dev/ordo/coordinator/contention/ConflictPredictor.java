@@ -1,11 +1,11 @@
 package dev.ordo.coordinator.contention;
 
-import dev.ordo.statemachine.Invocation;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.Outcome;
-import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.StateMachine;
-import dev.ordo.statemachine.Step;
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.message.Invocation;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.message.Step;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;

@@ -4,7 +4,7 @@ import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.catalog.CatalogKeys;
-import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.message.Message;
 import java.util.Comparator;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;

@@ -8,7 +8,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.Types;
-import dev.ordo.statemachine.Hashes;
+import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.activity.SessionRegistry;

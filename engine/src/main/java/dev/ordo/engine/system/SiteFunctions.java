@@ -6,8 +6,8 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
-import dev.ordo.statemachine.AdvisoryLockTable;
-import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.lock.LockTable;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.transaction.SlotAdministration;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.lock.AdvisoryLocks;
@@ -223,7 +223,7 @@ public final class SiteFunctions {
     }
 
     private static AdvisoryLocks.Lock createSessionLock(Object[] key, boolean isShared) {
-        return new AdvisoryLocks.Lock(AdvisoryLockTable.computeLockId(key), isShared, AdvisoryLocks.Scope.SESSION);
+        return new AdvisoryLocks.Lock(LockTable.computeLockId(key), isShared, AdvisoryLocks.Scope.SESSION);
     }
 
     private static boolean acquireSessionLock(Object[] key, boolean isShared, boolean waits, OriginContext context) {

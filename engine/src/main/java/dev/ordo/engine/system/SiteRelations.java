@@ -11,7 +11,7 @@ import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.engine.KeyDescription;
 import dev.ordo.sql.type.Types;
-import dev.ordo.statemachine.ClusterRecord;
+import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.SlotAdministration;

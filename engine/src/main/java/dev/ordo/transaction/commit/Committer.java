@@ -1,10 +1,10 @@
 package dev.ordo.transaction.commit;
 
 import dev.ordo.coordinator.contention.ConflictPredictor;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.Read;
-import dev.ordo.statemachine.Step;
-import dev.ordo.statemachine.Write;
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Step;
 import dev.ordo.transaction.PublicationRenames;
 import dev.ordo.transaction.PublishedWrites;
 import dev.ordo.transaction.participant.CommitBuilder;

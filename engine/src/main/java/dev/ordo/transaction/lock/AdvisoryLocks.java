@@ -10,10 +10,10 @@ import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.AdvisoryLockTable;
-import dev.ordo.statemachine.CommitGuards;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.lock.LockTable;
+import dev.ordo.statemachine.message.CommitGuards;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.participant.CommitBuilder;
@@ -59,7 +59,7 @@ public final class AdvisoryLocks {
 
     private final LockManager manager;
     private final ClientContext client;
-    private final AdvisoryLockTable table;
+    private final LockTable table;
     private final long sessionId;
 
     /** In the order of their acquisition. */

@@ -4,9 +4,9 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.AdvisoryLockTable;
-import dev.ordo.statemachine.CapturedValues;
-import dev.ordo.statemachine.CommitGuards;
+import dev.ordo.statemachine.lock.LockTable;
+import dev.ordo.statemachine.message.CapturedValues;
+import dev.ordo.statemachine.message.CommitGuards;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.participant.CommitBuilder;
 import dev.ordo.transaction.participant.CommitResult;
@@ -61,7 +61,7 @@ public final class LockParticipant implements TransactionParticipant {
     public boolean acquireUnqueuedLock(
             @Nullable Object[] key, boolean isShared, boolean waits, StatementAttempt attempt) {
         AdvisoryLocks.Lock lock =
-                new AdvisoryLocks.Lock(AdvisoryLockTable.computeLockId(key), false, AdvisoryLocks.Scope.TRANSACTION);
+                new AdvisoryLocks.Lock(LockTable.computeLockId(key), false, AdvisoryLocks.Scope.TRANSACTION);
         // The lock table of that version has no shared mode, and no sessions.
         if (isShared || locks.hasSessionLock(lock.id())) {
             hasCertifiedLock = true;
@@ -74,7 +74,7 @@ public final class LockParticipant implements TransactionParticipant {
 
     public boolean acquireTransactionLock(
             @Nullable Object[] key, boolean isShared, boolean waits, StatementAttempt attempt) {
-        long lockId = AdvisoryLockTable.computeLockId(key);
+        long lockId = LockTable.computeLockId(key);
         long call = CapturedValues.describeLock(lockId, isShared, waits);
         // A table's lock is no side effect: a retry of the transaction releases it, and takes it again.
         if (!TransactionLocks.isRelationKey(key)) {

@@ -2,8 +2,8 @@ package dev.ordo.transaction.lock;
 
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
-import dev.ordo.statemachine.Read;
-import dev.ordo.statemachine.Step;
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.message.Step;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.WouldBlockException;

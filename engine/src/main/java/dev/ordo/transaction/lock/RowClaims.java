@@ -3,7 +3,7 @@ package dev.ordo.transaction.lock;
 import dev.ordo.coordinator.contention.RowIntents;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.ValueContext;
-import dev.ordo.statemachine.Read;
+import dev.ordo.statemachine.certification.Read;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.participant.RollbackCause;
 import dev.ordo.transaction.participant.Savepoint;

@@ -1,10 +1,10 @@
 package dev.ordo.transaction.participant;
 
-import dev.ordo.statemachine.CommitGuards;
-import dev.ordo.statemachine.IndexBuild;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.PredicateRead;
-import dev.ordo.statemachine.Step;
+import dev.ordo.statemachine.message.CommitGuards;
+import dev.ordo.statemachine.message.IndexBuild;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.PredicateRead;
+import dev.ordo.statemachine.message.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package dev.ordo.transaction.participant;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.message.Outcome;
 
 /** How a transaction has ended. */
 public sealed interface CommitResult {

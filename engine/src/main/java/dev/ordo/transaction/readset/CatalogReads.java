@@ -2,11 +2,11 @@ package dev.ordo.transaction.readset;
 
 import dev.ordo.sql.catalog.CatalogDependencies;
 import dev.ordo.sql.catalog.CatalogKeys;
-import dev.ordo.statemachine.FormerRoleNames;
-import dev.ordo.statemachine.Read;
-import dev.ordo.statemachine.Step;
-import dev.ordo.statemachine.TableWatches;
-import dev.ordo.statemachine.Write;
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.message.Step;
+import dev.ordo.statemachine.request.FormerRoleNames;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;

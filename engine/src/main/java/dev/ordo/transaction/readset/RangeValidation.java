@@ -1,12 +1,12 @@
 package dev.ordo.transaction.readset;
 
 import dev.ordo.coordinator.commit.Submitter;
-import dev.ordo.statemachine.ChangedKeys;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.Read;
-import dev.ordo.statemachine.Replayer;
-import dev.ordo.statemachine.Step;
-import dev.ordo.statemachine.TableWatches;
+import dev.ordo.statemachine.certification.ChangedKeys;
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.evaluation.Replayer;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Step;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;

@@ -2,9 +2,9 @@ package dev.ordo.transaction.readset;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.Read;
-import dev.ordo.statemachine.Step;
-import dev.ordo.statemachine.TableWatches;
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.message.Step;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
 import java.util.Arrays;

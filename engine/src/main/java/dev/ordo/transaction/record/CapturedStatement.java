@@ -6,9 +6,9 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
-import dev.ordo.statemachine.CapturedValues;
-import dev.ordo.statemachine.Invocation;
-import dev.ordo.statemachine.StatementDefinition;
+import dev.ordo.statemachine.message.CapturedValues;
+import dev.ordo.statemachine.message.Invocation;
+import dev.ordo.statemachine.message.StatementDefinition;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An executed statement with all of its inputs. It is encoded only if its transaction is broadcast.
  *
- * @param capturedValues as in {@link dev.ordo.statemachine.Invocation}
+ * @param capturedValues as in {@link dev.ordo.statemachine.message.Invocation}
  */
 public record CapturedStatement(
         PreparedSql statement,

@@ -6,9 +6,9 @@ import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
-import dev.ordo.statemachine.BufferedTransaction;
-import dev.ordo.statemachine.ModificationReport;
-import dev.ordo.statemachine.Replayer;
+import dev.ordo.statemachine.certification.BufferedTransaction;
+import dev.ordo.statemachine.evaluation.ModificationReport;
+import dev.ordo.statemachine.evaluation.Replayer;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.WouldBlockException;
@@ -231,7 +231,7 @@ public final class StatementAttempt {
         return value;
     }
 
-    /** Captures value for replay, under one of the tags of {@link dev.ordo.statemachine.CapturedValues}. */
+    /** Captures value for replay, under one of the tags of {@link dev.ordo.statemachine.message.CapturedValues}. */
     public void captureValue(long tag, long value) {
         if (capturedLength >= 2 * Replayer.MAX_ROW_COUNT) {
             disableReplay("it draws over " + Replayer.MAX_ROW_COUNT + " sequence, random or clock values");

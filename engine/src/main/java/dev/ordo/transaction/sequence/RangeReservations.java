@@ -7,7 +7,7 @@ import com.google.common.primitives.Ints;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.type.ValueContext;
-import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.HashMap;

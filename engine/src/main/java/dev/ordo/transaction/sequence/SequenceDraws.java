@@ -1,6 +1,6 @@
 package dev.ordo.transaction.sequence;
 
-import dev.ordo.statemachine.BufferedResult;
+import dev.ordo.statemachine.message.BufferedResult;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.participant.RollbackCause;
 import dev.ordo.transaction.participant.Savepoint;

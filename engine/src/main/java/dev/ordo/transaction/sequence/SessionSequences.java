@@ -1,7 +1,7 @@
 package dev.ordo.transaction.sequence;
 
 import dev.ordo.coordinator.commit.Futures;
-import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.transaction.snapshot.ClientVisibility;
 import dev.ordo.transaction.snapshot.VisibilityWait;
 import java.util.HashMap;

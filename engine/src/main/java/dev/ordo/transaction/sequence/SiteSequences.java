@@ -6,7 +6,7 @@ import dev.ordo.coordinator.commit.SequenceBlocks;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
-import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.concurrent.TimeUnit;

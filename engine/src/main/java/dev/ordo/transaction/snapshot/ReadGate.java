@@ -5,7 +5,7 @@ import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.Attachments;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.transaction.client.ReadConsistency;
 import dev.ordo.transaction.client.TransactionOptions;
 import java.util.concurrent.CompletableFuture;

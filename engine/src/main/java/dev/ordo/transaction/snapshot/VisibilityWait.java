@@ -3,7 +3,7 @@ package dev.ordo.transaction.snapshot;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.Attachments;
-import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.message.Message;
 import java.util.concurrent.CompletableFuture;
 
 /** Waits, within one timeout, until all sites of a client show a position. Its futures fail with 57P03 if this site is cut off. */

@@ -3,7 +3,7 @@ package dev.ordo.transaction.statement;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.keyspace.RowFilter;
-import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.transaction.client.ClientContext;

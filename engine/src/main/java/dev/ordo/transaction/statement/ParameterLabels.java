@@ -6,7 +6,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
-import dev.ordo.statemachine.Invocation;
+import dev.ordo.statemachine.message.Invocation;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.ordo.transaction.statement;
 
-import dev.ordo.statemachine.Read;
+import dev.ordo.statemachine.certification.Read;
 import dev.ordo.transaction.record.NonReplayableSteps;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.record.RecordedStep;

@@ -1,7 +1,7 @@
 package dev.ordo.transaction.statement;
 
-import dev.ordo.statemachine.CapturedSettings;
-import dev.ordo.statemachine.CapturedValues;
+import dev.ordo.statemachine.message.CapturedSettings;
+import dev.ordo.statemachine.message.CapturedValues;
 import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.participant.RollbackCause;
 import dev.ordo.transaction.participant.Savepoint;

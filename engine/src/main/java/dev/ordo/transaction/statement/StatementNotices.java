@@ -2,7 +2,7 @@ package dev.ordo.transaction.statement;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.SessionEffects;
+import dev.ordo.statemachine.message.SessionEffects;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.participant.RollbackCause;

@@ -2,10 +2,10 @@ package dev.ordo.transaction.statement;
 
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.PreparedSql;
-import dev.ordo.statemachine.CapturedModes;
-import dev.ordo.statemachine.CapturedValues;
-import dev.ordo.statemachine.Replayer;
-import dev.ordo.statemachine.StatementDefinition;
+import dev.ordo.statemachine.evaluation.Replayer;
+import dev.ordo.statemachine.message.CapturedModes;
+import dev.ordo.statemachine.message.CapturedValues;
+import dev.ordo.statemachine.message.StatementDefinition;
 import dev.ordo.transaction.activity.HeapEstimates;
 import dev.ordo.transaction.activity.StatementTexts;
 import dev.ordo.transaction.lock.RowClaims;

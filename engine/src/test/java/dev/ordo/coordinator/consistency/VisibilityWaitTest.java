@@ -8,7 +8,7 @@ import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.ExpectedFailure;
-import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.engine.Engine;
-import dev.ordo.statemachine.DecodedEntry;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StateMachine;
+import dev.ordo.statemachine.message.DecodedEntry;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.MessageCodec;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import java.time.Duration;

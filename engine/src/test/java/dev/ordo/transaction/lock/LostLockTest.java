@@ -3,8 +3,8 @@ package dev.ordo.transaction.lock;
 import static dev.ordo.testkit.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.statemachine.DecodedEntry;
-import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.message.DecodedEntry;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.ordo.transaction.readset;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.statemachine.TableWatches;
+import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.sql.PreparedSql;
-import dev.ordo.statemachine.Read;
-import dev.ordo.statemachine.Step;
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.message.Step;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.testkit.TestClient;

@@ -9,7 +9,7 @@ import dev.ordo.engine.Engine;
 import dev.ordo.engine.EngineConfig;
 import dev.ordo.engine.EngineStatistics;
 import dev.ordo.sql.PreparedSql;
-import dev.ordo.statemachine.DecodedEntry;
+import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreOptions;
 import dev.ordo.storage.persistent.RocksStore;

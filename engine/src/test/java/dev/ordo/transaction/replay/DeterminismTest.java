@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.engine.EngineStatistics;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;

@@ -2,8 +2,8 @@ package dev.ordo.transaction.request;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.RequestTable;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.request.RequestTable;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.transaction.client.ReadConsistency;

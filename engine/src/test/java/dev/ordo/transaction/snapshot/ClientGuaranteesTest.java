@@ -3,7 +3,7 @@ package dev.ordo.transaction.snapshot;
 import static dev.ordo.testkit.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.transaction.client.ReadConsistency;

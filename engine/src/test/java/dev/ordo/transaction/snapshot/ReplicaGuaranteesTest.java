@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.MessageCodec;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.MessageCodec;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;

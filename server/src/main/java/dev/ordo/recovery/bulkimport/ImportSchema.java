@@ -10,7 +10,7 @@ import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
-import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.certification.BufferedTransaction;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -5,7 +5,7 @@ import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.log.StateFile;
 import dev.ordo.sql.codec.ByteWriter;
-import dev.ordo.statemachine.MessageCodec;
+import dev.ordo.statemachine.message.MessageCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -12,7 +12,7 @@ import dev.ordo.recovery.transfer.TransferMessage.Manifest;
 import dev.ordo.recovery.transfer.TransferMessage.OpenCheckpoint;
 import dev.ordo.recovery.transfer.TransferMessage.ReadFile;
 import dev.ordo.recovery.transfer.TransferMessage.Refusal;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.storage.StorageException;
 import dev.ordo.transport.BulkChannel;
 import dev.ordo.transport.BulkTransport;

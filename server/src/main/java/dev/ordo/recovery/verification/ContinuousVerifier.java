@@ -5,7 +5,7 @@ import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.coordinator.admission.CpuPacer;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteConfiguration;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.persistent.CacheVerifier;
 import dev.ordo.storage.persistent.RocksStore;

@@ -4,7 +4,7 @@ import com.google.common.collect.Maps;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.recovery.verification.VerificationReport.SiteResult;
 import dev.ordo.recovery.verification.VerificationReport.Verdict;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.ordo.recovery.verification;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.coordinator.admission.CpuPacer;
 import dev.ordo.engine.Engine;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;

@@ -4,7 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.message.Ordering;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package dev.ordo.server.config;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
 import dev.ordo.broadcast.entry.Configuration;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import java.util.List;
 import java.util.Set;
 

@@ -1,7 +1,7 @@
 package dev.ordo.server.config;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.transport.PeerSecurity;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

@@ -1,8 +1,0 @@
-package dev.ordo.statemachine;
-
-/** Only the code of an earlier release can decide an entry. A site can pass it by copying the rows of one that has. */
-public final class UndecidableEntryException extends IllegalStateException {
-    public UndecidableEntryException(String message) {
-        super(message);
-    }
-}

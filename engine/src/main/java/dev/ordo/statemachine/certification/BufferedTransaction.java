@@ -1,0 +1,326 @@
+package dev.ordo.statemachine.certification;
+
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Cursor;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.VersionedValue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write buffer over a stored state. First execution and replay both use it, so they see the same rows in the same
+ * order. It records no reads and grants every claim; the origin's subclass does both differently.
+ */
+public class BufferedTransaction implements KeyValueTransaction {
+    private StoreReader state;
+    private final WriteBuffer buffer = new WriteBuffer();
+    private final ArrayList<MergeCursor> openCursors = new ArrayList<>();
+    private BlockingMode readMode;
+
+    public BufferedTransaction(StoreReader state, BlockingMode readMode) {
+        this.state = state;
+        this.readMode = readMode;
+    }
+
+    /** Called for each point read. */
+    protected void recordRead(Read.Kind kind, byte[] key) {}
+
+    /** Called for a point read of a stored value of byteCount bytes. */
+    protected void recordValueRead(byte[] key, int byteCount) {
+        recordRead(Read.Kind.VALUE, key);
+    }
+
+    /** Called when a recorded cursor is closed, with the range that it consumed. */
+    protected void recordRange(byte[] start, byte[] end, long rowCount) {}
+
+    /** Called with the size of each stored row that a recorded cursor returns. */
+    protected void recordScannedRow(byte[] key, int byteCount) {}
+
+    /**
+     * Called with the size of each stored value that is read. It may throw. Unrecorded reads are left out, because those
+     * of the catalog depend on the site's cache.
+     */
+    protected void checkValueRead(int byteCount) {}
+
+    /** Called before each write. It may throw to refuse it. */
+    protected void checkWrite(Write write) {}
+
+    /** Called when the writes after the first writeCount are undone. */
+    protected void handleRollback(int writeCount) {}
+
+    /** Returns the stored state if it is a snapshot, and otherwise null. */
+    public final @Nullable Snapshot findStoredSnapshot() {
+        return state instanceof Snapshot snapshot ? snapshot : null;
+    }
+
+    /** Replaces the stored state under the writes. Open cursors keep theirs. */
+    protected final void setState(StoreReader state) {
+        this.state = state;
+    }
+
+    /** Sets the mode of later reads. Open cursors keep theirs. */
+    public final void setReadMode(BlockingMode readMode) {
+        this.readMode = readMode;
+    }
+
+    /** Makes reads see only the first writeCount writes. {@link Integer#MAX_VALUE} shows all of them again. */
+    public final void setVisibleWriteCount(int writeCount) {
+        buffer.setVisibleWriteCount(writeCount);
+    }
+
+    public final BlockingMode getReadMode() {
+        return readMode;
+    }
+
+    @Override
+    public final byte @Nullable [] get(byte[] key) {
+        Write ownWrite = buffer.find(key);
+        if (ownWrite != null) {
+            recordRead(Read.Kind.OWN_WRITE, key);
+            return ownWrite.value();
+        }
+        VersionedValue row = state.get(key, readMode);
+        if (row == null) {
+            recordRead(Read.Kind.ABSENT, key);
+            return null;
+        }
+        recordValueRead(key, row.value().length);
+        checkValueRead(row.value().length);
+        return row.value();
+    }
+
+    @Override
+    public final boolean exists(byte[] key) {
+        Write ownWrite = buffer.find(key);
+        if (ownWrite != null) {
+            recordRead(ownWrite.value() == null ? Read.Kind.OWN_WRITE : Read.Kind.OWN_PRESENT, key);
+            return ownWrite.value() != null;
+        }
+        boolean isPresent = state.get(key, readMode) != null;
+        recordRead(isPresent ? Read.Kind.PRESENT : Read.Kind.ABSENT, key);
+        return isPresent;
+    }
+
+    @Override
+    public byte @Nullable [] getUnrecorded(byte[] key) {
+        Write ownWrite = buffer.find(key);
+        if (ownWrite != null) {
+            return ownWrite.value();
+        }
+        VersionedValue row = state.get(key, readMode);
+        return row == null ? null : row.value();
+    }
+
+    @Override
+    public final KeyValueCursor scan(byte[] start, byte[] end, boolean reverse) {
+        return openCursor(start, end, reverse, true);
+    }
+
+    @Override
+    public KeyValueCursor scanUnrecorded(byte[] start, byte[] end, boolean reverse) {
+        return openCursor(start, end, reverse, false);
+    }
+
+    private KeyValueCursor openCursor(byte[] start, byte[] end, boolean reverse, boolean isRecorded) {
+        byte[] orderedEnd = Arrays.compareUnsigned(start, end) < 0 ? end : start;
+        MergeCursor cursor = new MergeCursor(start, orderedEnd, reverse, isRecorded);
+        openCursors.add(cursor);
+        return cursor;
+    }
+
+    @Override
+    public ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral) {
+        return ClaimResult.CLAIMED;
+    }
+
+    @Override
+    public final void put(byte[] key, byte[] value) {
+        append(new Write(key, value, null));
+    }
+
+    @Override
+    public final void delete(byte[] key) {
+        append(new Write(key, null, null));
+    }
+
+    @Override
+    public final void deleteRange(byte[] start, byte[] end) {
+        append(new Write(start, null, end));
+    }
+
+    public final void append(Write write) {
+        checkWrite(write);
+        buffer.append(write);
+    }
+
+    /** Returns the number of writes so far. */
+    @Override
+    public final int createSavepoint() {
+        return buffer.getWriteCount();
+    }
+
+    @Override
+    public final void rollbackToSavepoint(int savepoint) {
+        buffer.truncate(savepoint);
+        handleRollback(savepoint);
+    }
+
+    /** Returns whether the transaction has written or deleted key. */
+    public final boolean isWritten(byte[] key) {
+        return buffer.find(key) != null;
+    }
+
+    public final int getWriteCount() {
+        return buffer.getWriteCount();
+    }
+
+    /** Returns the total size of the written keys and values. */
+    public final long getWriteByteCount() {
+        return buffer.getByteCount();
+    }
+
+    /** Returns the writes with an index in {@code [fromIndex, toIndex)}, in the order they were made. */
+    public final List<Write> getWrites(int fromIndex, int toIndex) {
+        return buffer.getWrites(fromIndex, toIndex);
+    }
+
+    /** Returns the range deletions, then the last write of each key in key order. */
+    public final List<Write> getNetWrites() {
+        return buffer.getNetWrites();
+    }
+
+    public final int getOpenCursorCount() {
+        return openCursors.size();
+    }
+
+    /** Closes the most recently opened cursors, until keptCount remain. */
+    public final void closeCursors(int keptCount) {
+        while (openCursors.size() > keptCount) {
+            openCursors.getLast().close();
+        }
+    }
+
+    /** Merges the stored rows with the write buffer, and counts the stored rows that it has passed. */
+    private final class MergeCursor implements KeyValueCursor {
+        private final byte[] start;
+        private final byte[] end;
+        private final boolean reverse;
+        private final boolean isRecorded;
+        private final Cursor storedRows;
+
+        /** The key that storedRows is at, if the merge has not passed it yet. */
+        private byte @Nullable [] pendingStoredKey;
+
+        /** The last key passed, or null before the first. */
+        private byte @Nullable [] position;
+
+        private byte[] value = {};
+        private long passedStoredRowCount;
+        private boolean areStoredRowsExhausted;
+        private boolean isExhausted;
+        private boolean isClosed;
+
+        MergeCursor(byte[] start, byte[] end, boolean reverse, boolean isRecorded) {
+            this.start = start;
+            this.end = end;
+            this.reverse = reverse;
+            this.isRecorded = isRecorded;
+            this.storedRows = state.scan(start, end, reverse, readMode);
+        }
+
+        @Override
+        public boolean next() {
+            if (isClosed) {
+                throw new IllegalStateException("the cursor is closed");
+            }
+            while (!isExhausted) {
+                if (pendingStoredKey == null && !areStoredRowsExhausted) {
+                    areStoredRowsExhausted = !storedRows.next();
+                    pendingStoredKey = areStoredRowsExhausted ? null : storedRows.getKey();
+                }
+                byte[] key = findNextWrittenKey();
+                boolean isStored = false;
+                if (pendingStoredKey != null && (key == null || !precedes(key, pendingStoredKey))) {
+                    isStored = true;
+                    key = pendingStoredKey;
+                    pendingStoredKey = null;
+                    passedStoredRowCount++;
+                }
+                if (key == null) {
+                    isExhausted = true;
+                    break;
+                }
+                position = key;
+                Write ownWrite = buffer.find(key);
+                byte[] visibleValue = ownWrite != null ? ownWrite.value() : isStored ? storedRows.getValue() : null;
+                if (visibleValue != null) {
+                    if (isRecorded) {
+                        checkValueRead(visibleValue.length);
+                        if (isStored) {
+                            recordScannedRow(
+                                    key, ownWrite == null ? visibleValue.length : storedRows.getValue().length);
+                        }
+                    }
+                    value = visibleValue;
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        private byte @Nullable [] findNextWrittenKey() {
+            if (buffer.getWriteCount() == 0) {
+                return null;
+            }
+            byte[] key = position != null
+                    ? buffer.findNextKey(position, false, reverse)
+                    : buffer.findNextKey(reverse ? end : start, !reverse, reverse);
+            boolean isInRange =
+                    key != null && Arrays.compareUnsigned(key, start) >= 0 && Arrays.compareUnsigned(key, end) < 0;
+            return isInRange ? key : null;
+        }
+
+        private boolean precedes(byte[] left, byte[] right) {
+            int order = Arrays.compareUnsigned(left, right);
+            return reverse ? order > 0 : order < 0;
+        }
+
+        @Override
+        public byte[] getKey() {
+            if (position == null) {
+                throw new IllegalStateException("the cursor is before its first entry");
+            }
+            return position;
+        }
+
+        @Override
+        public byte[] getValue() {
+            return value;
+        }
+
+        @Override
+        public void close() {
+            if (isClosed) {
+                return;
+            }
+            isClosed = true;
+            storedRows.close();
+            openCursors.remove(openCursors.lastIndexOf(this));
+            if (!isRecorded) {
+                return;
+            }
+            if (isExhausted) {
+                recordRange(start, end, passedStoredRowCount);
+            } else if (position != null && reverse) {
+                recordRange(position, end, passedStoredRowCount);
+            } else if (position != null) {
+                recordRange(start, Arrays.copyOf(position, position.length + 1), passedStoredRowCount);
+            }
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package dev.ordo.statemachine.certification;
+
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Cursor;
+import dev.ordo.storage.StoreWriter;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks read sets against the current state. The answer depends on the stored rows alone: the store's index of recent
+ * writes only lets it skip rows that cannot have changed.
+ */
+public final class Certifier {
+    private final StoreWriter state;
+    private @Nullable ChangedKeys changedKeys;
+
+    public Certifier(StoreWriter state) {
+        this.state = state;
+    }
+
+    /** Forgets the change logs that the previous transaction has read. */
+    public void beginTransaction() {
+        changedKeys = null;
+    }
+
+    /** Returns the first of reads whose result has changed since snapshotSeqno, or null. */
+    public @Nullable Read findChangedRead(List<Read> reads, long snapshotSeqno) {
+        for (int i = 0; i < reads.size(); i++) {
+            Read read = reads.get(i);
+            if (read.kind() == Read.Kind.WATCHED_RANGE) {
+                changedKeys = changedKeys != null ? changedKeys : new ChangedKeys(state, BlockingMode.BLOCKING);
+                if (!changedKeys.isUnchanged(read)) {
+                    return read;
+                }
+            }
+            boolean mayHaveChanged = read.kind() == Read.Kind.RANGE
+                    ? state.mayHaveChanged(read.key(), read.end(), snapshotSeqno)
+                    : read.isPointRead() && state.mayHaveChanged(read.key(), snapshotSeqno);
+            if (mayHaveChanged && !read.isUnchanged(state, snapshotSeqno, BlockingMode.BLOCKING)) {
+                return read;
+            }
+        }
+        return null;
+    }
+
+    /** As {@link #findChangedRead}, for reads in key order. A bulk insert into an empty range costs one seek. */
+    public @Nullable Read findChangedSortedRead(List<Read> reads, long snapshotSeqno) {
+        // Between two tables or indexes there may be any number of deleted rows.
+        if (!reads.isEmpty()
+                && TableWatches.getStorageId(reads.getFirst().key())
+                        == TableWatches.getStorageId(reads.getLast().key())
+                && reads.stream().allMatch(read -> read.kind() == Read.Kind.ABSENT)) {
+            byte[] lastKey = reads.getLast().key();
+            byte[] end = Arrays.copyOf(lastKey, lastKey.length + 1);
+            try (Cursor rows = state.scan(reads.getFirst().key(), end, false, BlockingMode.BLOCKING)) {
+                if (!rows.next()) {
+                    return null;
+                }
+            }
+        }
+        return findChangedRead(reads, snapshotSeqno);
+    }
+}

@@ -1,0 +1,190 @@
+package dev.ordo.statemachine.certification;
+
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.executor.table.TableLayout;
+import dev.ordo.statemachine.cluster.ClusterRecord;
+import dev.ordo.statemachine.keyspace.SystemKeys;
+import dev.ordo.statemachine.message.MessageCodec;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Cursor;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.StoreWriter;
+import dev.ordo.storage.VersionedValue;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs the written keys of the tables and indexes in which a transaction has read a large range, for a limited time. The
+ * watches and their logs are stored rows, so a site that has just restarted or joined has them too.
+ */
+public final class TableWatches {
+    private static final int FORMAT_VERSION = 1;
+    private static final long DURATION_MILLIS = TimeUnit.MINUTES.toMillis(2);
+
+    /** The log has every write after startSeqno. expiryMillis is in ordered time. */
+    private record Watch(long startSeqno, long renewalSeqno, long expiryMillis) {
+        static Watch decode(byte[] value) {
+            ByteReader in = new ByteReader(value);
+            MessageCodec.checkVersion("table watch", in.readByte(), FORMAT_VERSION);
+            return new Watch(in.readVarLong(), in.readVarLong(), in.readVarLong());
+        }
+
+        byte[] encode() {
+            return new ByteWriter()
+                    .writeByte(FORMAT_VERSION)
+                    .writeVarLong(startSeqno)
+                    .writeVarLong(renewalSeqno)
+                    .writeVarLong(expiryMillis)
+                    .toByteArray();
+        }
+
+        boolean needsRenewal(long nowMillis) {
+            return expiryMillis - nowMillis < DURATION_MILLIS / 2;
+        }
+    }
+
+    private final StoreWriter writer;
+    private final Map<Integer, Watch> watchesByStorageId = new HashMap<>();
+    private long entrySeqno;
+    private int entryLogRowCount;
+
+    public TableWatches(StoreWriter writer) {
+        this.writer = writer;
+        byte[] prefix = SystemKeys.begin(SystemKeys.TABLE_WATCH).toByteArray();
+        try (Cursor rows =
+                writer.scan(prefix, SystemKeys.getEnd(SystemKeys.TABLE_WATCH), false, BlockingMode.BLOCKING)) {
+            while (rows.next()) {
+                ByteReader key = new ByteReader(rows.getKey());
+                key.skip(prefix.length);
+                watchesByStorageId.put(key.readVarInt(), Watch.decode(rows.getValue()));
+            }
+        }
+    }
+
+    /** Returns the id of the table or index that key belongs to, or -1. */
+    public static int getStorageId(byte[] key) {
+        return TableLayout.readStorageId(new ByteReader(key));
+    }
+
+    /** Returns whether a commit has to send a {@link dev.ordo.statemachine.message.Message.WatchTable} before it relies on the log of storageId. */
+    public static boolean needsRequest(StoreReader state, int storageId) {
+        Watch watch = readWatch(state, storageId, BlockingMode.BLOCKING);
+        return watch == null
+                || watch.needsRenewal(
+                        ClusterRecord.read(state, BlockingMode.BLOCKING).getOrderedTimeMillis());
+    }
+
+    /** Returns the keys of storageId that were written after afterSeqno, or null if they are unknown or exceed maxKeyCount. */
+    static @Nullable List<byte[]> readLog(
+            StoreReader state, int storageId, long afterSeqno, int maxKeyCount, BlockingMode mode) {
+        Watch watch = readWatch(state, storageId, mode);
+        if (watch == null || watch.startSeqno() > afterSeqno) {
+            return null;
+        }
+        List<byte[]> keys = new ArrayList<>();
+        byte[] start = beginLogKey(storageId, afterSeqno + 1).toByteArray();
+        try (Cursor rows =
+                state.scan(start, beginLogKey(storageId, Long.MAX_VALUE).toByteArray(), false, mode)) {
+            while (keys.size() <= maxKeyCount && rows.next()) {
+                for (ByteReader in = new ByteReader(rows.getValue()); in.hasRemaining(); ) {
+                    keys.add(in.readSizedBytes());
+                }
+            }
+        }
+        return keys.size() <= maxKeyCount ? keys : null;
+    }
+
+    public void beginEntry(long seqno) {
+        entrySeqno = seqno;
+        entryLogRowCount = 0;
+    }
+
+    /** Starts a watch, or renews it and deletes its log up to the previous renewal. */
+    public void watchTable(int storageId, long nowMillis) {
+        Watch watch = watchesByStorageId.get(storageId);
+        if (watch == null) {
+            putWatch(storageId, new Watch(entrySeqno, entrySeqno, nowMillis + DURATION_MILLIS));
+        } else if (watch.needsRenewal(nowMillis)) {
+            deleteLog(storageId, watch.renewalSeqno());
+            putWatch(storageId, new Watch(watch.renewalSeqno(), entrySeqno, nowMillis + DURATION_MILLIS));
+        }
+    }
+
+    public void expireWatches(long nowMillis) {
+        for (int storageId : new TreeSet<>(watchesByStorageId.keySet())) {
+            if (Objects.requireNonNull(watchesByStorageId.get(storageId)).expiryMillis() <= nowMillis) {
+                endWatch(storageId);
+            }
+        }
+    }
+
+    /** Must see every write that is applied to a table or index. */
+    public void recordWrites(List<Write> writes) {
+        if (watchesByStorageId.isEmpty()) {
+            return;
+        }
+        Map<Integer, ByteWriter> keysByStorageId = new TreeMap<>();
+        for (Write write : writes) {
+            int storageId = getStorageId(write.key());
+            if (!watchesByStorageId.containsKey(storageId)) {
+                continue;
+            }
+            if (write.end() == null) {
+                keysByStorageId
+                        .computeIfAbsent(storageId, _ -> new ByteWriter())
+                        .writeSizedBytes(write.key());
+            } else {
+                keysByStorageId.remove(storageId);
+                endWatch(storageId);
+            }
+        }
+        keysByStorageId.forEach((storageId, keys) -> writer.put(
+                beginLogKey(storageId, entrySeqno)
+                        .writeVarInt(entryLogRowCount++)
+                        .toByteArray(),
+                keys.toByteArray()));
+    }
+
+    private void putWatch(int storageId, Watch watch) {
+        watchesByStorageId.put(storageId, watch);
+        writer.put(createWatchKey(storageId), watch.encode());
+    }
+
+    private void endWatch(int storageId) {
+        watchesByStorageId.remove(storageId);
+        writer.delete(createWatchKey(storageId));
+        deleteLog(storageId, entrySeqno);
+    }
+
+    private void deleteLog(int storageId, long lastSeqno) {
+        byte[] start = beginLogKey(storageId, 0).toByteArray();
+        byte[] end = beginLogKey(storageId, lastSeqno + 1).toByteArray();
+        try (Cursor rows = writer.scan(start, end, false, BlockingMode.BLOCKING)) {
+            if (!rows.next()) {
+                return; // Each range deletion slows reads slightly.
+            }
+        }
+        writer.deleteRange(start, end);
+    }
+
+    private static @Nullable Watch readWatch(StoreReader state, int storageId, BlockingMode mode) {
+        VersionedValue row = state.get(createWatchKey(storageId), mode);
+        return row == null ? null : Watch.decode(row.value());
+    }
+
+    private static byte[] createWatchKey(int storageId) {
+        return SystemKeys.begin(SystemKeys.TABLE_WATCH).writeVarInt(storageId).toByteArray();
+    }
+
+    private static ByteWriter beginLogKey(int storageId, long seqno) {
+        return SystemKeys.begin(SystemKeys.CHANGE_LOG).writeVarInt(storageId).writeLong(seqno);
+    }
+}

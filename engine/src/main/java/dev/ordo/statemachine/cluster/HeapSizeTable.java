@@ -1,0 +1,76 @@
+package dev.ordo.statemachine.cluster;
+
+import com.google.common.base.CaseFormat;
+import com.google.common.primitives.Longs;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.StateMachine;
+import dev.ordo.statemachine.keyspace.SystemKeys;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.StoreWriter;
+import dev.ordo.storage.VersionedValue;
+import java.util.Comparator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The heap size that each site has last declared. */
+public final class HeapSizeTable {
+    /** The heap that applying a write takes besides its key and value. */
+    public static final long KEY_OVERHEAD_BYTES = 100;
+
+    /** What a key takes besides that while it is in both the overlay and a memtable. */
+    public static final long PEAK_KEY_OVERHEAD_BYTES = 200;
+
+    private HeapSizeTable() {}
+
+    /** The heap of one site. */
+    public record Heap(int siteId, long byteCount) {
+        /** Returns 54000 if actualBytes, the size called name, exceeds 1/divisor of this heap. Otherwise null. */
+        public @Nullable SqlException findRefusal(String name, long actualBytes, int divisor, String remedy) {
+            if (actualBytes <= byteCount / divisor) {
+                return null;
+            }
+            return new SqlException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "transaction aborted: %s=%d exceeds max%s=%d, 1/%d of the heap of site %d"
+                                    .formatted(
+                                            name,
+                                            actualBytes,
+                                            CaseFormat.LOWER_CAMEL.to(CaseFormat.UPPER_CAMEL, name),
+                                            byteCount / divisor,
+                                            divisor,
+                                            siteId))
+                    .withHint(remedy + ", or raise memory.budget at that site.");
+        }
+    }
+
+    /** Returns the smallest heap of the sites of state. */
+    public static Heap findSmallestHeap(StoreReader state) {
+        return findSmallestHeap(
+                state,
+                Objects.requireNonNull(StateMachine.readOrderState(state)).getConfiguration());
+    }
+
+    public static Heap findSmallestHeap(StoreReader state, Configuration configuration) {
+        return configuration.sites().stream()
+                .map(site -> new Heap(site.id(), getHeapBytes(state, site.id())))
+                .min(Comparator.comparingLong(Heap::byteCount))
+                .orElseThrow();
+    }
+
+    public static void putHeapBytes(StoreWriter writer, int siteId, long heapBytes) {
+        writer.put(getKey(siteId), Longs.toByteArray(heapBytes));
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if the site has declared none. */
+    public static long getHeapBytes(StoreReader state, int siteId) {
+        VersionedValue row = state.get(getKey(siteId), BlockingMode.BLOCKING);
+        return row == null ? Long.MAX_VALUE : Longs.fromByteArray(row.value());
+    }
+
+    private static byte[] getKey(int siteId) {
+        return SystemKeys.begin(SystemKeys.HEAP_SIZE).writeByte(siteId).toByteArray();
+    }
+}

@@ -1,0 +1,200 @@
+package dev.ordo.statemachine.evaluation;
+
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.RowFilter;
+import dev.ordo.sql.type.ValueContext;
+import dev.ordo.statemachine.certification.BufferedTransaction;
+import dev.ordo.statemachine.certification.ChangedKeys;
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.lock.ReplayClaims;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Step;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.StoreReader;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The write buffer of a replay. It limits the bytes read and written, and charges for the work of the store. */
+final class ReplayTransaction extends BufferedTransaction {
+    /** The budget of one transaction's replay in bytes read, and in bytes written. */
+    private static final int MAX_BYTE_COUNT = 4 << 20;
+
+    private static final long READ_COST = 1000;
+    private static final long WRITE_COST = 2000;
+    private static final long BYTE_COST = 4;
+    private static final long PASSED_ROW_COST = 500;
+    private static final long PASSED_WRITE_COST = 20;
+
+    /** Only the keys that the first execution read have been prefetched. Any other may need the disk. */
+    private static final long DISK_READ_COST = 100_000;
+
+    /** The first reads are not looked up in the read set, so that an ordinary replay need not index it. */
+    private static final int UNCHECKED_READ_COUNT = 32;
+
+    private final Message.Commit commit;
+    private final ReplayContext context;
+    private final StoreReader state;
+    private @Nullable Step step;
+    private @Nullable Set<byte[]> residentKeys;
+    private int stepIndex;
+    private @Nullable ReplayClaims claims;
+    private int readCount;
+    private long readByteCount;
+    private boolean isEnded;
+
+    ReplayTransaction(StoreReader state, BlockingMode mode, Message.Commit commit, ReplayContext context) {
+        super(state, mode);
+        this.commit = commit;
+        this.context = context;
+        this.state = state;
+    }
+
+    void beginStep(int replayedStepIndex) {
+        stepIndex = replayedStepIndex;
+        step = commit.steps().get(stepIndex);
+        claims = null;
+    }
+
+    @Override
+    public ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral) {
+        if (context.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION || isWritten(rowKey)) {
+            return ClaimResult.CLAIMED;
+        }
+        if (claims == null) {
+            claims = new ReplayClaims(
+                    commit.steps(),
+                    stepIndex,
+                    key -> Read.ofKey(Read.Kind.VALUE, key).isUnchanged(state, commit.snapshotSeqno(), getReadMode()));
+        }
+        return claims.tryClaim(rowKey) ? ClaimResult.CLAIMED : ClaimResult.CONTENDED;
+    }
+
+    @Override
+    public void reportEndOfCandidates() {
+        if (claims != null) {
+            claims.checkNoRowSkipped();
+        }
+    }
+
+    /** Closes the cursors that a failed statement has left open, without a charge that could throw. */
+    void endReplay() {
+        isEnded = true;
+        closeCursors(0);
+    }
+
+    @Override
+    protected void recordRead(Read.Kind kind, byte[] key) {
+        context.chargeCost(estimateSeekCost(key));
+    }
+
+    @Override
+    protected void recordRange(byte[] start, byte[] end, long rowCount) {
+        if (!isEnded) {
+            context.chargeCost(
+                    estimateSeekCost(start) + rowCount * PASSED_ROW_COST + getWriteCount() * PASSED_WRITE_COST);
+        }
+    }
+
+    private long estimateSeekCost(byte[] key) {
+        if (++readCount <= UNCHECKED_READ_COUNT) {
+            return READ_COST;
+        }
+        if (residentKeys == null) {
+            Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+            commit.steps().forEach(each -> each.reads().forEach(read -> keys.add(read.key())));
+            residentKeys = keys;
+        }
+        return residentKeys.add(key) ? DISK_READ_COST : READ_COST;
+    }
+
+    @Override
+    protected void checkValueRead(int byteCount) {
+        readByteCount += byteCount;
+        if (readByteCount > MAX_BYTE_COUNT) {
+            throw new ReplayContext.Abort("replay exceeds maxByteCount=" + MAX_BYTE_COUNT);
+        }
+        context.chargeCost(byteCount * BYTE_COST);
+    }
+
+    @Override
+    protected void checkWrite(Write write) {
+        if (write.isStructural()) {
+            throw new ReplayContext.Abort("replay cannot change the schema");
+        }
+        if (getWriteByteCount() + write.getByteCount() > MAX_BYTE_COUNT) {
+            throw new ReplayContext.Abort("replay exceeds maxByteCount=" + MAX_BYTE_COUNT);
+        }
+        context.chargeCost(WRITE_COST + write.getByteCount() * BYTE_COST);
+    }
+
+    /** Omits the rows that failed the condition in the first execution and have not changed. */
+    @Override
+    public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {
+        Read range = Objects.requireNonNull(step).findFilteredRange();
+        if (range == null
+                || !Arrays.equals(range.key(), start)
+                || !Arrays.equals(range.end(), end)
+                || !Read.isCatalogUnchanged(state, commit.snapshotSeqno(), getReadMode())) {
+            return scan(start, end, reverse);
+        }
+        ChangedKeys log = new ChangedKeys(state, getReadMode());
+        Set<byte[]> changedKeys = log.findKeys(range, range.validatedSeqno());
+        context.chargeCost((log.getExaminedKeyCount() + getWriteCount()) * PASSED_ROW_COST);
+        if (changedKeys == null) {
+            throw new ReplayContext.Abort(ChangedKeys.LIMIT_REASON);
+        }
+        TreeSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        keys.addAll(Objects.requireNonNull(range.candidateKeys()));
+        keys.addAll(changedKeys);
+        getWrites(0, getWriteCount()).forEach(write -> keys.add(write.key()));
+        // The first execution tested its own version of these rows, which replay may not have written.
+        commit.steps().forEach(each -> each.writes().forEach(write -> keys.add(write.key())));
+        NavigableSet<byte[]> keysInRange = keys.subSet(start, true, end, false);
+        context.chargeCost(keysInRange.size() * READ_COST);
+        return new KeyListCursor(reverse ? keysInRange.descendingIterator() : keysInRange.iterator());
+    }
+
+    /** Returns the rows that exist among the given keys. */
+    private final class KeyListCursor implements KeyValueCursor {
+        private final Iterator<byte[]> keys;
+        private byte[] key = {};
+        private byte[] value = {};
+
+        KeyListCursor(Iterator<byte[]> keys) {
+            this.keys = keys;
+        }
+
+        @Override
+        public boolean next() {
+            while (keys.hasNext()) {
+                key = keys.next();
+                byte[] found = getUnrecorded(key);
+                if (found != null) {
+                    checkValueRead(found.length);
+                    value = found;
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        @Override
+        public byte[] getKey() {
+            return key;
+        }
+
+        @Override
+        public byte[] getValue() {
+            return value;
+        }
+
+        @Override
+        public void close() {}
+    }
+}

@@ -1,0 +1,77 @@
+package dev.ordo.statemachine.message;
+
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.Write;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads and writes of one statement, or of a whole transaction that cannot be replayed.
+ *
+ * @param invocation null if the step cannot be executed again, so that a change of its reads aborts the transaction
+ * @param usesRequestId whether it ran DML, even of no row, under a request id. Always false below cluster version 4
+ */
+public record Step(@Nullable Invocation invocation, List<Read> reads, List<Write> writes, boolean usesRequestId) {
+    private static final int HAS_INVOCATION = 1;
+    private static final int USES_REQUEST_ID = 2;
+
+    public Step(@Nullable Invocation invocation, List<Read> reads, List<Write> writes) {
+        this(invocation, reads, writes, false);
+    }
+
+    /** Returns the watched range of which replay need read only the candidates and the changed rows, or null. */
+    public @Nullable Read findFilteredRange() {
+        for (int i = 0; i < reads.size(); i++) {
+            Read read = reads.get(i);
+            if (read.kind() == Read.Kind.WATCHED_RANGE && read.candidateKeys() != null) {
+                return read;
+            }
+        }
+        return null;
+    }
+
+    void encode(ByteWriter out) {
+        out.writeByte((invocation != null ? HAS_INVOCATION : 0) | (usesRequestId ? USES_REQUEST_ID : 0));
+        if (invocation != null) {
+            invocation.encode(out);
+        }
+        out.writeVarInt(reads.size());
+        for (Read read : reads) {
+            read.encode(out);
+        }
+        out.writeVarInt(writes.size());
+        for (Write write : writes) {
+            write.encode(out);
+        }
+    }
+
+    /** Returns the encoding of this step alone, as a {@link Message.Chunk} carries it. */
+    public byte[] encode() {
+        ByteWriter out = new ByteWriter(4096);
+        encode(out);
+        return out.toByteArray();
+    }
+
+    /** Returns the number of writes in chunk, the encoding of a step with either reads or writes and no invocation. */
+    public static int countChunkWrites(byte[] chunk) {
+        ByteReader in = new ByteReader(chunk);
+        return in.readBoolean() || in.readVarInt() > 0 ? 0 : in.readVarInt();
+    }
+
+    public static Step decode(ByteReader in) {
+        int flags = in.readByte();
+        Invocation invocation = (flags & HAS_INVOCATION) != 0 ? Invocation.decode(in) : null;
+        Read[] reads = new Read[in.readVarInt()];
+        for (int i = 0; i < reads.length; i++) {
+            reads[i] = Read.decode(in);
+        }
+        Write[] writes = new Write[in.readVarInt()];
+        for (int i = 0; i < writes.length; i++) {
+            writes[i] = Write.decode(in);
+        }
+        return new Step(invocation, Arrays.asList(reads), Arrays.asList(writes), (flags & USES_REQUEST_ID) != 0);
+    }
+}

@@ -1,0 +1,207 @@
+package dev.ordo.statemachine.request;
+
+import com.google.common.primitives.Longs;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.codec.KeyCodec;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.cluster.ClusterRecord;
+import dev.ordo.statemachine.keyspace.SystemKeys;
+import dev.ordo.statemachine.message.CommitGuards;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Cursor;
+import dev.ordo.storage.Store;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.StoreWriter;
+import dev.ordo.storage.VersionedValue;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The final outcomes of request ids. Rows are grouped in generations that each span the retention time, and the
+ * generation before the last is deleted as one range. An id is thus remembered for one to two retention times.
+ */
+public final class RequestTable {
+    private static final int MAX_REQUEST_ID_BYTES = 256;
+    private static final byte[] COMMITTED = {1};
+    private static final byte[] ABORTED = {0};
+
+    private RequestTable() {}
+
+    /** Returns the identity of a user's request id. */
+    public static byte[] createRequestKey(String userName, String requestId) {
+        byte[] id = requestId.getBytes(StandardCharsets.UTF_8);
+        if (id.length > MAX_REQUEST_ID_BYTES) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "request id is too long: bytes=%d exceeds maxBytes=%d".formatted(id.length, MAX_REQUEST_ID_BYTES));
+        }
+        return new ByteWriter().writeString(userName).writeBytes(id).toByteArray();
+    }
+
+    /** Returns the error for a transaction with requestKey if that id got a final outcome by lastSeqno, else null. */
+    public static @Nullable SqlException findRefusal(
+            StoreReader state, byte[] requestKey, long lastSeqno, BlockingMode mode) {
+        return findRefusal(state, ClusterRecord.read(state, mode), requestKey, lastSeqno, mode);
+    }
+
+    public static @Nullable SqlException findRefusal(StoreReader state, ClusterRecord record, Message.Commit commit) {
+        for (byte[] requestKey : getRequestKeys(commit)) {
+            SqlException refusal = findRefusal(state, record, requestKey, Long.MAX_VALUE, BlockingMode.BLOCKING);
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable SqlException findRefusal(
+            StoreReader state, ClusterRecord record, byte[] requestKey, long lastSeqno, BlockingMode mode) {
+        VersionedValue row = findRow(state, record, requestKey, mode);
+        if (row == null || row.seqno() > lastSeqno) {
+            return null;
+        }
+        return row.value()[0] == COMMITTED[0]
+                ? new SqlException(
+                        SqlState.DUPLICATE_REQUEST,
+                        "a transaction with this ordo.request_id has already committed, at seqno=" + row.seqno())
+                : new SqlException(
+                                SqlState.REQUEST_ABORTED,
+                                "this ordo.request_id was resolved as aborted, at seqno=" + row.seqno())
+                        .withHint("Retry with a new request id.");
+    }
+
+    /** Returns whether state still has the row of a commit with requestKey, at lastSeqno or earlier. */
+    public static boolean isCommitted(StoreReader state, ClusterRecord record, byte[] requestKey, long lastSeqno) {
+        VersionedValue row = findRow(state, record, requestKey, BlockingMode.BLOCKING);
+        return row != null && row.seqno() <= lastSeqno && row.value()[0] == COMMITTED[0];
+    }
+
+    /** Returns whether requestKey may have committed so long ago that its row is gone. */
+    public static boolean mayHaveExpired(StoreReader state, ClusterRecord record, byte[] requestKey) {
+        return record.requestGeneration >= 2
+                && findRow(state, record, requestKey, BlockingMode.BLOCKING) == null
+                && RequestFilter.mayContain(state, requestKey);
+    }
+
+    /** Returns the age up to which every commit has its row. It trails a retention that was raised lately. */
+    public static long getRetainedSeconds(StoreReader state, ClusterRecord record) {
+        VersionedValue horizon = state.get(getHorizonKey(record), BlockingMode.BLOCKING);
+        long retainedMillis =
+                record.getOrderedTimeMillis() - (horizon == null ? 0 : Longs.fromByteArray(horizon.value()));
+        return Math.min(record.requestRetentionSeconds, TimeUnit.MILLISECONDS.toSeconds(retainedMillis));
+    }
+
+    /** Returns the key of the row with the previous generation's start time. No request key is empty. */
+    private static byte[] getHorizonKey(ClusterRecord record) {
+        return getKey(record.requestGeneration, new byte[0]);
+    }
+
+    public static void recordCommit(StoreWriter writer, ClusterRecord record, Message.Commit commit) {
+        for (byte[] requestKey : getRequestKeys(commit)) {
+            writer.put(getKey(record.requestGeneration, requestKey), COMMITTED);
+            if (record.getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION) {
+                RequestFilter.add(writer, requestKey);
+            }
+        }
+    }
+
+    private static List<byte[]> getRequestKeys(Message.Commit commit) {
+        byte[] userKey = commit.requestKey();
+        byte[] roleKey = commit.guards().roleRequestKey();
+        return userKey == null ? List.of() : roleKey == null ? List.of(userKey) : List.of(userKey, roleKey);
+    }
+
+    /** Returns whether the request has committed, and bars it otherwise. */
+    public static boolean resolve(StoreWriter writer, ClusterRecord record, byte[] requestKey) {
+        VersionedValue row = findRow(writer, record, requestKey, BlockingMode.BLOCKING);
+        if (row == null) {
+            writer.put(getKey(record.requestGeneration, requestKey), ABORTED);
+        }
+        return row != null && row.value()[0] == COMMITTED[0];
+    }
+
+    /** Starts a new generation if the current one spans the retention time. */
+    public static void expire(StoreWriter writer, ClusterRecord record) {
+        long nowMillis = record.getOrderedTimeMillis();
+        if (record.requestGenerationStartMillis == 0) {
+            record.requestGenerationStartMillis = nowMillis;
+        }
+        if (nowMillis - record.requestGenerationStartMillis
+                >= TimeUnit.SECONDS.toMillis(record.requestRetentionSeconds)) {
+            writer.deleteRange(getKey(0, new byte[0]), getKey(record.requestGeneration, new byte[0]));
+            record.requestGeneration++;
+            if (record.getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION) {
+                writer.put(getHorizonKey(record), Longs.toByteArray(record.requestGenerationStartMillis));
+            }
+            record.requestGenerationStartMillis = nowMillis;
+        }
+    }
+
+    public static void prefetch(Store store, int generation, Message.Commit commit) {
+        for (byte[] requestKey : getRequestKeys(commit)) {
+            store.prefetch(RequestFilter.getBlockKey(requestKey));
+            store.prefetch(getKey(generation, requestKey));
+            if (generation > 0) {
+                store.prefetch(getKey(generation - 1, requestKey));
+            }
+        }
+    }
+
+    private static @Nullable VersionedValue findRow(
+            StoreReader state, ClusterRecord record, byte[] requestKey, BlockingMode mode) {
+        int generation = record.requestGeneration;
+        VersionedValue row = state.get(getKey(generation, requestKey), mode);
+        return row != null || generation == 0 ? row : state.get(getKey(generation - 1, requestKey), mode);
+    }
+
+    /** Returns the user names under which state has rows. It takes one seek for each. */
+    public static Set<String> listUserNames(StoreReader state, BlockingMode mode) {
+        Set<String> names = new TreeSet<>();
+        int lastGeneration = ClusterRecord.read(state, mode).requestGeneration;
+        for (int generation = Math.max(0, lastGeneration - 1); generation <= lastGeneration; generation++) {
+            byte[] end = getKey(generation + 1, new byte[0]);
+            byte[] start = getKey(generation, new byte[1]); // After the horizon's row.
+            while (true) {
+                try (Cursor rows = state.scan(start, end, false, mode)) {
+                    if (!rows.next()) {
+                        break;
+                    }
+                    String name = new ByteReader(decodeRequestKey(rows.getKey())).readString();
+                    names.add(name);
+                    start = KeyCodec.getPrefixEnd(getKey(generation, createRequestKey(name, "")));
+                }
+            }
+        }
+        return names;
+    }
+
+    /** Returns the seqno at which requestKey has committed, or 0 if state has no such row. */
+    public static long findCommitSeqno(StoreReader state, byte[] requestKey, BlockingMode mode) {
+        VersionedValue row = findRow(state, ClusterRecord.read(state, mode), requestKey, mode);
+        return row != null && row.value()[0] == COMMITTED[0] ? row.seqno() : 0;
+    }
+
+    private static byte[] decodeRequestKey(byte[] key) {
+        return Arrays.copyOfRange(key, getKey(0, new byte[0]).length, key.length);
+    }
+
+    /** Returns the request key of a stored row, or null unless it records a commit. */
+    static byte @Nullable [] findCommittedRequestKey(byte[] key, byte[] value) {
+        return Arrays.equals(value, COMMITTED) ? decodeRequestKey(key) : null;
+    }
+
+    private static byte[] getKey(int generation, byte[] requestKey) {
+        return SystemKeys.begin(SystemKeys.REQUEST)
+                .writeInt(generation)
+                .writeBytes(requestKey)
+                .toByteArray();
+    }
+}
