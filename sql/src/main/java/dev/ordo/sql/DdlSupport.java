@@ -42,6 +42,9 @@ public interface DdlSupport {
         /** Returns whether two evaluations on the same row within a statement may differ. */
         boolean isVolatile();
 
+        /** Returns whether it has the same value on a row in every session. */
+        boolean isImmutable();
+
         /** Returns whether it casts a text to an interval, which depends on IntervalStyle. */
         boolean parsesInterval();
 

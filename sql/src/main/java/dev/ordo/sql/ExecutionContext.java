@@ -2,6 +2,7 @@ package dev.ordo.sql;
 
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ExportView;
+import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
@@ -164,6 +165,14 @@ public interface ExecutionContext extends FunctionContext {
      * @param memberOid for NOT NULL, the negated id of the column
      */
     default void reportMemberScan(int tableOid, int memberOid) {}
+
+    /** Reports event to the change stream, before the writes that it describes. */
+    default void reportSchemaEvent(SchemaEvent event) {}
+
+    /** Returns false if no replication slot can get the changes of this transaction. */
+    default boolean mayHaveReplicationSlot() {
+        return false;
+    }
 
     /** Reports that setval has created this generation of sequence. */
     default void reportSetval(Sequence sequence) {}

@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import java.util.ArrayList;
@@ -54,6 +55,20 @@ public record PublishedTable(String schemaName, Table table, List<Membership> me
                 .map(definition -> new QualifiedEnum(
                         catalog.getSchema(definition.schemaOid()).name(), definition))
                 .toList();
+    }
+
+    /** As in PostgreSQL, generated columns are left to the subscriber, unless they are in the primary key. */
+    public static boolean isSent(Table table, Column column) {
+        if (column.generation() == null) {
+            return true;
+        }
+        Index identity = table.findIdentityIndex();
+        return identity != null && identity.getColumnIds().contains(column.id());
+    }
+
+    /** Returns the qualified name by which a subscriber finds the table. */
+    public String formatName() {
+        return Identifiers.quote(schemaName) + '.' + Identifiers.quote(table.name());
     }
 
     /** Copies the objects as they are stored in state, so that the result does not depend on a site's release. */

@@ -11,6 +11,7 @@ import dev.ordo.sql.ast.TypeName;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Column.Identity;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
@@ -185,6 +186,9 @@ final class ColumnCommands {
         SourceExpression source = column.generation() != null ? column.generation() : column.defaultValue();
         RowExpression expression =
                 source == null ? null : context.bind(newTable, source, ExpressionKind.CHECK, column.type());
+        if (expression != null && !expression.isImmutable()) {
+            context.execution.reportSchemaEvent(new SchemaEvent.IrreproducibleValues(table.oid(), column.name()));
+        }
         int columnCount = newTable.columns().size();
         // A missing value is stored as text, and that of an object identifier is a name that only a session resolves.
         boolean isObjectId = column.type().scalarType().kind() == TypeKind.OBJECT_ID;

@@ -68,9 +68,11 @@ final class ColumnTypeChange {
         }
         newTable = rebindMembers(context, newTable);
         if (changes.stream().anyMatch(ColumnTypeChange::needsRewrite)) {
+            ConversionCheck check = new ConversionCheck(context, table, newTable, conversions.keySet());
             new TableStorage(context).rewrite(table, newTable, row -> {
                 @Nullable Object[] newRow = row.clone();
                 conversions.forEach((columnIndex, conversion) -> newRow[columnIndex] = conversion.evaluate(row));
+                check.compareRows(row, newRow);
                 return newRow;
             });
         } else {

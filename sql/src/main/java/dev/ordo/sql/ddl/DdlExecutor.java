@@ -6,11 +6,14 @@ import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 
 /** The entry point of DDL. */
 public final class DdlExecutor {
+    private static final String SCHEMA_CHANGE_TAG = "SCHEMA CHANGE";
+
     private DdlExecutor() {}
 
     /**
@@ -20,11 +23,40 @@ public final class DdlExecutor {
      */
     public static String execute(
             DdlStatement statement,
+            String text,
             Catalog catalog,
             KeyValueTransaction transaction,
             ExecutionContext context,
             DdlSupport support) {
-        return execute(statement, new DdlContext(catalog, transaction, context, support));
+        DdlContext ddlContext = new DdlContext(catalog, transaction, context, support);
+        reportStart(statement, text, ddlContext);
+        return execute(statement, ddlContext);
+    }
+
+    /** Reports statement to the change stream, unless it changes no definition, or concerns a role and so may hold a password. */
+    private static void reportStart(DdlStatement statement, String text, DdlContext context) {
+        switch (statement) {
+            case DdlStatement.StartSchemaChange start ->
+                reportStart(start.statement(), SchemaChangeDriver.removeStartPrefix(text), context);
+            case DdlStatement.Truncate _,
+                    DdlStatement.Maintenance _,
+                    DdlStatement.CreateRole _,
+                    DdlStatement.AlterRole _,
+                    DdlStatement.SetRoleSetting _,
+                    DdlStatement.ChangeMembership _ -> {}
+            default -> {
+                String tag = getCommandTag(statement);
+                if (!tag.equals(SCHEMA_CHANGE_TAG) && !tag.equals("DROP ROLE")) {
+                    context.execution.reportSchemaEvent(new SchemaEvent.StatementStart(
+                            tag,
+                            text,
+                            context.execution.getRoleName(),
+                            context.searchPath.stream()
+                                    .filter(name -> context.getCatalog().findSchema(name) != null)
+                                    .toList()));
+                }
+            }
+        }
     }
 
     static String execute(DdlStatement statement, DdlContext context) {
@@ -115,7 +147,7 @@ public final class DdlExecutor {
                     DdlStatement.AdvanceSchemaChange _,
                     DdlStatement.FinishSchemaChange _,
                     DdlStatement.ConfirmIndexes _,
-                    DdlStatement.CancelSchemaChange _ -> "SCHEMA CHANGE";
+                    DdlStatement.CancelSchemaChange _ -> SCHEMA_CHANGE_TAG;
         };
     }
 }

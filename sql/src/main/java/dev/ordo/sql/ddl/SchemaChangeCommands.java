@@ -12,6 +12,7 @@ import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.SchemaChange;
+import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.error.SqlException;
@@ -83,6 +84,7 @@ final class SchemaChangeCommands {
         if (change.memberOids().isEmpty()) {
             return DdlExecutor.getCommandTag(statement);
         }
+        context.execution.reportSchemaEvent(new SchemaEvent.OnlineChangeStart(change.oid()));
         context.editor.put(change);
         SchemaChangeProgress.createInitial(context.execution.getTransactionTimestamp())
                 .write(context.transaction, change);
@@ -221,6 +223,7 @@ final class SchemaChangeCommands {
             table = table.withColumn(table.getColumn(columnId).withNotNull(true))
                     .withoutMember(change.memberOids().getLast());
         }
+        context.execution.reportSchemaEvent(new SchemaEvent.OnlineChangeEnd(oid));
         context.editor.put(table);
         removeChange(change);
     }

@@ -61,6 +61,11 @@ public final class SchemaChangeDriver {
         };
     }
 
+    /** Returns the client's statement in text, which is that of a SCHEMA CHANGE START. */
+    static String removeStartPrefix(String text) {
+        return text.replaceFirst("^" + START_PREFIX + "(ONLINE )?", "");
+    }
+
     static String formatPendingTag(int changeOid) {
         return PENDING_TAG_PREFIX + changeOid;
     }

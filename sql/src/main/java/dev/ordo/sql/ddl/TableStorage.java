@@ -5,6 +5,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.RewriteMarker;
+import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Table;
 import java.util.List;
 import java.util.Set;
@@ -58,6 +59,7 @@ final class TableStorage {
         if (!context.getCatalog().getObjects(Publication.class).isEmpty()) {
             context.transaction.delete(new RewriteMarker(table.storageId(), newTable.storageId()).encodeKey());
         }
+        context.execution.reportSchemaEvent(new SchemaEvent.Rewrite(table.storageId(), newTable.storageId()));
         // Older rows are exempt from a check that is NOT VALID.
         Table enforced = newTable.withChecks(
                 newTable.checks().stream().filter(check -> check.isValidated()).toList());

@@ -277,7 +277,12 @@ final class PlanCache implements StatementRunner {
         }
         types = inferTypes(parsed.statement(), types, planners);
         return new CachedStatement(
-                engine, text, parsed.statement(), types, plan(parsed.statement(), planners.apply(types)), execution);
+                engine,
+                text,
+                parsed.statement(),
+                types,
+                plan(parsed.statement(), planners.apply(types)).withSourceText(parsed.text()),
+                execution);
     }
 
     private StatementPlanner createPlanner(

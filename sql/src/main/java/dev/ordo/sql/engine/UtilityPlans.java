@@ -35,12 +35,21 @@ final class UtilityPlans {
         }
     }
 
-    record Ddl(DdlStatement statement, SqlEngine engine) implements Command {
+    record Ddl(DdlStatement statement, String text, SqlEngine engine) implements Command {
         /** An online index build shrinks its steps where they conflict, but passes a hot row only through replay. */
         private static final int MAX_REPLAYED_STEP_ROW_COUNT = 16;
 
         /** Covers the binding of the new members, and the unrecorded reads of their validation. */
         private static final long STEP_COST = 5_000_000;
+
+        Ddl(DdlStatement statement, SqlEngine engine) {
+            this(statement, "", engine);
+        }
+
+        @Override
+        public StatementPlan withSourceText(String sourceText) {
+            return new Ddl(statement, sourceText, engine);
+        }
 
         @Override
         public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
@@ -58,6 +67,7 @@ final class UtilityPlans {
             }
             String tag = DdlExecutor.execute(
                     statement,
+                    text,
                     execution.getCatalog(),
                     execution.getTransaction(),
                     execution,

@@ -10,6 +10,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogContext;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.ExportView;
+import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
@@ -661,6 +662,16 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public void reportMemberScan(int tableOid, int memberOid) {
         context.reportMemberScan(tableOid, memberOid);
+    }
+
+    @Override
+    public void reportSchemaEvent(SchemaEvent event) {
+        context.reportSchemaEvent(event);
+    }
+
+    @Override
+    public boolean mayHaveReplicationSlot() {
+        return context.mayHaveReplicationSlot();
     }
 
     @Override

@@ -58,4 +58,9 @@ public interface StatementPlan {
     default @Nullable IncrementalQuery openIncrementally(@Nullable Object[] parameters, Execution execution) {
         return null;
     }
+
+    /** Returns this plan as that of text. Only DDL keeps its text, for the change stream. */
+    default StatementPlan withSourceText(String text) {
+        return this;
+    }
 }

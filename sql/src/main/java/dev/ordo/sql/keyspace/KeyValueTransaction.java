@@ -48,6 +48,9 @@ public interface KeyValueTransaction {
     /** Removes key if it is present. */
     void delete(byte[] key);
 
+    /** Tells the change stream that the last two writes, a deletion and a put, are one update of a row's key. */
+    default void markRowMove() {}
+
     /** Removes all keys in [start, end). */
     void deleteRange(byte[] start, byte[] end);
 

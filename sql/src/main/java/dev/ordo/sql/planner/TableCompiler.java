@@ -119,6 +119,7 @@ public final class TableCompiler {
                 List.copyOf(binder.dependencies),
                 binder.coercions.dateTimeLiterals,
                 binder.coercions.parsesInterval,
+                binder.isImmutable,
                 execution);
     }
 
@@ -173,6 +174,7 @@ public final class TableCompiler {
             List<View.Dependency> dependencies,
             Map<Integer, List<SqlType>> dateTimeLiterals,
             boolean parsesInterval,
+            boolean isImmutable,
             Execution execution)
             implements DdlSupport.RowExpression {
         @Override

@@ -227,7 +227,7 @@ final class CommandParser {
                         new Expression.IntegerLiteral(1),
                         query.offset(),
                         query.locking());
-                return createExecution(compilation.embed(firstRow)::run, into, true, false);
+                return createExecution(compilation.embed(firstRow, text.toString())::run, into, true, false);
             }
             return createExecution(sql::run, into, true, isModification);
         }

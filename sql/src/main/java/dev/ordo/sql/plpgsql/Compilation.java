@@ -98,10 +98,11 @@ final class Compilation {
     }
 
     /** Returns statement, bound to the variables that are now in scope. */
-    EmbeddedSql embed(Statement statement) {
+    EmbeddedSql embed(Statement statement, String text) {
         hasDdl |= statement instanceof DdlStatement;
         return new EmbeddedSql(
                 statement,
+                text,
                 this,
                 lastVariable,
                 List.of(

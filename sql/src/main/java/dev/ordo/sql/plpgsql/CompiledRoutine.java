@@ -92,7 +92,7 @@ public final class CompiledRoutine {
     private Step compileSql() {
         compilation.precedence = Variables.Precedence.COLUMN;
         List<EmbeddedSql> statements = Parser.parseScript(routine.body()).stream()
-                .map(parsed -> compilation.embed(parsed.statement()))
+                .map(parsed -> compilation.embed(parsed.statement(), parsed.text()))
                 .toList();
         return activation -> {
             for (int i = 0; i < statements.size(); i++) {

@@ -25,14 +25,21 @@ final class EmbeddedSql {
             @Nullable SqlType rowType) {}
 
     private final Statement statement;
+    private final String text;
     private final Compilation compilation;
     private final @Nullable Variable lastVariable;
     private final Object planningKey;
     private volatile @Nullable CachedPlan cachedPlan;
 
-    EmbeddedSql(Statement statement, Compilation compilation, @Nullable Variable lastVariable, Object planningKey) {
+    EmbeddedSql(
+            Statement statement,
+            String text,
+            Compilation compilation,
+            @Nullable Variable lastVariable,
+            Object planningKey) {
         this.planningKey = planningKey;
         this.statement = statement;
+        this.text = text;
         this.compilation = compilation;
         this.lastVariable = lastVariable;
     }
@@ -93,8 +100,10 @@ final class EmbeddedSql {
         CachedPlan cached = cachedPlan;
         List<SqlType> types = activation.types;
         if (cached == null || !cached.version.isValidFor(activation.execution) || !cached.variableTypes.equals(types)) {
-            StatementPlan plan =
-                    compilation.planFactory.plan(statement, types, new VisibleVariables(types), activation.execution);
+            StatementPlan plan = compilation
+                    .planFactory
+                    .plan(statement, types, new VisibleVariables(types), activation.execution)
+                    .withSourceText(text);
             cached = new CachedPlan(new PlanVersion(plan, activation.execution), types, QueryRows.createRowType(plan));
             cachedPlan = cached;
         }

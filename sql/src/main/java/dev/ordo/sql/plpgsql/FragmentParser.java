@@ -2,6 +2,7 @@ package dev.ordo.sql.plpgsql;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.sql.ast.ParsedStatement;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.TypeName;
 import dev.ordo.sql.catalog.Column;
@@ -57,7 +58,8 @@ final class FragmentParser {
     }
 
     EmbeddedSql embed(String text) {
-        return compilation.embed(Parser.parseStatement(text).statement());
+        ParsedStatement parsed = Parser.parseStatement(text);
+        return compilation.embed(parsed.statement(), parsed.text());
     }
 
     /** Returns whether a variable is next. */

@@ -58,6 +58,11 @@ public class ForwardingTransaction implements KeyValueTransaction {
     }
 
     @Override
+    public void markRowMove() {
+        delegate.markRowMove();
+    }
+
+    @Override
     public void deleteRange(byte[] start, byte[] end) {
         delegate.deleteRange(start, end);
     }

@@ -268,6 +268,9 @@ public final class TableWriter {
             transaction.delete(oldKey);
         }
         transaction.put(key, layout.encodeValue(newRow));
+        if (hasMoved) {
+            transaction.markRowMove();
+        }
         for (IndexLayout index : secondaryIndexes) {
             if (hasMoved || index.isAffected(oldRow, newRow)) {
                 IndexLayout.Entry oldEntry = index.createEntry(Frame.forRow(execution, oldRow), oldKey);

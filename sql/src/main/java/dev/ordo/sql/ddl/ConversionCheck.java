@@ -1,0 +1,69 @@
+package dev.ordo.sql.ddl;
+
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.catalog.PublishedTable;
+import dev.ordo.sql.catalog.SchemaEvent;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TextFormat;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reports the columns of a published table whose values a type change alters, since the change stream omits a rewrite. */
+final class ConversionCheck {
+    private static final Pattern TRAILING_ZEROS = Pattern.compile("\\.0*$|(\\.\\d*[1-9])0+$");
+
+    private final DdlContext context;
+    private final Table oldTable;
+    private final Table newTable;
+
+    /** The indexes of the columns in which no value has changed so far. */
+    private final List<Integer> unchangedIndexes = new ArrayList<>();
+
+    ConversionCheck(DdlContext context, Table oldTable, Table newTable, Set<Integer> convertedIndexes) {
+        this.context = context;
+        this.oldTable = oldTable;
+        this.newTable = newTable;
+        if (!Publication.listByTable(context.getCatalog(), oldTable.oid()).isEmpty()) {
+            convertedIndexes.stream()
+                    .filter(index ->
+                            PublishedTable.isSent(oldTable, oldTable.columns().get(index)))
+                    .forEach(unchangedIndexes::add);
+        }
+    }
+
+    void compareRows(@Nullable Object[] oldRow, @Nullable Object[] newRow) {
+        for (Iterator<Integer> indexes = unchangedIndexes.iterator(); indexes.hasNext(); ) {
+            int index = indexes.next();
+            Column column = oldTable.columns().get(index);
+            if (!isPreserved(
+                    column.type(), oldRow[index], newTable.columns().get(index).type(), newRow[index])) {
+                context.execution.reportSchemaEvent(new SchemaEvent.ConvertedValues(oldTable.oid(), column.name()));
+                indexes.remove();
+            }
+        }
+    }
+
+    /** Returns whether both values have the same text, apart from the trailing zeros of two numbers. */
+    private boolean isPreserved(
+            SqlType oldType, @Nullable Object oldValue, SqlType newType, @Nullable Object newValue) {
+        if (oldValue == null || newValue == null) {
+            return oldValue == null && newValue == null;
+        }
+        String oldText = TextFormat.format(oldType, oldValue, context.execution);
+        String newText = TextFormat.format(newType, newValue, context.execution);
+        return oldText.equals(newText)
+                || (oldType.category() == 'N'
+                        && newType.category() == 'N'
+                        && stripZeros(oldText).equals(stripZeros(newText)));
+    }
+
+    private static String stripZeros(String number) {
+        return TRAILING_ZEROS.matcher(number).replaceFirst("$1");
+    }
+}
