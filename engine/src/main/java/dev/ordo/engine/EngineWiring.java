@@ -1,5 +1,7 @@
 package dev.ordo.engine;
 
+import dev.ordo.changestream.slot.SlotAdministration;
+import dev.ordo.changestream.slot.SlotServices;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.RowIds;
@@ -29,8 +31,6 @@ import dev.ordo.memory.SiteMemory;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.storage.Store;
-import dev.ordo.transaction.SlotAdministration;
-import dev.ordo.transaction.SlotServices;
 import dev.ordo.transaction.TransactionServices;
 import dev.ordo.transaction.activity.SessionRegistry;
 import dev.ordo.transaction.activity.StatementStatistics;

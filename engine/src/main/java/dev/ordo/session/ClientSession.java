@@ -1,5 +1,6 @@
 package dev.ordo.session;
 
+import dev.ordo.changestream.pgoutput.ChangeSender;
 import dev.ordo.session.block.SessionValueContext;
 import dev.ordo.session.block.TransactionBlock;
 import dev.ordo.session.command.CopyCommands;

@@ -1,5 +1,7 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.changestream.capture.CapturedTables;
+import dev.ordo.changestream.capture.ChangeCapture;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.statemachine.message.Message;

@@ -1,5 +1,6 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.changestream.capture.ChangeCapture;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;

@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.changestream.capture.NetChangeCapture.Marker;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
@@ -11,7 +12,6 @@ import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.type.ValueContext;
-import dev.ordo.statemachine.CapturedRewrites.Marker;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.storage.BlockingMode;

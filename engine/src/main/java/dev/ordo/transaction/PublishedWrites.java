@@ -1,6 +1,8 @@
 package dev.ordo.transaction;
 
 import com.google.common.collect.Streams;
+import dev.ordo.changestream.capture.CapturedTables;
+import dev.ordo.changestream.capture.NetChangeCapture.Marker;
 import dev.ordo.memory.MemoryAccount;
 import dev.ordo.memory.SiteMemory;
 import dev.ordo.sql.ExecutionContext;
@@ -16,8 +18,6 @@ import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.ValueContext;
-import dev.ordo.statemachine.CapturedRewrites.Marker;
-import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;

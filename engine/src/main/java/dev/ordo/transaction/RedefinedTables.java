@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.changestream.capture.CapturedTables;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.EnumDefinition;
@@ -12,7 +13,6 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.type.EnumLabel;
 import dev.ordo.sql.type.ValueContext;
-import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.storage.BlockingMode;

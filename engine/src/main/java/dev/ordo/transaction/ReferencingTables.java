@@ -1,5 +1,7 @@
 package dev.ordo.transaction;
 
+import dev.ordo.changestream.capture.CapturedTables;
+import dev.ordo.changestream.capture.NetChangeCapture.Marker;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Publication;
@@ -7,8 +9,6 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.keyspace.KeyValueCursor;
-import dev.ordo.statemachine.CapturedRewrites.Marker;
-import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;

@@ -3,6 +3,8 @@ package dev.ordo.transaction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import dev.ordo.changestream.capture.CapturedTables;
+import dev.ordo.changestream.capture.NetChangeCapture.Marker;
 import dev.ordo.memory.MemoryAccount;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.catalog.Index;
@@ -14,8 +16,6 @@ import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
-import dev.ordo.statemachine.CapturedRewrites.Marker;
-import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;
@@ -33,7 +33,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Expresses the rewrite of a published table as deletions, updates and insertions that a subscriber can apply one by one. */
-final class RewriteDifference {
+public final class RewriteDifference {
     /** Values of these kinds name the same row at a subscriber if they have the same text. */
     private static final Set<TypeKind> INTERCHANGEABLE_KINDS =
             Set.of(TypeKind.INTEGER, TypeKind.NUMERIC, TypeKind.TEXT, TypeKind.UUID);
@@ -185,7 +185,7 @@ final class RewriteDifference {
         return primaryKey == null ? List.of() : primaryKey.getColumnIds();
     }
 
-    static byte[] moveToStorage(byte[] key, Table table) {
+    public static byte[] moveToStorage(byte[] key, Table table) {
         int prefixLength = TableLayout.encodePrefix(TableWatches.getStorageId(key)).length;
         return Bytes.concat(
                 TableLayout.encodePrefix(table.storageId()), Arrays.copyOfRange(key, prefixLength, key.length));

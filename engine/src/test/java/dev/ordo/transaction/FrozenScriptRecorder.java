@@ -2,8 +2,8 @@ package dev.ordo.transaction;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;

@@ -2,7 +2,7 @@ package dev.ordo.pgwire;
 
 import static dev.ordo.pgwire.MessageReader.createProtocolError;
 
-import dev.ordo.session.ChangeSender;
+import dev.ordo.changestream.pgoutput.ChangeSender;
 import dev.ordo.session.ClientSession;
 import dev.ordo.session.output.Formats;
 import dev.ordo.sql.error.SqlException;

@@ -1,6 +1,6 @@
 package dev.ordo.pgwire;
 
-import dev.ordo.session.ChangeSender;
+import dev.ordo.changestream.pgoutput.ChangeSender;
 import dev.ordo.session.ClientSession;
 import dev.ordo.session.output.Suspension;
 import dev.ordo.sql.error.SqlException;

@@ -1,6 +1,8 @@
 package dev.ordo.server;
 
 import com.google.common.collect.Lists;
+import dev.ordo.changestream.log.SlotTable;
+import dev.ordo.changestream.log.StreamLog;
 import dev.ordo.recovery.backup.LastBackupFile;
 import dev.ordo.recovery.backup.LastBackupFile.LastBackup;
 import dev.ordo.server.config.Setting;
@@ -8,8 +10,6 @@ import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.ProtectionStatus;
 import dev.ordo.server.status.SiteMetrics;
 import dev.ordo.server.status.SiteStatus;
-import dev.ordo.statemachine.SlotTable;
-import dev.ordo.statemachine.StreamLog;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StorageException;

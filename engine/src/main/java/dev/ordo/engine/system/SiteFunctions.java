@@ -1,5 +1,6 @@
 package dev.ordo.engine.system;
 
+import dev.ordo.changestream.slot.SlotAdministration;
 import dev.ordo.coordinator.admission.WorkerWaits;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.error.SqlException;
@@ -8,7 +9,6 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.message.Message;
-import dev.ordo.transaction.SlotAdministration;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.lock.AdvisoryLocks;
 import dev.ordo.transaction.statement.OriginContext;

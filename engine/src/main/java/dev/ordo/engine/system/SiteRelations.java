@@ -1,5 +1,6 @@
 package dev.ordo.engine.system;
 
+import dev.ordo.changestream.slot.SlotAdministration;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.admission.AdmissionControl;
@@ -14,7 +15,6 @@ import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
-import dev.ordo.transaction.SlotAdministration;
 import dev.ordo.transaction.activity.StatementTexts;
 import dev.ordo.transaction.commit.ContendedKeys;
 import dev.ordo.transaction.snapshot.LocalDatabase;

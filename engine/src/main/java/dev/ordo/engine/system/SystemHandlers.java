@@ -1,6 +1,6 @@
 package dev.ordo.engine.system;
 
-import dev.ordo.transaction.SlotAdministration;
+import dev.ordo.changestream.slot.SlotAdministration;
 
 /** The objects that implement the site's functions and views. They exist only at a running site, unlike the signatures. */
 public record SystemHandlers(

@@ -2,6 +2,7 @@ package dev.ordo.session.command;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.session.block.RepeatableOperation;
 import dev.ordo.session.block.SessionValueContext;
 import dev.ordo.session.block.TransactionBlock;
@@ -28,7 +29,6 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
-import dev.ordo.statemachine.SlotTable;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.retry.RetryPolicy;

@@ -1,8 +1,8 @@
 package dev.ordo.statemachine.chunk;
 
+import dev.ordo.changestream.capture.CapturedTables;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
-import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.cluster.HeapSizeTable;
 import dev.ordo.statemachine.keyspace.SystemKeys;

@@ -1,8 +1,8 @@
 package dev.ordo.statemachine.chunk;
 
 import dev.ordo.broadcast.entry.Configuration;
-import dev.ordo.statemachine.CapturedTables;
-import dev.ordo.statemachine.ChangeCapture;
+import dev.ordo.changestream.capture.CapturedTables;
+import dev.ordo.changestream.capture.ChangeCapture;
 import dev.ordo.statemachine.cluster.HeapSizeTable;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;

@@ -1,8 +1,8 @@
 package dev.ordo.statemachine.chunk;
 
+import dev.ordo.changestream.capture.CapturedTables;
+import dev.ordo.changestream.capture.StagedCapture;
 import dev.ordo.sql.codec.ByteReader;
-import dev.ordo.statemachine.CapturedTables;
-import dev.ordo.statemachine.StagedCapture;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Step;

@@ -1,6 +1,6 @@
 package dev.ordo.statemachine.message;
 
-import dev.ordo.statemachine.SlotTable;
+import dev.ordo.changestream.log.SlotTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

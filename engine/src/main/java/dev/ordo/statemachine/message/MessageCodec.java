@@ -1,8 +1,8 @@
 package dev.ordo.statemachine.message;
 
+import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
-import dev.ordo.statemachine.SlotTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,5 +1,7 @@
 package dev.ordo.transaction.commit;
 
+import dev.ordo.changestream.capture.CapturedTables;
+import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.LeaseKeeper;
@@ -8,8 +10,6 @@ import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.ValueContext;
-import dev.ordo.statemachine.CapturedTables;
-import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.cluster.HeapSizeTable;
 import dev.ordo.statemachine.message.Message;

@@ -3,8 +3,8 @@ package dev.ordo.statemachine.message;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.codec.ByteWriter;
-import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
 import java.util.HexFormat;

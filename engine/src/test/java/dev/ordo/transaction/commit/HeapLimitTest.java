@@ -3,8 +3,8 @@ package dev.ordo.transaction.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.engine.Engine;
-import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;

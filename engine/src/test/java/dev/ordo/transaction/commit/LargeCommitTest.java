@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.engine.Engine;
 import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.engine.SqlEngine;
-import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;

@@ -3,15 +3,15 @@ package dev.ordo.transaction.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.ddl.SchemaChangeDriver;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.parser.Parser;
-import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.RandomStatements;
+import dev.ordo.testkit.StreamCopy;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
-import dev.ordo.transaction.StreamCopy;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.statement.TransactionSavepoint;
 import java.time.Duration;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.ordo.broadcast.log.Vote;
+import dev.ordo.changestream.log.StreamLog;
 import dev.ordo.log.LogReader;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
@@ -21,7 +22,6 @@ import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogStore;
-import dev.ordo.statemachine.StreamLog;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.persistent.RocksStore;

@@ -1,4 +1,4 @@
-package dev.ordo.session.replication;
+package dev.ordo.changestream.pgoutput;
 
 import java.util.List;
 

@@ -1,12 +1,12 @@
-package dev.ordo.transaction;
+package dev.ordo.changestream.slot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ordo.changestream.log.SlotTable;
+import dev.ordo.changestream.log.SlotTable.Action;
+import dev.ordo.changestream.log.StreamLog;
 import dev.ordo.engine.Engine;
-import dev.ordo.statemachine.SlotTable;
-import dev.ordo.statemachine.SlotTable.Action;
-import dev.ordo.statemachine.StreamLog;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;

@@ -1,4 +1,4 @@
-package dev.ordo.statemachine;
+package dev.ordo.changestream.log;
 
 import com.google.common.base.Preconditions;
 import dev.ordo.sql.catalog.Index;
@@ -22,10 +22,10 @@ import java.util.List;
  */
 public final class StreamLog {
     /** The positions of a part that are not those of records. They also account for its key and header. */
-    static final int PART_OVERHEAD = 24;
+    public static final int PART_OVERHEAD = 24;
 
     /** The end of the validity of a table's current definition. */
-    static final long CURRENT = Long.MAX_VALUE;
+    public static final long CURRENT = Long.MAX_VALUE;
 
     private static final int FORMAT_VERSION = 1;
 
@@ -117,7 +117,7 @@ public final class StreamLog {
         return previousKey == null || previousKey.oid() != key.oid();
     }
 
-    static void putPart(
+    public static void putPart(
             StoreWriter writer,
             long transactionStart,
             long endPosition,
@@ -132,7 +132,7 @@ public final class StreamLog {
     }
 
     /** Deletes the transactions through position, which ends one, and the definitions that only they use. */
-    static void deleteThrough(StoreWriter writer, long position) {
+    public static void deleteThrough(StoreWriter writer, long position) {
         writer.deleteRange(createPartKey(0), createPartKey(position + 1));
         List<byte[]> outdatedKeys = new ArrayList<>();
         try (Cursor rows = writer.scan(
@@ -146,13 +146,13 @@ public final class StreamLog {
         outdatedKeys.forEach(writer::delete);
     }
 
-    static void deleteAll(StoreWriter writer) {
+    public static void deleteAll(StoreWriter writer) {
         writer.deleteRange(createPartKey(0), SystemKeys.getEnd(SystemKeys.STREAM_PART));
         writer.deleteRange(createTableKey(0, 0), SystemKeys.getEnd(SystemKeys.STREAM_TABLE));
     }
 
     /** Returns the key of the definition that applies to the transactions that start before validityEnd. */
-    static byte[] createTableKey(int tableOid, long validityEnd) {
+    public static byte[] createTableKey(int tableOid, long validityEnd) {
         return SystemKeys.begin(SystemKeys.STREAM_TABLE)
                 .writeInt(tableOid)
                 .writeLong(validityEnd)

@@ -1,5 +1,6 @@
-package dev.ordo.statemachine;
+package dev.ordo.changestream.capture;
 
+import dev.ordo.changestream.log.StreamRecord;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.storage.StoreReader;
@@ -18,7 +19,7 @@ public final class StagedCapture {
     private final CapturedTables tables;
     private final Map<byte[], Write> lastWritesByKey = new TreeMap<>(Arrays::compareUnsigned);
 
-    /** The records, divided as the {@link StreamLog} stores them. */
+    /** The records, divided as the {@link dev.ordo.changestream.log.StreamLog} stores them. */
     final List<ByteWriter> parts = new ArrayList<>();
 
     private long heapBytes;

@@ -1,4 +1,4 @@
-package dev.ordo.pgwire;
+package dev.ordo.changestream.pgoutput;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.ordo.statemachine;
+package dev.ordo.changestream.log;
 
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.codec.ByteReader;

@@ -1,4 +1,4 @@
-package dev.ordo.transaction;
+package dev.ordo.changestream.slot;
 
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.commit.Submitter;

@@ -1,7 +1,11 @@
-package dev.ordo.statemachine;
+package dev.ordo.changestream.capture;
 
 import com.google.common.collect.Sets;
 import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.changestream.log.PublicationHistory;
+import dev.ordo.changestream.log.SlotTable;
+import dev.ordo.changestream.log.StreamLog;
+import dev.ordo.changestream.log.StreamRecord;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.CatalogStore;
@@ -44,16 +48,16 @@ public final class ChangeCapture {
     private final ClusterRecord record;
     private final CatalogStore catalogStore;
     private final SlotTable slots;
-    private final CapturedRewrites rewrites = new CapturedRewrites();
+    private final NetChangeCapture rewrites = new NetChangeCapture();
 
     /** Null while no slot retains changes. */
     private volatile @Nullable CapturedTables tables;
 
     /** The slots that have passed a forced view at a cluster version whose positions skip no gap. Thread-safe. */
-    final Set<String> unsafeSlotNames = ConcurrentHashMap.newKeySet();
+    public final Set<String> unsafeSlotNames = ConcurrentHashMap.newKeySet();
 
     /** By slot name, the seqno of its last change since this process started. Thread-safe. */
-    final Map<String, Long> slotChangeSeqnos = new ConcurrentHashMap<>();
+    public final Map<String, Long> slotChangeSeqnos = new ConcurrentHashMap<>();
 
     // The state of the current transaction.
     private ByteWriter records = new ByteWriter();
@@ -63,7 +67,7 @@ public final class ChangeCapture {
     private boolean hasChangedCatalog;
     private Set<Integer> replacedTableOids = Set.of();
 
-    ChangeCapture(StoreWriter writer, ClusterRecord record, CatalogStore catalogStore) {
+    public ChangeCapture(StoreWriter writer, ClusterRecord record, CatalogStore catalogStore) {
         this.writer = writer;
         this.record = record;
         this.catalogStore = catalogStore;
@@ -79,7 +83,7 @@ public final class ChangeCapture {
         return tables;
     }
 
-    Outcome changeSlot(Message.ChangeSlot change, Configuration configuration) {
+    public Outcome changeSlot(Message.ChangeSlot change, Configuration configuration) {
         try {
             if (change.action().isCreation() && tables == null && isCorrectedVersion()) {
                 new CapturedTables(loadCatalog())
@@ -94,19 +98,19 @@ public final class ChangeCapture {
         return Outcome.Applied.INSTANCE;
     }
 
-    void setRetention(long byteCount) {
+    public void setRetention(long byteCount) {
         slots.retentionBytes = byteCount;
         storeSlots();
     }
 
-    void expireSlots() {
+    public void expireSlots() {
         if (slots.expireSlots(record.getOrderedTimeMillis())) {
             storeSlots();
         }
     }
 
     /** Keeps the consumers of commits that a forced view has given up from resuming amid other commits. */
-    void handleForcedView() {
+    public void handleForcedView() {
         if (!isCorrectedVersion()) {
             slots.getSlots().forEach(slot -> unsafeSlotNames.add(slot.name()));
             return;
@@ -121,7 +125,7 @@ public final class ChangeCapture {
         slots.write(writer);
     }
 
-    boolean isCorrectedVersion() {
+    public boolean isCorrectedVersion() {
         return record.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION;
     }
 
@@ -154,11 +158,11 @@ public final class ChangeCapture {
         slots.write(writer);
     }
 
-    void beginEntry(long seqno) {
+    public void beginEntry(long seqno) {
         entrySeqno = seqno;
     }
 
-    void beginTransaction(Message.Commit commit) {
+    public void beginTransaction(Message.Commit commit) {
         transactionStart = slots.endPosition;
         timestamp = Math.max(commit.timestamp(), DateTimes.fromUnixMicros(record.getOrderedTimeMillis() * 1000));
     }
@@ -169,7 +173,7 @@ public final class ChangeCapture {
      *
      * @param validReads reads of the same statement that hold on the state before the transaction
      */
-    void captureWrite(Write write, List<Read> validReads) {
+    public void captureWrite(Write write, List<Read> validReads) {
         CapturedTables current = tables;
         if (current == null) {
             return;
@@ -193,12 +197,12 @@ public final class ChangeCapture {
         }
     }
 
-    boolean canCaptureStaged(@Nullable StagedCapture capture) {
+    public boolean canCaptureStaged(@Nullable StagedCapture capture) {
         return tables == null || (capture != null && capture.hasTables(tables));
     }
 
     /** Takes the place of {@link #captureWrite} for all writes of a commit, if {@link #canCaptureStaged}. */
-    void captureStaged(@Nullable StagedCapture capture) {
+    public void captureStaged(@Nullable StagedCapture capture) {
         if (tables == null || capture == null) {
             return;
         }
@@ -222,7 +226,7 @@ public final class ChangeCapture {
         return entry.readOldValue(writer, key);
     }
 
-    void endTransaction() {
+    public void endTransaction() {
         if (hasChangedCatalog) {
             captureSchemaChange(Objects.requireNonNull(tables));
         }

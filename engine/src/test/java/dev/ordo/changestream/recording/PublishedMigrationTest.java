@@ -1,15 +1,16 @@
-package dev.ordo.transaction;
+package dev.ordo.changestream.recording;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.changestream.log.SlotTable;
+import dev.ordo.changestream.log.StreamLog;
+import dev.ordo.changestream.log.StreamRecord;
 import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.statemachine.SlotTable;
-import dev.ordo.statemachine.StreamLog;
-import dev.ordo.statemachine.StreamRecord;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.testkit.StreamCopy;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import java.util.ArrayList;

@@ -1,5 +1,8 @@
-package dev.ordo.transaction;
+package dev.ordo.changestream.slot;
 
+import dev.ordo.changestream.capture.CapturedTables;
+import dev.ordo.changestream.log.SlotTable;
+import dev.ordo.changestream.log.StreamLog;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.catalog.Catalog;
@@ -8,9 +11,6 @@ import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Lsns;
-import dev.ordo.statemachine.CapturedTables;
-import dev.ordo.statemachine.SlotTable;
-import dev.ordo.statemachine.StreamLog;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.cluster.HeapSizeTable;
 import dev.ordo.statemachine.message.Message;

@@ -1,20 +1,21 @@
-package dev.ordo.transaction;
+package dev.ordo.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import dev.ordo.changestream.log.StreamLog;
+import dev.ordo.changestream.log.StreamRecord;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.table.TableLayout;
-import dev.ordo.statemachine.StreamLog;
-import dev.ordo.statemachine.StreamRecord;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.RewriteDifference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;

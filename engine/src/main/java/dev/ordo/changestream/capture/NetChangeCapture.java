@@ -1,5 +1,6 @@
-package dev.ordo.statemachine;
+package dev.ordo.changestream.capture;
 
+import dev.ordo.changestream.log.StreamRecord;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.certification.Write;
@@ -14,7 +15,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What an origin tells the change capture about its rewrites and truncations. A marker is the deletion of a key that never exists. */
-public final class CapturedRewrites {
+public final class NetChangeCapture {
     private static final byte[] PREFIX =
             SystemKeys.begin(SystemKeys.REWRITE_MARKER).toByteArray();
 
@@ -64,7 +65,7 @@ public final class CapturedRewrites {
     /** Whether the write that was examined last follows {@link Marker#TEMPORARY_ROW}. */
     boolean isWriteTemporary;
 
-    CapturedRewrites() {}
+    NetChangeCapture() {}
 
     /** Returns the record that belongs at the position of write, or null. */
     @Nullable

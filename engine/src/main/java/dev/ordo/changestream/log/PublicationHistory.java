@@ -1,4 +1,4 @@
-package dev.ordo.statemachine;
+package dev.ordo.changestream.log;
 
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.catalog.Catalog;
@@ -25,7 +25,8 @@ public final class PublicationHistory {
     private PublicationHistory() {}
 
     /** Records the names that the transaction at transactionStart changes from oldCatalog to newCatalog. */
-    static void recordChanges(StoreWriter writer, Catalog oldCatalog, Catalog newCatalog, long transactionStart) {
+    public static void recordChanges(
+            StoreWriter writer, Catalog oldCatalog, Catalog newCatalog, long transactionStart) {
         for (Publication publication :
                 Iterables.concat(oldCatalog.getObjects(Publication.class), newCatalog.getObjects(Publication.class))) {
             String oldName = getName(oldCatalog, publication.oid());

@@ -1,4 +1,4 @@
-package dev.ordo.statemachine;
+package dev.ordo.changestream.log;
 
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
@@ -38,7 +38,7 @@ public final class SlotTable {
     private static final Instant POSITION_EPOCH = Instant.parse("2025-01-01T00:00:00Z");
 
     /** More than the lost sites have written beyond the survivor of a forced view, and more than twice what a slot retains. */
-    static final long FORCED_VIEW_POSITION_GAP = 1L << 44;
+    public static final long FORCED_VIEW_POSITION_GAP = 1L << 44;
 
     /** The names are part of the message format. */
     public enum Action {
@@ -54,7 +54,7 @@ public final class SlotTable {
         ADVANCE,
         DROP;
 
-        boolean isCreation() {
+        public boolean isCreation() {
             return this == CREATE || this == CREATE_TEMPORARY;
         }
     }
@@ -102,13 +102,13 @@ public final class SlotTable {
     }
 
     private final Map<String, Slot> slotsByName = new TreeMap<>();
-    long retentionBytes = 4L << 30;
+    public long retentionBytes = 4L << 30;
 
     /** The log holds every transaction that ends after this position. */
-    long startPosition = 1 << 24;
+    public long startPosition = 1 << 24;
 
     /** The stored value trails the log's last key, because transactions do not write this row. */
-    long endPosition = startPosition;
+    public long endPosition = startPosition;
 
     private SlotTable() {}
 
@@ -145,7 +145,7 @@ public final class SlotTable {
         return table;
     }
 
-    void write(StoreWriter writer) {
+    public void write(StoreWriter writer) {
         ByteWriter out = new ByteWriter().writeByte(FORMAT_VERSION).writeVarLong(retentionBytes);
         out.writeVarLong(startPosition).writeVarLong(endPosition);
         for (Slot slot : slotsByName.values()) {
@@ -159,7 +159,7 @@ public final class SlotTable {
      * Drops the slots of a restored state, since their consumers may have changes that it lacks. Its positions continue
      * from restoreTime, and so repeat those of neither the backup's cluster nor another restore.
      */
-    static void dropRestoredSlots(StoreWriter writer, Instant restoreTime) {
+    public static void dropRestoredSlots(StoreWriter writer, Instant restoreTime) {
         long clockPosition = Math.clamp(
                         restoreTime.toEpochMilli() - POSITION_EPOCH.toEpochMilli(),
                         0,
@@ -192,7 +192,7 @@ public final class SlotTable {
     }
 
     /** Returns the least confirmed position of the slots that are not lost. */
-    OptionalLong findRetainedPosition() {
+    public OptionalLong findRetainedPosition() {
         return slotsByName.values().stream()
                 .filter(slot -> !slot.isLost)
                 .mapToLong(Slot::confirmedPosition)
@@ -200,7 +200,7 @@ public final class SlotTable {
     }
 
     /** Applies change, or throws {@link SqlException} and changes nothing. */
-    void applyChange(Message.ChangeSlot change, long nowMillis) {
+    public void applyChange(Message.ChangeSlot change, long nowMillis) {
         Action action = change.action();
         if (action.isCreation()) {
             createSlot(change, nowMillis);
@@ -244,7 +244,7 @@ public final class SlotTable {
     }
 
     /** Drops abandoned temporary slots, and marks those past the retention as lost. Returns whether there were any. */
-    boolean expireSlots(long nowMillis) {
+    public boolean expireSlots(long nowMillis) {
         List<Slot> slots = getSlots();
         for (Slot slot : slots) {
             if (slot.isTemporary && nowMillis - slot.leaseEndMillis > TEMPORARY_SLOT_TIMEOUT_MILLIS) {

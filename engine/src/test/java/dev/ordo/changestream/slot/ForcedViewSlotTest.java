@@ -1,11 +1,11 @@
-package dev.ordo.transaction;
+package dev.ordo.changestream.slot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.broadcast.entry.Configuration;
-import dev.ordo.statemachine.SlotTable;
-import dev.ordo.statemachine.StreamLog;
+import dev.ordo.changestream.log.SlotTable;
+import dev.ordo.changestream.log.StreamLog;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.StoreReader;

@@ -1,11 +1,11 @@
-package dev.ordo.transaction;
+package dev.ordo.changestream.slot;
 
 import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Lsns;
 import dev.ordo.sql.type.ValueContext;
-import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.storage.BlockingMode;

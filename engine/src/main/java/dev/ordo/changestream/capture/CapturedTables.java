@@ -1,5 +1,6 @@
-package dev.ordo.statemachine;
+package dev.ordo.changestream.capture;
 
+import dev.ordo.changestream.log.StreamRecord;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
@@ -31,7 +32,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The tables whose changes go to the {@link StreamLog}, under one catalog. Immutable. */
+/** The tables whose changes go to the {@link dev.ordo.changestream.log.StreamLog}, under one catalog. Immutable. */
 public final class CapturedTables {
     /** The search of more reads would cost more than reading the row. */
     private static final int MAX_SEARCHED_READ_COUNT = 64;
@@ -175,7 +176,7 @@ public final class CapturedTables {
     }
 
     /** Returns the keys of the rows that capturing commit will read, if it is certified. */
-    List<byte[]> listReadKeys(Message.Commit commit) {
+    public List<byte[]> listReadKeys(Message.Commit commit) {
         List<byte[]> keys = new ArrayList<>();
         for (Step step : commit.steps()) {
             for (Write write : step.writes()) {

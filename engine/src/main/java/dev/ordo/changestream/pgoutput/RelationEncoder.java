@@ -1,5 +1,6 @@
-package dev.ordo.session.replication;
+package dev.ordo.changestream.pgoutput;
 
+import dev.ordo.changestream.log.StreamRecord;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
@@ -11,7 +12,6 @@ import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.ValueContext;
-import dev.ordo.statemachine.StreamRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

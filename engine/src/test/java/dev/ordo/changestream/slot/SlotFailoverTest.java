@@ -1,14 +1,14 @@
-package dev.ordo.transaction;
+package dev.ordo.changestream.slot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.ordo.changestream.log.SlotTable;
+import dev.ordo.changestream.log.StreamLog;
 import dev.ordo.session.ClientSessionFactory;
 import dev.ordo.session.tracking.OutcomeListener;
 import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.statemachine.SlotTable;
-import dev.ordo.statemachine.StreamLog;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.testkit.LocalEngine;

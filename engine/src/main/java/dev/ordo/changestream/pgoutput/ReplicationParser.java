@@ -1,6 +1,6 @@
-package dev.ordo.session.replication;
+package dev.ordo.changestream.pgoutput;
 
-import dev.ordo.session.replication.ReplicationCommand.SnapshotAction;
+import dev.ordo.changestream.pgoutput.ReplicationCommand.SnapshotAction;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.ConstantContext;
 import dev.ordo.sql.parser.Token;

@@ -1,6 +1,6 @@
-package dev.ordo.transaction;
+package dev.ordo.changestream.slot;
 
-import dev.ordo.statemachine.SlotTable;
+import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.StoreReader;
 import java.util.concurrent.CompletableFuture;

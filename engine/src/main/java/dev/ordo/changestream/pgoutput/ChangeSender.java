@@ -1,17 +1,21 @@
-package dev.ordo.session;
+package dev.ordo.changestream.pgoutput;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
+import dev.ordo.changestream.log.PublicationHistory;
+import dev.ordo.changestream.log.SlotTable;
+import dev.ordo.changestream.log.StreamLog;
+import dev.ordo.changestream.log.StreamRecord;
+import dev.ordo.changestream.slot.ReplicationSlots;
+import dev.ordo.changestream.slot.SlotLease;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.memory.MemoryAccount;
 import dev.ordo.session.block.TransactionBlock;
 import dev.ordo.session.context.SessionContext;
 import dev.ordo.session.output.Suspension;
-import dev.ordo.session.replication.RelationEncoder;
-import dev.ordo.session.replication.ReplicationCommand;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.PublishedTable;
@@ -21,16 +25,10 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.Lsns;
-import dev.ordo.statemachine.PublicationHistory;
-import dev.ordo.statemachine.SlotTable;
-import dev.ordo.statemachine.StreamLog;
-import dev.ordo.statemachine.StreamRecord;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.SnapshotExpiredException;
-import dev.ordo.transaction.ReplicationSlots;
-import dev.ordo.transaction.SlotLease;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -46,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of START_REPLICATION: sends the {@link StreamLog} as pgoutput messages. It holds no snapshot while it waits. */
 public final class ChangeSender {
-    static final long CONSUMER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+    public static final long CONSUMER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     /** Polling spares the apply thread a wake-up, and puts several transactions in each packet. */
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -132,7 +130,7 @@ public final class ChangeSender {
     private long keepaliveNanos = feedbackNanos - KEEPALIVE_INTERVAL_NANOS;
     private boolean isEndRequested;
 
-    ChangeSender(
+    public ChangeSender(
             SessionContext context,
             TransactionBlock block,
             ReplicationSlots slots,
@@ -196,7 +194,7 @@ public final class ChangeSender {
     }
 
     /** Sends the next changes, if there are any. */
-    Suspension sendChanges(BlockingMode mode) {
+    public Suspension sendChanges(BlockingMode mode) {
         context.checkInterrupted();
         boolean isExhausted = context.engine.getAppliedSeqno() == exhaustedSeqno;
         boolean lacksMemory = false;

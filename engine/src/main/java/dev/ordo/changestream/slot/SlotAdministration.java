@@ -1,5 +1,7 @@
-package dev.ordo.transaction;
+package dev.ordo.changestream.slot;
 
+import dev.ordo.changestream.log.SlotTable;
+import dev.ordo.changestream.log.StreamLog;
 import dev.ordo.engine.system.SiteCall;
 import dev.ordo.engine.system.SiteFunctions;
 import dev.ordo.sql.ResultColumn;
@@ -9,8 +11,6 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
-import dev.ordo.statemachine.SlotTable;
-import dev.ordo.statemachine.StreamLog;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.BlockingMode;
