@@ -16,8 +16,10 @@ import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.client.SystemClient;
 import dev.ordo.transaction.client.TransactionOptions;
 import dev.ordo.transaction.participant.CommitResult;
+import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.request.RequestResolver;
+import dev.ordo.transaction.statement.OriginContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -153,6 +155,13 @@ public final class TestClient extends SystemClient {
         });
         cluster.settle();
         return task.get(1, TimeUnit.MINUTES);
+    }
+
+    /** Adds participant to the open transaction, in a step of its own. */
+    public void addParticipant(TransactionParticipant participant) {
+        cluster.await(getTransaction().awaitReady());
+        transaction.runOperation(
+                (_, context) -> ((OriginContext) context).participants.add(participant), false, BlockingMode.BLOCKING);
     }
 
     public CompletableFuture<Long> startCommit() {
