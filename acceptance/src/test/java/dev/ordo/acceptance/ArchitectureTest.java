@@ -5,11 +5,19 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsid
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -18,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Enforces the dependencies of docs/architecture.md, also between components that share a Maven module. */
 class ArchitectureTest {
+    private static final int MAX_CYCLE_CLASS_COUNT = 8;
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             // After packaging, other modules' test classes are on the class path as jars.
@@ -33,14 +42,16 @@ class ArchitectureTest {
         "checker, bench",
         "log, ''",
         "transport, ''",
-        "statemachine, sql storage broadcast",
+        "statemachine, sql storage broadcast changestream.capture changestream.log",
+        "memory, sql storage statemachine",
         "coordinator, sql storage broadcast statemachine",
-        "transaction, sql storage broadcast statemachine coordinator",
-        "session, sql storage broadcast statemachine coordinator transaction",
-        "replica, sql storage broadcast statemachine coordinator transaction transport server.config",
-        "archive, sql storage broadcast statemachine transaction log recovery replica server.config",
-        "pgwire, storage sql coordinator transaction session",
-        "recovery, sql storage broadcast statemachine coordinator transaction session log transport server.config"
+        "transaction, sql storage broadcast statemachine changestream.capture changestream.log memory coordinator",
+        "engine, sql storage broadcast statemachine changestream memory coordinator transaction",
+        "session, sql storage broadcast statemachine changestream memory coordinator transaction engine",
+        "replica, sql storage broadcast statemachine coordinator engine transport server.config",
+        "archive, sql storage broadcast statemachine engine log recovery replica server.config",
+        "pgwire, storage sql coordinator transaction session changestream.pgoutput",
+        "recovery, sql storage broadcast statemachine coordinator transaction engine session log transport server.config"
     })
     void componentUsesOnlyLowerComponents(String component, String dependencies) {
         String[] allowedPackages = Stream.concat(Stream.of(component), Arrays.stream(dependencies.split(" ", -1)))
@@ -53,6 +64,55 @@ class ArchitectureTest {
                 .should()
                 .onlyDependOnClassesThat(resideInAnyPackage(allowedPackages).or(resideOutsideOfPackage("dev.ordo..")))
                 .check(CLASSES);
+    }
+
+    /** The packages of one layer, joined by a plus sign, do not use each other. The component's own package is the top layer. */
+    @ParameterizedTest
+    @CsvSource({
+        "transaction, activity+retry client+participant snapshot record readset+sequence+request escrow+lock statement+commit",
+        "session, output+settings copy portal tracking context block command",
+        "engine, system"
+    })
+    void packageUsesOnlyLowerLayers(String component, String layers) {
+        String prefix = "dev.ordo." + component + ".";
+        List<String> lowerPackages = new ArrayList<>();
+        for (String layer : layers.split(" ", -1)) {
+            List<String> packages = Stream.of(layer.split("\\+", -1))
+                    .map(name -> prefix + name + "..")
+                    .toList();
+            for (String name : packages) {
+                classes()
+                        .that()
+                        .resideInAPackage(name)
+                        .should()
+                        .onlyDependOnClassesThat(resideInAnyPackage(lowerPackages.toArray(String[]::new))
+                                .or(resideInAnyPackage(name))
+                                .or(resideOutsideOfPackage(prefix + ".")))
+                        .check(CLASSES);
+            }
+            lowerPackages.addAll(packages);
+        }
+    }
+
+    @Test
+    void transactionLayerHasNoLargeCycleOfClasses() {
+        MutableGraph<String> graph =
+                GraphBuilder.directed().allowsSelfLoops(true).build();
+        CLASSES.that(resideInAnyPackage(
+                        "dev.ordo.memory..", "dev.ordo.transaction..", "dev.ordo.engine..", "dev.ordo.session.."))
+                .forEach(origin -> origin.getDirectDependenciesFromSelf()
+                        .forEach(dependency ->
+                                graph.putEdge(getTopLevelName(origin), getTopLevelName(dependency.getTargetClass()))));
+
+        for (String name : graph.nodes()) {
+            assertThat(Sets.intersection(
+                            Graphs.reachableNodes(graph, name), Graphs.reachableNodes(Graphs.transpose(graph), name)))
+                    .hasSizeLessThanOrEqualTo(MAX_CYCLE_CLASS_COUNT);
+        }
+    }
+
+    private static String getTopLevelName(JavaClass type) {
+        return type.getName().replaceFirst("\\$.*", "");
     }
 
     @Test
