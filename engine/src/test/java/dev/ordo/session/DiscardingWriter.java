@@ -1,26 +1,33 @@
 package dev.ordo.session;
 
-import java.util.List;
-import dev.ordo.session.output.ResponseWriter;
-import dev.ordo.sql.type.ValueContext;
-import dev.ordo.sql.codec.ByteWriter;
-import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.ResultColumn;
 import dev.ordo.session.output.Formats;
+import dev.ordo.session.output.ResponseWriter;
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.ValueContext;
+import java.util.List;
+
 /** Discards a session's output without allocating, and fails on an error. */
 final class DiscardingWriter implements ResponseWriter {
     @Override
-    public long getPosition() { return 0; }
+    public long getPosition() {
+        return 0;
+    }
 
     @Override
-    public boolean isHeld(long position) { return false; }
+    public boolean isHeld(long position) {
+        return false;
+    }
 
     @Override
     public void release() {}
 
     @Override
-    public boolean isFull() { return false; }
+    public boolean isFull() {
+        return false;
+    }
 
     @Override
     public void truncate(long position) {}
@@ -74,7 +81,9 @@ final class DiscardingWriter implements ResponseWriter {
     public void writeCopyDone() {}
 
     @Override
-    public void writeError(SqlException error) { throw new AssertionError("unexpected error", error); }
+    public void writeError(SqlException error) {
+        throw new AssertionError("unexpected error", error);
+    }
 
     @Override
     public void writeNotice(String severity, SqlException notice) {}
@@ -84,5 +93,4 @@ final class DiscardingWriter implements ResponseWriter {
 
     @Override
     public void writeReadyForQuery(char status) {}
-
 }

@@ -1,20 +1,21 @@
 package dev.ordo.session;
 
+import com.google.common.reflect.Reflection;
+import dev.ordo.session.output.Formats;
+import dev.ordo.session.output.Suspension;
+import dev.ordo.session.tracking.OutcomeListener;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
+import dev.ordo.transaction.activity.SessionActivity;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
-import com.google.common.reflect.Reflection;
-import dev.ordo.session.tracking.OutcomeListener;
-import java.util.Map;
-import dev.ordo.testkit.TestClient;
-import java.util.List;
-import dev.ordo.testkit.VirtualCluster;
-import dev.ordo.session.output.Suspension;
-import java.net.InetAddress;
 import java.util.ArrayList;
-import dev.ordo.transaction.activity.SessionActivity;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
-import dev.ordo.session.output.Formats;
-import java.lang.management.ManagementFactory;
+
 /**
  * Measures the CPU time and the allocation of a prepared point read and of a sale at their origin: from Bind to ReadyForQuery, without
  * the wire encoding, the order and the apply stage. The store is in memory. Its argument is the number of rounds.
@@ -77,14 +78,17 @@ final class SessionBenchmark {
             runInAllSessions(ClientSession::sync);
         }
         long transactionCount = (long) repetitionCount * SESSION_COUNT;
-        System.out.printf("%s: cpuNanos=%d allocatedBytes=%d%n", label, cpuNanos / transactionCount, allocatedBytes / transactionCount);
+        System.out.printf(
+                "%s: cpuNanos=%d allocatedBytes=%d%n",
+                label, cpuNanos / transactionCount, allocatedBytes / transactionCount);
     }
 
     private void runInAllSessions(Consumer<ClientSession> request) {
         measure(request);
         while (sessions.stream().anyMatch(session -> session.getSuspension() != null)) {
             cluster.runUntil(() -> sessions.stream()
-                    .noneMatch(session -> session.getSuspension() instanceof Suspension.Completion(var future) && !future.isDone()));
+                    .noneMatch(session ->
+                            session.getSuspension() instanceof Suspension.Completion(var future) && !future.isDone()));
             measure(session -> session.resume(true));
         }
     }

@@ -1,7 +1,10 @@
 package dev.ordo.coordinator.contention;
 
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.message.Invocation;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
@@ -13,7 +16,10 @@ import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.WouldBlockException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +31,14 @@ public final class ConflictPredictor {
     private final Store store;
     private final StateMachine stateMachine;
     private final RowIntents intents;
+    private final Function<StoreReader, Catalog> catalogLoader;
 
-    public ConflictPredictor(Store store, StateMachine stateMachine, RowIntents intents) {
+    public ConflictPredictor(
+            Store store, StateMachine stateMachine, RowIntents intents, Function<StoreReader, Catalog> catalogLoader) {
         this.store = store;
         this.stateMachine = stateMachine;
         this.intents = intents;
+        this.catalogLoader = catalogLoader;
     }
 
     /** Returns the conflict that commit is bound for, or null. */
@@ -45,7 +54,7 @@ public final class ConflictPredictor {
             }
         }
         try (Snapshot latest = store.acquireSnapshot()) {
-            StoreReader state = new ExpectedState(latest);
+            ExpectedState state = new ExpectedState(latest);
             @Nullable Read[] changedReads = new Read[steps.size()];
             boolean isAtRisk = false;
             for (int index = 0; index < steps.size(); index++) {
@@ -56,6 +65,7 @@ public final class ConflictPredictor {
             if (!isAtRisk) {
                 return null;
             }
+            state.isReplaying = true;
             Outcome outcome = stateMachine
                     .getReplayer()
                     .replay(commit, changedReads, state, BlockingMode.NON_BLOCKING)
@@ -80,6 +90,11 @@ public final class ConflictPredictor {
     private final class ExpectedState implements StoreReader {
         private final Snapshot latest;
 
+        /** The tables and indexes in which the replay may have found an entry. */
+        private final Set<Integer> readStorageIds = new HashSet<>();
+
+        private boolean isReplaying;
+
         ExpectedState(Snapshot latest) {
             this.latest = latest;
         }
@@ -87,11 +102,35 @@ public final class ConflictPredictor {
         @Override
         public @Nullable VersionedValue get(byte[] key, BlockingMode mode) {
             VersionedValue row = latest.get(key, mode);
-            return row == null ? null : intents.predictRow(key, row);
+            if (row == null) {
+                return null;
+            }
+            VersionedValue expected = intents.predictRow(key, row);
+            if (expected == null && isReplaying && hasReadIndexOf(TableWatches.getStorageId(key))) {
+                throw WouldBlockException
+                        .INSTANCE; // The index still has the entries of the deleted row, so no prediction is made.
+            }
+            recordStorage(key);
+            return expected;
+        }
+
+        private void recordStorage(byte[] key) {
+            if (isReplaying) {
+                readStorageIds.add(TableWatches.getStorageId(key));
+            }
+        }
+
+        private boolean hasReadIndexOf(int tableStorageId) {
+            return catalogLoader.apply(latest).getObjects(Table.class).stream()
+                    .anyMatch(table -> table.storageId() == tableStorageId
+                            && table.indexes().stream()
+                                    .anyMatch(index ->
+                                            !table.isClustered(index) && readStorageIds.contains(index.storageId())));
         }
 
         @Override
         public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode) {
+            recordStorage(from);
             return latest.scan(from, to, reverse, mode);
         }
     }

@@ -5,6 +5,7 @@ import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Step;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.PublicationRenames;
 import dev.ordo.transaction.PublishedWrites;
 import dev.ordo.transaction.participant.CommitBuilder;
@@ -32,7 +33,11 @@ public final class Committer {
         LocalDatabase database = path.database();
         this.path = path;
         this.random = random;
-        this.predictor = new ConflictPredictor(database.store, database.stateMachine, path.intents());
+        this.predictor = new ConflictPredictor(
+                database.store,
+                database.stateMachine,
+                path.intents(),
+                state -> database.loadCatalog(state, BlockingMode.NON_BLOCKING));
         this.encoder =
                 new CommitEncoder(database.stateMachine.getDictionary(), path.submitter(), database::getClusterVersion);
     }

@@ -7,11 +7,15 @@ import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.transaction.client.ReadConsistency;
 import dev.ordo.transaction.client.TransactionOptions;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only the order gives a client the error of a statement. */
@@ -40,6 +44,29 @@ class EarlyAbortErrorTest {
         otherClient.commit();
 
         assertThat(catchError(() -> cluster.await(pending)).code()).isEqualTo("OD002");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UNIQUE, ON CONFLICT (seat) DO UPDATE SET seat = excluded.seat", "UNIQUE DEFERRABLE, ''"})
+    void pendingDeletionLeavesNoIndexEntryWithoutItsRow(String constraint, String conflictClause) {
+        client.run("CREATE TABLE holds (id int PRIMARY KEY, seat int %s)".formatted(constraint));
+        otherClient.execute("SELECT id FROM tickets WHERE id = 1");
+        otherClient.execute("INSERT INTO holds VALUES (2, 12) " + conflictClause);
+        client.run("INSERT INTO holds VALUES (1, 12)");
+        client.execute("DELETE FROM holds WHERE id = 1 RETURNING seat");
+        var _ = client.startCommit();
+
+        PrintStream standardError = System.err;
+        ByteArrayOutputStream log = new ByteArrayOutputStream();
+        System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
+        try {
+            otherClient.commit();
+        } finally {
+            System.setErr(standardError);
+        }
+
+        assertThat(log.toString(StandardCharsets.UTF_8)).doesNotContain("replay failed");
+        assertThat(client.run("TABLE holds")).containsExactly("2,12");
     }
 
     @Test

@@ -20,8 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A participant makes a statement wait for a future, and run again. */
 class StatementRestartTest {
-    private final SqlException restartError =
-            new SqlException(SqlState.SERIALIZATION_FAILURE, "cannot restart");
+    private final SqlException restartError = new SqlException(SqlState.SERIALIZATION_FAILURE, "cannot restart");
 
     private final class Restarter implements TransactionParticipant {
         @Override
