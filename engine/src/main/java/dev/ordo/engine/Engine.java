@@ -25,6 +25,7 @@ import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
@@ -359,7 +360,7 @@ public final class Engine implements AutoCloseable {
     private void handlePublished(List<DecodedEntry> entries, long queueDelayNanos) {
         long nowNanos = site.scheduler.getNanoTime();
         BitSet originSites = new BitSet();
-        boolean reportsEveryEntry = site.stateMachine.getClusterVersion() < Message.RequestProgress.MIN_CLUSTER_VERSION;
+        boolean reportsEveryEntry = site.stateMachine.getClusterVersion() < ClusterVersion.PROGRESS_REQUESTS;
         for (DecodedEntry entry : entries) {
             if (entry.isIgnored()) {
                 discardEntry(entry);

@@ -8,7 +8,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.SchemaChange;
 import dev.ordo.sql.ddl.SchemaChangeDriver;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.type.ValueContext;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.Transaction;
@@ -47,7 +47,7 @@ final class SchemaChangeExpiry {
         Catalog catalog = database.loadLatestCatalog(BlockingMode.BLOCKING);
         if (!catalog.getObjects(SchemaChange.class).isEmpty()) {
             startStatement(SchemaChangeDriver.CANCEL_EXPIRED_STATEMENT);
-        } else if (database.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION
+        } else if (database.getClusterVersion() >= ClusterVersion.CORRECTIONS
                 && !database.sqlEngine.listVerifiedIndexes(catalog).isEmpty()) {
             startStatement("SCHEMA CHANGE CONFIRM");
         }

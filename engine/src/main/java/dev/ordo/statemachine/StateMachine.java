@@ -29,6 +29,7 @@ import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.message.ReplicaHeader;
 import dev.ordo.statemachine.request.RequestTable;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
@@ -122,7 +123,9 @@ public final class StateMachine {
         SlotTable.dropRestoredSlots(writer, restoreTime);
         // The new cluster has no site and no entry of an earlier release.
         ClusterRecord record = ClusterRecord.read(writer, BlockingMode.BLOCKING);
-        record.raiseVersion(ClusterRecord.SUPPORTED_VERSION);
+        int previousVersion = record.getClusterVersion();
+        record.raiseVersion(ClusterVersion.SUPPORTED);
+        Migrations.runMigrations(writer, record, previousVersion);
         writer.put(SystemKeys.CLUSTER_RECORD, record.encode());
         writer.put(
                 SystemKeys.ORDER_STATE,
@@ -346,7 +349,9 @@ public final class StateMachine {
 
     private boolean finalizeUpgrade(int version) {
         boolean wasCorrected = changes.isCorrectedVersion();
+        int previousVersion = record.getClusterVersion();
         boolean isFinalized = record.finalizeUpgrade(version, getOrderState().getConfiguration());
+        Migrations.runMigrations(writer, record, previousVersion);
         if (!wasCorrected
                 && changes.isCorrectedVersion()
                 && Entry.getGeneration(getOrderState().getView()) > 0) {
@@ -359,10 +364,10 @@ public final class StateMachine {
         if (!ReplicaTable.isReplicaId(originSiteId)) {
             record.recordLease(originSiteId, lease, getOrderState().getConfiguration());
         }
-        if (record.getClusterVersion() > ClusterRecord.SUPPORTED_VERSION) {
+        if (record.getClusterVersion() > ClusterVersion.SUPPORTED) {
             throw new IllegalStateException(
                     "the sites use clusterVersion=%d, but supportedVersion=%d; upgrade this replica"
-                            .formatted(record.getClusterVersion(), ClusterRecord.SUPPORTED_VERSION));
+                            .formatted(record.getClusterVersion(), ClusterVersion.SUPPORTED));
         }
         RequestTable.expire(writer, record);
         changes.expireSlots();

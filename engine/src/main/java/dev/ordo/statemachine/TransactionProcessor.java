@@ -14,6 +14,7 @@ import dev.ordo.statemachine.chunk.StagedChunks;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.evaluation.EntryBudget;
 import dev.ordo.statemachine.evaluation.IndexCatchUp;
+import dev.ordo.statemachine.evaluation.PredicateCertifier;
 import dev.ordo.statemachine.evaluation.ReplayContext;
 import dev.ordo.statemachine.evaluation.Replayer;
 import dev.ordo.statemachine.keyspace.Hashes;
@@ -125,7 +126,7 @@ final class TransactionProcessor {
         budget.beginReplay();
         ReplayContext context = new ReplayContext(commit.timestamp(), record.getClusterVersion(), budget);
         for (PredicateRead read : commit.predicateReads()) {
-            Outcome conflict = read.findConflict(sqlEngine, writer, context);
+            Outcome conflict = PredicateCertifier.findConflict(read, sqlEngine, writer, context);
             if (conflict != null) {
                 return conflict;
             }
@@ -194,9 +195,7 @@ final class TransactionProcessor {
     /** Adds writes to the digest too, which covers a certified write set through the payload. */
     private void applyComputedWrites(List<Write> writes) {
         for (Write write : writes) {
-            byte[] value = write.value();
-            record.digest = Hashes.chain(record.digest, Hashes.hashBytes(write.key()));
-            record.digest = Hashes.chain(record.digest, value == null ? -1 : Hashes.hashBytes(value));
+            record.addToDigest(write.key(), write.value());
         }
         applyWrites(writes, List.of());
     }

@@ -4,7 +4,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.type.ValueContext;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.transaction.commit.HeapLimit;
 import dev.ordo.transaction.record.RecordingTransaction;
 
@@ -15,7 +15,7 @@ public final class PublicationRenames {
     /** Throws 55000 if transaction renames a publication beside a slot, before the cluster has {@link PublicationHistory}. */
     public static void checkRecordable(RecordingTransaction transaction) {
         if (!transaction.hasStructuralWrites()
-                || transaction.database.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+                || transaction.database.getClusterVersion() >= ClusterVersion.CORRECTIONS) {
             return;
         }
         Catalog newCatalog = transaction.database.loadCatalog(transaction);
@@ -26,7 +26,7 @@ public final class PublicationRenames {
                 throw new SqlException(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                                 "renaming publication \"%s\" while a replication slot exists needs clusterVersion=%d"
-                                        .formatted(old.name(), ValueContext.CORRECTED_CLUSTER_VERSION))
+                                        .formatted(old.name(), ClusterVersion.CORRECTIONS))
                         .withHint("Upgrade all sites, and call ordo_finalize_upgrade().");
             }
         }

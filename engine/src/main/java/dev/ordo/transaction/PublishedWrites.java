@@ -17,10 +17,10 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.client.SystemClient;
 import dev.ordo.transaction.commit.HeapLimit;
@@ -111,7 +111,7 @@ public final class PublishedWrites {
                 }
             }
         }
-        if (clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+        if (clusterVersion >= ClusterVersion.CORRECTIONS) {
             ReferencingTables referencing = new ReferencingTables(transaction, oldCatalog, newCatalog);
             rekeyedTables.forEach(table -> referencing.addTables(table, true));
             truncatedTables.forEach(table -> referencing.addTables(table, false));
@@ -121,7 +121,7 @@ public final class PublishedWrites {
 
     /** Handles a table that was empty when it got a primary key. */
     private void markNewPrimaryKey(Table oldTable, Table table) {
-        if (clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION && wasEmpty(oldTable) && mayEraseKeptRows(table)) {
+        if (clusterVersion >= ClusterVersion.CORRECTIONS && wasEmpty(oldTable) && mayEraseKeptRows(table)) {
             transaction.delete(Marker.COPIED_WITH_SAME_KEYS.createKey(table.oid()));
             transaction.orderedWrites.addAll(Objects.requireNonNull(orderWrites(oldTable, table, List.of())));
             return;
@@ -197,7 +197,7 @@ public final class PublishedWrites {
                 }
             }
         }
-        if (clusterVersion < ValueContext.CORRECTED_CLUSTER_VERSION) {
+        if (clusterVersion < ClusterVersion.CORRECTIONS) {
             checkUnmarkedRewrite(oldTable, table);
             return;
         }
@@ -259,7 +259,7 @@ public final class PublishedWrites {
                                         .formatted(
                                                 table.name(), publication.name(), String.join(" and ", omittedNames)))
                         .withHint(
-                                clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION
+                                clusterVersion >= ClusterVersion.CORRECTIONS
                                         ? "Change its rows in another transaction."
                                         : "Upgrade all sites, and call ordo_finalize_upgrade().");
             }

@@ -12,9 +12,9 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.type.EnumLabel;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.transaction.commit.HeapLimit;
@@ -68,7 +68,7 @@ final class RedefinedTables {
                 }
                 redefinition.isMisapplied = redefinition.netChanges.reusesName;
             }
-            if (clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION && redefinition.canUsePreviousDefinition()) {
+            if (clusterVersion >= ClusterVersion.CORRECTIONS && redefinition.canUsePreviousDefinition()) {
                 tableOids.add(redefinition.table.oid());
             } else {
                 finalRedefinitions.add(redefinition);

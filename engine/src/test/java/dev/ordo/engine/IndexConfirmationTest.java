@@ -3,8 +3,8 @@ package dev.ordo.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.broadcast.entry.Configuration;
-import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import java.time.Duration;
@@ -35,7 +35,7 @@ class IndexConfirmationTest {
     @Test
     void replayUsesAnEarlierIndexOnAZoneColumnOnceASiteHasVerifiedIt() {
         cluster.orderEntry(new Configuration(2, List.of(new Configuration.Site(1, true, "site-1"))));
-        cluster.apply(new Message.FinalizeUpgrade(ClusterRecord.SUPPORTED_VERSION));
+        cluster.apply(new Message.FinalizeUpgrade(ClusterVersion.SUPPORTED));
         client.run(SALE);
         cluster.runFor(Duration.ofSeconds(11));
 

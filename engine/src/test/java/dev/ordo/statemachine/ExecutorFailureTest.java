@@ -10,6 +10,7 @@ import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.message.CommitGuards;
+import dev.ordo.statemachine.message.CommitSections;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.IndexBuild;
 import dev.ordo.statemachine.message.Invocation;
@@ -50,8 +51,8 @@ class ExecutorFailureTest {
         MemoryStore store = new MemoryStore();
         StateMachine.createFoundingState(store, new Configuration(1, List.of(new Configuration.Site(1, true, ""))), "");
         SqlEngine sqlEngine = new SqlEngine(SiteObjects.NONE);
-        Message commit =
-                new Message.Commit(snapshotSeqno, 0, null, steps, 0, 0, CommitGuards.NONE, builds, predicateReads);
+        Message commit = new Message.Commit(
+                snapshotSeqno, 0, null, steps, 0, 0, CommitGuards.NONE, builds, predicateReads, CommitSections.NONE);
         DecodedEntry entry = new DecodedEntry(new Entry(
                 2, 0, 0, new Payload(1, 0, 1, false, MessageCodec.encodeBatch(0, MessageCodec.encodeMessage(commit)))));
 

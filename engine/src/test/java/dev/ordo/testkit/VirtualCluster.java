@@ -9,12 +9,12 @@ import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.engine.Engine;
 import dev.ordo.engine.EngineConfig;
-import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.MessageCodec;
 import dev.ordo.statemachine.message.ReplicaHeader;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;
@@ -62,14 +62,14 @@ public final class VirtualCluster {
     private long view;
 
     public VirtualCluster(int siteCount) {
-        this(siteCount, ClusterRecord.SUPPORTED_VERSION);
+        this(siteCount, ClusterVersion.SUPPORTED);
     }
 
     /** An earlier clusterVersion lasts, because the cluster then has a further site that never starts. */
     public VirtualCluster(int siteCount, int clusterVersion) {
         Configuration configuration = new Configuration(
                 1,
-                IntStream.rangeClosed(1, siteCount + (clusterVersion < ClusterRecord.SUPPORTED_VERSION ? 1 : 0))
+                IntStream.rangeClosed(1, siteCount + (clusterVersion < ClusterVersion.SUPPORTED ? 1 : 0))
                         .mapToObj(id -> new Configuration.Site(id, true, "site-" + id))
                         .toList());
         for (int id = 1; id <= siteCount; id++) {

@@ -1,6 +1,5 @@
 package dev.ordo.transaction;
 
-import static dev.ordo.statemachine.cluster.ClusterRecord.SUPPORTED_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.MessageCodec;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.testkit.TestClient;
@@ -20,8 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The site applies what a later release has written, as it does after a rollback. */
 class UpgradeTest {
-    private static final Message LATER_LEASE = new Message.Lease(0, SUPPORTED_VERSION + 1, 0, 0, false, false, 0);
-    private static final Message FINALIZATION = new Message.FinalizeUpgrade(SUPPORTED_VERSION + 1);
+    private static final Message LATER_LEASE =
+            new Message.Lease(0, ClusterVersion.SUPPORTED + 1, 0, 0, false, false, 0);
+    private static final Message FINALIZATION = new Message.FinalizeUpgrade(ClusterVersion.SUPPORTED + 1);
 
     private final VirtualCluster cluster = new VirtualCluster(1);
 
@@ -37,18 +38,18 @@ class UpgradeTest {
 
     @Test
     void keepsTheVersionUntilTheUpgradeIsFinalized() {
-        assertThat(applyMessages(LATER_LEASE)).isEqualTo(SUPPORTED_VERSION);
+        assertThat(applyMessages(LATER_LEASE)).isEqualTo(ClusterVersion.SUPPORTED);
     }
 
     @Test
     void refusesAVersionThatASiteDoesNotSupport() {
-        assertThat(applyMessages(FINALIZATION)).isEqualTo(SUPPORTED_VERSION);
+        assertThat(applyMessages(FINALIZATION)).isEqualTo(ClusterVersion.SUPPORTED);
     }
 
     @Test
     void stopsAtTheFinalizationOfALaterVersion() {
         assertThatThrownBy(() -> applyMessages(LATER_LEASE, FINALIZATION))
-                .hasMessageContainingAll("clusterVersion=" + (SUPPORTED_VERSION + 1), "upgrade this site");
+                .hasMessageContainingAll("clusterVersion=" + (ClusterVersion.SUPPORTED + 1), "upgrade this site");
     }
 
     @ParameterizedTest
@@ -113,7 +114,7 @@ class UpgradeTest {
                 restored, Engine.readOrderState(restored.getWriter()).getConfiguration());
         assertThat(ClusterRecord.read(restored.getWriter(), BlockingMode.BLOCKING)
                         .getClusterVersion())
-                .isEqualTo(SUPPORTED_VERSION);
+                .isEqualTo(ClusterVersion.SUPPORTED);
     }
 
     private static void commitAfterConflict(VirtualCluster target, String statement) {

@@ -8,6 +8,7 @@ import dev.ordo.broadcast.log.DeliveryListener;
 import dev.ordo.engine.Engine;
 import dev.ordo.statemachine.evaluation.UndecidableEntryException;
 import dev.ordo.statemachine.message.DecodedEntry;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.Store;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -45,9 +46,6 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     private static final int PREFETCH_TASK_BYTES = 64 << 10;
     private static final int MAX_PREFETCH_TASKS = 4096;
-
-    /** Below this version, a site may go back to, or be copied by, a release that cannot read compressed values. */
-    private static final int VALUE_COMPRESSION_CLUSTER_VERSION = 3;
 
     /** Is told of each publication, on the apply thread. */
     interface PublicationListener {
@@ -346,7 +344,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     private void publishEntries(List<Entry> entries, long queueDelayNanos) {
         engine.publish(queueDelayNanos);
-        if (engine.getClusterVersion() >= VALUE_COMPRESSION_CLUSTER_VERSION) {
+        if (engine.getClusterVersion() >= ClusterVersion.VALUE_COMPRESSION) {
             store.enableValueCompression();
         }
         store.advanceDurableLogSeqno(entries.getLast().seqno());

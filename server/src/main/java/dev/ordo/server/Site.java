@@ -44,8 +44,8 @@ import dev.ordo.server.status.SiteMeasurements;
 import dev.ordo.server.status.SiteMetrics;
 import dev.ordo.server.status.SiteStatus;
 import dev.ordo.session.ClientSessionFactory;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.cluster.ReplicaTable;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreOptions;
 import dev.ordo.storage.persistent.RocksStore;
@@ -236,7 +236,7 @@ final class Site implements Node, SiteMonitor.Source {
                     if (protocolThread.getStatus().participation() == BroadcastStatus.Participation.ACTIVE) {
                         lastRun.discardEvidence();
                         // Below that version, a release can run next that would leave the file outdated.
-                        if (engine.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+                        if (engine.getClusterVersion() >= ClusterVersion.CORRECTIONS) {
                             volatileWatermark.startRecording();
                         }
                     }

@@ -14,7 +14,6 @@ import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.DateTimes;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.TableWatches;
@@ -24,6 +23,7 @@ import dev.ordo.statemachine.cluster.HeapSizeTable;
 import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
@@ -126,7 +126,7 @@ public final class ChangeCapture {
     }
 
     public boolean isCorrectedVersion() {
-        return record.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION;
+        return record.getClusterVersion() >= ClusterVersion.CORRECTIONS;
     }
 
     /** Also starts or stops the capture, and deletes what no slot retains. */

@@ -8,7 +8,7 @@ import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.Lsns;
 import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.message.Message;
-import dev.ordo.statemachine.message.MessageCodec;
+import dev.ordo.statemachine.version.FormatVersions;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
@@ -128,7 +128,7 @@ public final class SlotTable {
         SlotTable table = new SlotTable();
         if (value != null) {
             ByteReader in = new ByteReader(value);
-            MessageCodec.checkVersion("slot table", in.readByte(), FORMAT_VERSION);
+            FormatVersions.checkVersion("slot table", in.readByte(), FORMAT_VERSION);
             table.retentionBytes = in.readVarLong();
             table.startPosition = in.readVarLong();
             table.endPosition = in.readVarLong();

@@ -7,7 +7,7 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.keyspace.SystemKeys;
-import dev.ordo.statemachine.message.MessageCodec;
+import dev.ordo.statemachine.version.FormatVersions;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.StoreReader;
@@ -35,7 +35,7 @@ public final class StreamLog {
         public static Part read(Cursor cursor) {
             long endPosition = decodePosition(cursor.getKey());
             ByteReader in = new ByteReader(cursor.getValue());
-            MessageCodec.checkVersion("stream part", in.readByte(), FORMAT_VERSION);
+            FormatVersions.checkVersion("stream part", in.readByte(), FORMAT_VERSION);
             return new Part(endPosition - in.readVarLong(), endPosition, in.readBoolean(), in.readLong(), in);
         }
 

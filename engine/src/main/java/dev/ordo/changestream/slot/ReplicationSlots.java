@@ -6,7 +6,6 @@ import dev.ordo.changestream.log.StreamLog;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -14,6 +13,7 @@ import dev.ordo.sql.type.Lsns;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.cluster.HeapSizeTable;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.client.ClientContext;
@@ -216,9 +216,9 @@ public final class ReplicationSlots {
 
     void applyMessage(Message message) {
         checkPrivilege(site.database().loadLatestCatalog(BlockingMode.BLOCKING));
-        if (site.database().getClusterVersion() < Publication.MIN_CLUSTER_VERSION) {
+        if (site.database().getClusterVersion() < ClusterVersion.REPLICATION_SLOTS) {
             throw SqlException.unsupported(
-                    "a replication slot below cluster version " + Publication.MIN_CLUSTER_VERSION);
+                    "a replication slot below cluster version " + ClusterVersion.REPLICATION_SLOTS);
         }
         Submitter.Delivery delivery = site.submitter().submit(message).join();
         if (isSafeToRepeat(message)) {

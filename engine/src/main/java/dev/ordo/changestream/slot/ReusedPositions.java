@@ -5,9 +5,9 @@ import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Lsns;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.cluster.ClusterRecord;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import java.util.Objects;
@@ -24,8 +24,7 @@ final class ReusedPositions {
 
     /** Returns whether positions after the end of the stream of state may have been those of lost commits. */
     static boolean arePossible(StoreReader state) {
-        return ClusterRecord.read(state, BlockingMode.BLOCKING).getClusterVersion()
-                        < ValueContext.CORRECTED_CLUSTER_VERSION
+        return ClusterRecord.read(state, BlockingMode.BLOCKING).getClusterVersion() < ClusterVersion.CORRECTIONS
                 && Entry.getGeneration(Objects.requireNonNull(StateMachine.readOrderState(state))
                                 .getView())
                         > 0;

@@ -12,6 +12,7 @@ import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
@@ -26,7 +27,6 @@ import java.util.concurrent.TimeUnit;
  * snapshot is never older than the lease that it is read under.
  */
 public final class LeaseKeeper {
-    private static final int UPTIME_CLUSTER_VERSION = 2;
 
     private final Store store;
     private final Cluster cluster;
@@ -143,12 +143,12 @@ public final class LeaseKeeper {
             nextRenewalNanos = nowNanos + Timeouts.LEASE_RENEWAL_NANOS;
             Message.Lease message = new Message.Lease(
                     Math.max(0, scheduler.getWallClockMicros() / 1000),
-                    ClusterRecord.SUPPORTED_VERSION,
+                    ClusterVersion.SUPPORTED,
                     digests.getLatestSeqno(),
                     digests.getLatestDigest(),
                     rowIds.needsBlock(),
                     !hasHeldLease,
-                    stateMachine.getClusterVersion() >= UPTIME_CLUSTER_VERSION
+                    stateMachine.getClusterVersion() >= ClusterVersion.LEASE_UPTIME
                             ? TimeUnit.NANOSECONDS.toMicros(nowNanos - startNanos)
                             : 0);
             Futures.whenDone(

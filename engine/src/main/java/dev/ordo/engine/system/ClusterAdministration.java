@@ -6,9 +6,9 @@ import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.LeaseKeeper;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.request.OrphanedRequests;
 import dev.ordo.transaction.request.RequestResolver;
@@ -33,8 +33,8 @@ public record ClusterAdministration(
     }
 
     long finalizeUpgrade() {
-        int version = ClusterRecord.SUPPORTED_VERSION;
-        if (database.getClusterVersion() < Message.FinalizeUpgrade.MIN_CLUSTER_VERSION
+        int version = ClusterVersion.SUPPORTED;
+        if (database.getClusterVersion() < ClusterVersion.EXPLICIT_FINALIZATION
                 || !((Outcome.Answer) applyMessage(new Message.FinalizeUpgrade(version))).value()) {
             throw new SqlException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

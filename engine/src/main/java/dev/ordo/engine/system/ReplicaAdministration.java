@@ -12,6 +12,7 @@ import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.ArrayList;
@@ -39,10 +40,10 @@ public record ReplicaAdministration(
                     "replica id %d is not between %d and %d"
                             .formatted(replicaId, ReplicaTable.MIN_REPLICA_ID, ReplicaTable.MAX_REPLICA_ID));
         }
-        if (database.getClusterVersion() < ReplicaTable.MIN_CLUSTER_VERSION) {
+        if (database.getClusterVersion() < ClusterVersion.REPLICAS) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "replicas need clusterVersion=%d; upgrade all sites".formatted(ReplicaTable.MIN_CLUSTER_VERSION));
+                    "replicas need clusterVersion=%d; upgrade all sites".formatted(ClusterVersion.REPLICAS));
         }
         Outcome outcome = Futures.getChangeOutcome(submitter
                 .submit(new Message.SetReplicaMembership(replicaId, isMember))

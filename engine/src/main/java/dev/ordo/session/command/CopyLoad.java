@@ -22,13 +22,13 @@ import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.codec.ValueCodec;
-import dev.ordo.sql.ddl.StagedLoads;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.retry.RetryPolicy;
@@ -370,7 +370,7 @@ public final class CopyLoad {
 
     private boolean tryBeginStaging(
             RowInserter partInserter, KeyValueTransaction keyspace, ExecutionContext sqlContext) {
-        if (!partInserter.canBeStaged() || context.engine.getClusterVersion() < StagedLoads.MIN_CLUSTER_VERSION) {
+        if (!partInserter.canBeStaged() || context.engine.getClusterVersion() < ClusterVersion.STAGED_LOADS) {
             return false;
         }
         if (isInBlock

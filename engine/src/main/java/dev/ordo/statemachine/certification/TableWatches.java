@@ -5,7 +5,7 @@ import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.keyspace.SystemKeys;
-import dev.ordo.statemachine.message.MessageCodec;
+import dev.ordo.statemachine.version.FormatVersions;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.StoreReader;
@@ -33,7 +33,7 @@ public final class TableWatches {
     private record Watch(long startSeqno, long renewalSeqno, long expiryMillis) {
         static Watch decode(byte[] value) {
             ByteReader in = new ByteReader(value);
-            MessageCodec.checkVersion("table watch", in.readByte(), FORMAT_VERSION);
+            FormatVersions.checkVersion("table watch", in.readByte(), FORMAT_VERSION);
             return new Watch(in.readVarLong(), in.readVarLong(), in.readVarLong());
         }
 

@@ -3,22 +3,20 @@ package dev.ordo.statemachine.cluster;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.message.Message;
-import dev.ordo.statemachine.message.MessageCodec;
+import dev.ordo.statemachine.version.ClusterVersion;
+import dev.ordo.statemachine.version.FormatVersions;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The state machine's scalar state. It is stored as one row with every published snapshot. */
 public final class ClusterRecord {
-    /**
-     * The cluster version that this code implements. A change of the message format or of SQL semantics raises it, and
-     * takes effect only once {@link #getClusterVersion} has reached it, which needs the support of every site.
-     */
-    public static final int SUPPORTED_VERSION = 4;
 
     private static final int FORMAT_VERSION = 1;
     private static final long DEFAULT_REQUEST_RETENTION_SECONDS = TimeUnit.HOURS.toSeconds(24);
@@ -35,7 +33,7 @@ public final class ClusterRecord {
     public long requestGenerationStartMillis;
     public long rowIdBlockCount;
 
-    private int clusterVersion = SUPPORTED_VERSION;
+    private int clusterVersion = ClusterVersion.SUPPORTED;
     private long orderedTimeMillis;
     private final long[] wallClockMillisBySite = new long[Configuration.MAX_SITE_ID + 1];
     private final int[] supportedVersionBySite = new int[Configuration.MAX_SITE_ID + 1];
@@ -49,7 +47,7 @@ public final class ClusterRecord {
             return new ClusterRecord();
         }
         ByteReader in = new ByteReader(row.value());
-        MessageCodec.checkVersion("cluster record", in.readByte(), FORMAT_VERSION);
+        FormatVersions.checkVersion("cluster record", in.readByte(), FORMAT_VERSION);
         ClusterRecord record = new ClusterRecord();
         record.clusterVersion = in.readVarInt();
         record.checkVersionSupported();
@@ -92,7 +90,7 @@ public final class ClusterRecord {
                 .toArray();
         Arrays.sort(voterClocks);
         orderedTimeMillis = Math.max(orderedTimeMillis, voterClocks[(voterClocks.length - 1) / 2]);
-        raiseVersion(Math.min(getCommonVersion(configuration), Message.FinalizeUpgrade.MIN_CLUSTER_VERSION));
+        raiseVersion(Math.min(getCommonVersion(configuration), ClusterVersion.EXPLICIT_FINALIZATION));
     }
 
     /** Raises the cluster version to version, and returns true, if all sites support it. */
@@ -117,11 +115,17 @@ public final class ClusterRecord {
     }
 
     private void checkVersionSupported() {
-        if (clusterVersion > SUPPORTED_VERSION) {
+        if (clusterVersion > ClusterVersion.SUPPORTED) {
             throw new IllegalStateException(
                     "the data needs clusterVersion=%d, but supportedVersion=%d; upgrade this site"
-                            .formatted(clusterVersion, SUPPORTED_VERSION));
+                            .formatted(clusterVersion, ClusterVersion.SUPPORTED));
         }
+    }
+
+    /** Adds a write that is not in a payload to the digest. value is null for a deletion. */
+    public void addToDigest(byte[] key, byte @Nullable [] value) {
+        digest = Hashes.chain(digest, Hashes.hashBytes(key));
+        digest = Hashes.chain(digest, value == null ? -1 : Hashes.hashBytes(value));
     }
 
     public int getClusterVersion() {

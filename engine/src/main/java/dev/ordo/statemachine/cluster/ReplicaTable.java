@@ -5,8 +5,8 @@ import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.message.Message;
-import dev.ordo.statemachine.message.MessageCodec;
 import dev.ordo.statemachine.message.ReplicaHeader;
+import dev.ordo.statemachine.version.FormatVersions;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.StoreReader;
@@ -26,7 +26,6 @@ public final class ReplicaTable {
     public static final int MIN_REPLICA_ID = Configuration.MAX_SITE_ID + 1;
 
     public static final int MAX_REPLICA_ID = 254;
-    public static final int MIN_CLUSTER_VERSION = 3;
 
     private static final int FORMAT_VERSION = 1;
 
@@ -105,7 +104,7 @@ public final class ReplicaTable {
 
     private static Row decodeRow(byte[] value) {
         ByteReader in = new ByteReader(value);
-        MessageCodec.checkVersion("replica row", in.readByte(), FORMAT_VERSION);
+        FormatVersions.checkVersion("replica row", in.readByte(), FORMAT_VERSION);
         return new Row(in.readByte(), in.readBoolean(), in.readBoolean(), in.readLong(), in.readLong(), in.readLong());
     }
 

@@ -18,6 +18,7 @@ import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.IndexBuild;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.message.ReplayAbortException;
 import dev.ordo.statemachine.message.StatementDefinition;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
@@ -88,7 +89,7 @@ public final class IndexCatchUp {
                 conflictKey = TableLayout.encodePrefix(table.storageId());
                 Set<byte[]> loggedKeys = log.findKeys(Read.ofStorage(table.storageId()), build.validatedSeqno());
                 if (loggedKeys == null) {
-                    throw new ReplayContext.Abort(LIMIT_REASON);
+                    throw new ReplayAbortException(LIMIT_REASON);
                 }
                 Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
                 keys.addAll(loggedKeys);
@@ -102,7 +103,7 @@ public final class IndexCatchUp {
                 });
             }
             return null;
-        } catch (ReplayContext.Abort | ReplayDeniedException e) {
+        } catch (ReplayAbortException | ReplayDeniedException e) {
             return new Outcome.Conflict(conflictKey, String.valueOf(e.getMessage()));
         } catch (SqlException e) {
             return new Outcome.Failed(e);
@@ -132,7 +133,7 @@ public final class IndexCatchUp {
             VersionedValue row = state.get(key, BlockingMode.BLOCKING);
             byteCount += row == null ? 0 : row.value().length;
             if (entryCount > MAX_ENTRY_COUNT || byteCount + currentEntries.getWriteByteCount() > MAX_BYTE_COUNT) {
-                throw new ReplayContext.Abort(LIMIT_REASON);
+                throw new ReplayAbortException(LIMIT_REASON);
             }
             if (row != null) {
                 changed.members().addRow(key, row.value());
@@ -145,7 +146,7 @@ public final class IndexCatchUp {
     /** An insert passes certification if its key was inserted and deleted meanwhile, but its entries count as outdated. */
     private void checkNotDeleted(Write sent) {
         if (deletedRowKeys.contains(ByteBuffer.wrap(sent.key()))) {
-            throw new ReplayContext.Abort("another transaction has deleted a row that it writes");
+            throw new ReplayAbortException("another transaction has deleted a row that it writes");
         }
     }
 

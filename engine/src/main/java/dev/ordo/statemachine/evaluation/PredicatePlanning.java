@@ -35,7 +35,7 @@ public final class PredicatePlanning {
 
     /** Returns whether certification can plan predicate in addition to all that was planned before. */
     public boolean tryPlanPredicate(PredicateRead predicate) {
-        return tryPlan(() -> predicate.bindFilter(sqlEngine, snapshot, context));
+        return tryPlan(() -> PredicateCertifier.bindFilter(predicate.invocation(), sqlEngine, snapshot, context));
     }
 
     /** The same for the {@link IndexBuild#table} encodedTable. */

@@ -7,6 +7,7 @@ import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.message.Invocation;
 import dev.ordo.statemachine.message.PredicateRead;
+import dev.ordo.statemachine.message.ReplayAbortException;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
@@ -67,7 +68,7 @@ public final class PredicateValidator {
                         ? null
                         : new Result(advancePredicate(new PredicateRead(invocation, latest.getSeqno())), matches);
             }
-        } catch (ReplayContext.Abort | ReplayDeniedException | SqlException _) {
+        } catch (ReplayAbortException | ReplayDeniedException | SqlException _) {
             return null;
         }
     }
@@ -75,7 +76,7 @@ public final class PredicateValidator {
     /** Accounts for the changes during the scan, which could exceed what certification examines. */
     private PredicateRead advancePredicate(PredicateRead predicate) {
         try (Snapshot latest = store.acquireSnapshot()) {
-            return predicate.findConflict(sqlEngine, latest, contextFactory.get()) == null
+            return PredicateCertifier.findConflict(predicate, sqlEngine, latest, contextFactory.get()) == null
                     ? new PredicateRead(invocation, latest.getSeqno())
                     : predicate;
         }
@@ -116,7 +117,7 @@ public final class PredicateValidator {
     }
 
     private RowFilter bindFilter() {
-        return new PredicateRead(invocation, snapshot.getSeqno()).bindFilter(sqlEngine, snapshot, contextFactory.get());
+        return PredicateCertifier.bindFilter(invocation, sqlEngine, snapshot, contextFactory.get());
     }
 
     private static long countRows(List<Read> ranges) {

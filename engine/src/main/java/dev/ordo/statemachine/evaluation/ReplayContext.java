@@ -16,9 +16,10 @@ import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.message.CapturedModes;
 import dev.ordo.statemachine.message.CapturedSettings;
 import dev.ordo.statemachine.message.CapturedValues;
-import dev.ordo.statemachine.message.CommitGuards;
+import dev.ordo.statemachine.message.ReplayAbortException;
 import dev.ordo.statemachine.message.SessionEffects;
 import dev.ordo.statemachine.message.StatementDefinition;
+import dev.ordo.statemachine.version.ClusterVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,12 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives replayed statements the inputs that the origin captured, and enforces the replay budget. */
 public final class ReplayContext implements ExecutionContext {
-    /** Ends a replay. It is no {@link SqlException}, so that no SQL exception handler catches it. */
-    public static final class Abort extends RuntimeException {
-        public Abort(String reason) {
-            super(reason, null, false, false);
-        }
-    }
 
     /** About a million small expression nodes, or 32 MiB of values processed. */
     private static final long MAX_WORK_UNITS = 32 << 20;
@@ -83,7 +78,7 @@ public final class ReplayContext implements ExecutionContext {
         if (!deferredConstraints
                 .getModes()
                 .equals(CapturedModes.decodeModes(capturedValues, CapturedValues.FINAL_CONSTRAINT_MODES))) {
-            throw new Abort("replay would defer other constraints than the first execution did");
+            throw new ReplayAbortException("replay would defer other constraints than the first execution did");
         }
     }
 
@@ -118,7 +113,8 @@ public final class ReplayContext implements ExecutionContext {
                 return index;
             }
         }
-        throw new Abort("replay needs more sequence, random or clock values than the first execution used");
+        throw new ReplayAbortException(
+                "replay needs more sequence, random or clock values than the first execution used");
     }
 
     @Override
@@ -180,19 +176,19 @@ public final class ReplayContext implements ExecutionContext {
 
     @Override
     public long getCurrentSequenceValue(@Nullable Sequence sequence) {
-        throw new Abort("replay cannot call currval or lastval");
+        throw new ReplayAbortException("replay cannot call currval or lastval");
     }
 
     @Override
     public void setCurrentSequenceValue(Sequence sequence, long value) {
-        throw new Abort("replay cannot call setval");
+        throw new ReplayAbortException("replay cannot call setval");
     }
 
     @Override
     public void chargeRows(int rowCount) {
         chargedRowCount += rowCount;
         if (chargedRowCount > Replayer.MAX_ROW_COUNT) {
-            throw new Abort("replay exceeds maxRowCount=" + Replayer.MAX_ROW_COUNT);
+            throw new ReplayAbortException("replay exceeds maxRowCount=" + Replayer.MAX_ROW_COUNT);
         }
         chargeCost(rowCount * ROW_COST);
     }
@@ -232,13 +228,13 @@ public final class ReplayContext implements ExecutionContext {
     @Override
     public void chargeBudget(long units) {
         if (!workBudget.tryCharge(units)) {
-            throw new Abort("replay exceeds maxWorkUnits=" + MAX_WORK_UNITS);
+            throw new ReplayAbortException("replay exceeds maxWorkUnits=" + MAX_WORK_UNITS);
         }
     }
 
     @Override
     public void reserveMemory(long byteCount) {
-        throw new Abort("replay needs more than 1 MiB for sorting, hashing or computed values");
+        throw new ReplayAbortException("replay needs more than 1 MiB for sorting, hashing or computed values");
     }
 
     @Override
@@ -255,7 +251,7 @@ public final class ReplayContext implements ExecutionContext {
 
     @Override
     public @Nullable TransactionLocks getTransactionLocks() {
-        return clusterVersion < CommitGuards.MIN_CLUSTER_VERSION ? null : this::takeLockResult;
+        return clusterVersion < ClusterVersion.COMMIT_GUARDS ? null : this::takeLockResult;
     }
 
     /** The commit's guards prove that the transaction still holds the locks of its first execution. */
@@ -263,20 +259,20 @@ public final class ReplayContext implements ExecutionContext {
         long call = CapturedValues.describeLock(LockTable.computeLockId(key), isShared, waits);
         long captured = takeCapturedValue(CapturedValues.ADVISORY_LOCK);
         if (captured != call && captured != ~call) {
-            throw new Abort("replay needs another advisory lock than the first execution took");
+            throw new ReplayAbortException("replay needs another advisory lock than the first execution took");
         }
         return captured == call;
     }
 
     @Override
     public List<@Nullable Object[]> readSiteRelation(String name) {
-        throw new Abort("replay cannot read " + name);
+        throw new ReplayAbortException("replay cannot read " + name);
     }
 
     @Override
     public @Nullable Object callSiteFunction(String name, Object[] arguments) {
         if (!name.equals(CapturedSettings.FUNCTION_NAME)) {
-            throw new Abort("replay cannot call " + name);
+            throw new ReplayAbortException("replay cannot call " + name);
         }
         chargeCost(ROW_COST + capturedValues.length * (long) Long.BYTES);
         return CapturedSettings.findResult(capturedValues, arguments);

@@ -2,14 +2,15 @@ package dev.ordo.statemachine.evaluation;
 
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.RowFilter;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.ChangedKeys;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.lock.ReplayClaims;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.ReplayAbortException;
 import dev.ordo.statemachine.message.Step;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import java.util.Arrays;
@@ -63,7 +64,7 @@ final class ReplayTransaction extends BufferedTransaction {
 
     @Override
     public ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral) {
-        if (context.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION || isWritten(rowKey)) {
+        if (context.getClusterVersion() < ClusterVersion.CORRECTIONS || isWritten(rowKey)) {
             return ClaimResult.CLAIMED;
         }
         if (claims == null) {
@@ -117,7 +118,7 @@ final class ReplayTransaction extends BufferedTransaction {
     protected void checkValueRead(int byteCount) {
         readByteCount += byteCount;
         if (readByteCount > MAX_BYTE_COUNT) {
-            throw new ReplayContext.Abort("replay exceeds maxByteCount=" + MAX_BYTE_COUNT);
+            throw new ReplayAbortException("replay exceeds maxByteCount=" + MAX_BYTE_COUNT);
         }
         context.chargeCost(byteCount * BYTE_COST);
     }
@@ -125,10 +126,10 @@ final class ReplayTransaction extends BufferedTransaction {
     @Override
     protected void checkWrite(Write write) {
         if (write.isStructural()) {
-            throw new ReplayContext.Abort("replay cannot change the schema");
+            throw new ReplayAbortException("replay cannot change the schema");
         }
         if (getWriteByteCount() + write.getByteCount() > MAX_BYTE_COUNT) {
-            throw new ReplayContext.Abort("replay exceeds maxByteCount=" + MAX_BYTE_COUNT);
+            throw new ReplayAbortException("replay exceeds maxByteCount=" + MAX_BYTE_COUNT);
         }
         context.chargeCost(WRITE_COST + write.getByteCount() * BYTE_COST);
     }
@@ -147,7 +148,7 @@ final class ReplayTransaction extends BufferedTransaction {
         Set<byte[]> changedKeys = log.findKeys(range, range.validatedSeqno());
         context.chargeCost((log.getExaminedKeyCount() + getWriteCount()) * PASSED_ROW_COST);
         if (changedKeys == null) {
-            throw new ReplayContext.Abort(ChangedKeys.LIMIT_REASON);
+            throw new ReplayAbortException(ChangedKeys.LIMIT_REASON);
         }
         TreeSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
         keys.addAll(Objects.requireNonNull(range.candidateKeys()));

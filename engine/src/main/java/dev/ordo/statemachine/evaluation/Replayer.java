@@ -8,18 +8,18 @@ import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Types;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.BufferedResult;
-import dev.ordo.statemachine.message.CapturedModes;
 import dev.ordo.statemachine.message.EscrowCapture;
 import dev.ordo.statemachine.message.Invocation;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.message.ReplayAbortException;
 import dev.ordo.statemachine.message.StatementDefinition;
 import dev.ordo.statemachine.message.Step;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StorageException;
@@ -119,7 +119,7 @@ public final class Replayer {
         } catch (ReplayDeniedException e) {
             denialListener.accept(String.valueOf(e.getMessage()));
             return new Result(execution.createConflict(String.valueOf(e.getMessage())), List.of());
-        } catch (ReplayContext.Abort e) {
+        } catch (ReplayAbortException e) {
             return new Result(execution.createConflict(String.valueOf(e.getMessage())), List.of());
         } catch (SqlException e) {
             return new Result(execution.createFailure(e), List.of());
@@ -177,7 +177,7 @@ public final class Replayer {
                 execution.transaction.rollbackToSavepoint(firstWriteIndex);
                 step.writes().forEach(execution.transaction::append);
                 continue;
-            } catch (ReplayContext.Abort | SqlException e) {
+            } catch (ReplayAbortException | SqlException e) {
                 throw new AssertionError("a certified statement fails in replay: " + text, e);
             }
             List<Write> writes =
@@ -250,7 +250,7 @@ public final class Replayer {
                 firstConflictKey = firstConflictKey != null ? firstConflictKey : conflictKey;
                 Invocation invocation = step.invocation();
                 if (invocation == null) {
-                    throw new ReplayContext.Abort(Outcome.Conflict.NOT_REPLAYABLE);
+                    throw new ReplayAbortException(Outcome.Conflict.NOT_REPLAYABLE);
                 }
                 int firstWriteIndex = transaction.getWriteCount();
                 if (transaction instanceof ReplayTransaction replayed) {
@@ -273,7 +273,7 @@ public final class Replayer {
         /** Returns whether replay has taken away the writes or the DML for which the origin sent the request id. */
         private boolean leavesRequestId() {
             return commit.requestKey() != null
-                    && context.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION
+                    && context.getClusterVersion() >= ClusterVersion.CORRECTIONS
                     && transaction.getWriteCount() == 0
                     && !hasRunModification
                     && (hasRunProcedure
@@ -283,7 +283,7 @@ public final class Replayer {
 
         /** A step that was not executed again may have a duplicate in a deferrable key that a later one no longer removes. */
         private void checkKeptWrites(@Nullable BufferedResult[] results) {
-            if (context.getClusterVersion() < CapturedModes.MIN_CLUSTER_VERSION) {
+            if (context.getClusterVersion() < ClusterVersion.CAPTURED_MODES) {
                 return;
             }
             BiConsumer<byte[], byte[]> checker = null;
@@ -329,7 +329,7 @@ public final class Replayer {
         BufferedResult executeStep(Invocation invocation) {
             StatementDefinition definition = findDefinition(invocation);
             if (definition == null) {
-                throw new ReplayContext.Abort("the statement's text is no longer in the dictionary");
+                throw new ReplayAbortException("the statement's text is no longer in the dictionary");
             }
             StatementDefinition.Fields fields = definition.getFields();
             context.beginStatement(fields, invocation.capturedValues());
@@ -339,7 +339,7 @@ public final class Replayer {
             PreparedSql statement = sqlEngine.prepare(fields.text(), fields.declaredTypes(), transaction, context);
             fields.checkTypesOf(statement);
             @Nullable Object[] parameters = invocation.decodeParameters(statement);
-            if (context.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+            if (context.getClusterVersion() >= ClusterVersion.CORRECTIONS) {
                 fields.checkColumnNamesOf(statement);
                 invocation.checkParameterLabels(statement, parameters);
             }
@@ -369,7 +369,7 @@ public final class Replayer {
                             expectedDigest,
                             Invocation.computeResultDigest(statement, result, escrow, context.getClusterVersion()))) {
                 differingResult = result;
-                throw new ReplayContext.Abort("a result that the client has received would now be different");
+                throw new ReplayAbortException("a result that the client has received would now be different");
             }
             if (escrowReader != null) {
                 escrowReader.checkAllTaken();

@@ -1,7 +1,7 @@
 package dev.ordo.statemachine.lock;
 
 import dev.ordo.statemachine.certification.Read;
-import dev.ordo.statemachine.evaluation.ReplayContext;
+import dev.ordo.statemachine.message.ReplayAbortException;
 import dev.ordo.statemachine.message.Step;
 import java.util.Arrays;
 import java.util.List;
@@ -43,7 +43,7 @@ public final class ReplayClaims {
         }
         // A changed row is probably no candidate any more, and the search for it would pass all others.
         if (pendingKeys.isEmpty() || (!hasSkippedRow && !pendingKeys.stream().allMatch(isRowUnchanged))) {
-            throw new ReplayContext.Abort(REASON);
+            throw new ReplayAbortException(REASON);
         }
         hasSkippedRow = true;
         return false;
@@ -52,7 +52,7 @@ public final class ReplayClaims {
     /** Aborts a query that has no more candidates, unless it has skipped none: a skipped row may be free. */
     public void checkNoRowSkipped() {
         if (hasSkippedRow) {
-            throw new ReplayContext.Abort(REASON);
+            throw new ReplayAbortException(REASON);
         }
     }
 }

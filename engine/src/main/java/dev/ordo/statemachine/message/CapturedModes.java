@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
  * transaction that has set IMMEDIATE is not replayed.
  */
 public final class CapturedModes {
-    public static final int MIN_CLUSTER_VERSION = 3;
     private static final int ALL_CONSTRAINTS = 0;
 
     private CapturedModes() {}

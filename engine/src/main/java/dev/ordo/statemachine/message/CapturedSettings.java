@@ -2,7 +2,6 @@ package dev.ordo.statemachine.message;
 
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
-import dev.ordo.statemachine.evaluation.ReplayContext;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 /** The results of {@code current_setting}, as captured values with the tag {@link CapturedValues#SETTING}. */
 public final class CapturedSettings {
     public static final String FUNCTION_NAME = "current_setting";
-    public static final int MIN_CLUSTER_VERSION = 3;
 
     private CapturedSettings() {}
 
@@ -43,6 +41,6 @@ public final class CapturedSettings {
             }
             in.skip(Math.floorMod(-in.position(), Long.BYTES));
         }
-        throw new ReplayContext.Abort("replay needs a setting that the first execution did not read");
+        throw new ReplayAbortException("replay needs a setting that the first execution did not read");
     }
 }

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 public record CommitGuards(byte @Nullable [] roleRequestKey, List<Long> lockTickets, List<Long> releasedLockTickets) {
     public static final CommitGuards NONE = new CommitGuards(null, List.of(), List.of());
 
-    /** The version that introduced guards, lock queues and {@link dev.ordo.statemachine.request.RequestFilter}. */
-    public static final int MIN_CLUSTER_VERSION = 3;
-
     /** Returns these guards for a commit that leaves the release of its locks to the session. */
     public CommitGuards withoutReleases() {
         return new CommitGuards(roleRequestKey, lockTickets, List.of());

@@ -5,7 +5,6 @@ import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.ValueCodec;
 import dev.ordo.sql.type.Types;
-import dev.ordo.statemachine.evaluation.ReplayContext;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -84,7 +83,7 @@ public record EscrowCapture(
 
         @Override
         public RuntimeException createAbort(String reason) {
-            return new ReplayContext.Abort(reason);
+            return new ReplayAbortException(reason);
         }
 
         public void checkAllTaken() {

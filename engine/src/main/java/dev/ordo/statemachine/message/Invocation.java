@@ -8,9 +8,8 @@ import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.ValueCodec;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.sql.type.Values;
-import dev.ordo.statemachine.evaluation.ReplayContext;
+import dev.ordo.statemachine.version.ClusterVersion;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
@@ -79,7 +78,7 @@ public record Invocation(
                 } else {
                     ValueCodec.encode(out, columns.get(i).type(), row[i]);
                 }
-                if (clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+                if (clusterVersion >= ClusterVersion.CORRECTIONS) {
                     writeEnumLabels(out, result.columns().get(i).type(), row[i]);
                 }
             }
@@ -110,7 +109,7 @@ public record Invocation(
         for (int index = 0; index < capturedValues.length; index += 2) {
             if (capturedValues[index] == CapturedValues.PARAMETER_LABELS
                     && capturedValues[index + 1] != computeLabelDigest(statement.getParameterTypes(), values)) {
-                throw new ReplayContext.Abort("the enum label of a parameter has been renamed");
+                throw new ReplayAbortException("the enum label of a parameter has been renamed");
             }
         }
     }

@@ -25,7 +25,8 @@ public sealed interface Message {
             int chunkCount,
             CommitGuards guards,
             List<IndexBuild> indexBuilds,
-            List<PredicateRead> predicateReads)
+            List<PredicateRead> predicateReads,
+            CommitSections sections)
             implements Message {
         public Commit(
                 long snapshotSeqno,
@@ -35,7 +36,17 @@ public sealed interface Message {
                 long chunkGroupId,
                 int chunkCount,
                 CommitGuards guards) {
-            this(snapshotSeqno, timestamp, requestKey, steps, chunkGroupId, chunkCount, guards, List.of(), List.of());
+            this(
+                    snapshotSeqno,
+                    timestamp,
+                    requestKey,
+                    steps,
+                    chunkGroupId,
+                    chunkCount,
+                    guards,
+                    List.of(),
+                    List.of(),
+                    CommitSections.NONE);
         }
 
         public Commit(
@@ -88,10 +99,7 @@ public sealed interface Message {
     record RequestTurn(byte[] key) implements Message {}
 
     /** Has no effect on the state. The other sites tell the origin as soon as they have applied it. */
-    record RequestProgress() implements Message {
-        /** Below this cluster version, sites do so for every entry. */
-        public static final int MIN_CLUSTER_VERSION = 2;
-    }
+    record RequestProgress() implements Message {}
 
     /** Announces that the client reads at the origin. */
     record Attach(String clientIdentity) implements Message {}
@@ -118,20 +126,13 @@ public sealed interface Message {
     record Define(StatementDefinition definition) implements Message {}
 
     /** Starts or renews the change log of a table or index. See {@link dev.ordo.statemachine.certification.TableWatches}. */
-    record WatchTable(int storageId) implements Message {
-        public static final int MIN_CLUSTER_VERSION = 3;
-    }
+    record WatchTable(int storageId) implements Message {}
 
     /** Records the heap size of the origin. */
-    record DeclareHeap(long heapBytes) implements Message {
-        public static final int MIN_CLUSTER_VERSION = 3;
-    }
+    record DeclareHeap(long heapBytes) implements Message {}
 
     /** Raises the cluster version to clusterVersion. The answer is false if a site does not support that. */
-    record FinalizeUpgrade(int clusterVersion) implements Message {
-        /** The cluster version rises by itself up to this one, because earlier releases expect that. */
-        public static final int MIN_CLUSTER_VERSION = 3;
-    }
+    record FinalizeUpgrade(int clusterVersion) implements Message {}
 
     /** Turns replay on or off. */
     record SetReplay(boolean isEnabled) implements Message {}

@@ -3,6 +3,7 @@ package dev.ordo.statemachine.message;
 import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.statemachine.version.FormatVersions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class MessageCodec {
     private static final int HAS_REQUEST_KEY = 1;
     private static final int HAS_GUARDS = 2;
     private static final int HAS_INDEX_BUILDS = 4;
+    private static final int HAS_SECTIONS = 8;
     private static final int HAS_PREDICATE_READS = 64;
 
     private static final int DECLARE_HEAP = 50;
@@ -88,7 +90,7 @@ public final class MessageCodec {
     /** Decodes a payload. It throws if the payload comes from a newer version, which must halt the site. */
     public static Batch decodeBatch(byte[] payload) {
         ByteReader in = new ByteReader(payload);
-        checkVersion("payload", in.readByte(), FORMAT_VERSION);
+        FormatVersions.checkVersion("payload", in.readByte(), FORMAT_VERSION);
         long batchId = in.readLong();
         int size = in.readVarInt();
         if (in.remaining() < size) {
@@ -107,13 +109,6 @@ public final class MessageCodec {
     public static int readUncompressedBytes(byte[] data, int offset) {
         return new ByteReader(Arrays.copyOfRange(data, offset + 1 + Long.BYTES, offset + MAX_HEADER_BYTES))
                 .readVarInt();
-    }
-
-    public static void checkVersion(String formatName, int version, int supportedVersion) {
-        if (version != supportedVersion) {
-            throw new IllegalStateException("unknown %s format: version=%d, supportedVersion=%d; upgrade this site"
-                    .formatted(formatName, version, supportedVersion));
-        }
     }
 
     public static ByteWriter encodeMessage(Message message) {
@@ -267,6 +262,7 @@ public final class MessageCodec {
         out.writeByte((requestKey != null ? HAS_REQUEST_KEY : 0)
                 | (commit.guards().isEmpty() ? 0 : HAS_GUARDS)
                 | (commit.indexBuilds().isEmpty() ? 0 : HAS_INDEX_BUILDS)
+                | (commit.sections().isEmpty() ? 0 : HAS_SECTIONS)
                 | (commit.predicateReads().isEmpty() ? 0 : HAS_PREDICATE_READS));
         if (requestKey != null) {
             out.writeSizedBytes(requestKey);
@@ -281,6 +277,9 @@ public final class MessageCodec {
         if (!commit.predicateReads().isEmpty()) {
             out.writeVarInt(commit.predicateReads().size());
             commit.predicateReads().forEach(read -> read.encode(out));
+        }
+        if (!commit.sections().isEmpty()) {
+            commit.sections().encode(out);
         }
         out.writeVarInt(commit.chunkCount());
         if (commit.chunkCount() > 0) {
@@ -309,6 +308,7 @@ public final class MessageCodec {
                 : Stream.generate(() -> PredicateRead.decode(in))
                         .limit(in.readVarInt())
                         .toList();
+        CommitSections sections = (flags & HAS_SECTIONS) == 0 ? CommitSections.NONE : CommitSections.decode(in);
         int chunkCount = in.readVarInt();
         long chunkGroupId = chunkCount > 0 ? in.readLong() : 0;
         Step[] steps = new Step[in.readVarInt()];
@@ -324,6 +324,7 @@ public final class MessageCodec {
                 chunkCount,
                 guards,
                 indexBuilds,
-                predicateReads);
+                predicateReads,
+                sections);
     }
 }

@@ -9,7 +9,6 @@ import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
-import dev.ordo.statemachine.evaluation.ReplayContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -50,14 +49,14 @@ public final class StatementDefinition {
         /** Aborts the replay unless statement has the parameter and result types that the client was told. */
         public void checkTypesOf(PreparedSql statement) {
             if (!matchesTypesOf(statement)) {
-                throw new ReplayContext.Abort("the types of the statement's parameters or results have changed");
+                throw new ReplayAbortException("the types of the statement's parameters or results have changed");
             }
         }
 
         /** Aborts the replay if a schema change has moved or renamed the result's columns. */
         public void checkColumnNamesOf(PreparedSql statement) {
             if (columnNameDigest != 0 && columnNameDigest != computeColumnNameDigest(statement)) {
-                throw new ReplayContext.Abort("the names of the statement's result columns have changed");
+                throw new ReplayAbortException("the names of the statement's result columns have changed");
             }
         }
 

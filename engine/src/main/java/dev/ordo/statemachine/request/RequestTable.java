@@ -8,8 +8,8 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.keyspace.SystemKeys;
-import dev.ordo.statemachine.message.CommitGuards;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Store;
@@ -107,7 +107,7 @@ public final class RequestTable {
     public static void recordCommit(StoreWriter writer, ClusterRecord record, Message.Commit commit) {
         for (byte[] requestKey : getRequestKeys(commit)) {
             writer.put(getKey(record.requestGeneration, requestKey), COMMITTED);
-            if (record.getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION) {
+            if (record.getClusterVersion() >= ClusterVersion.COMMIT_GUARDS) {
                 RequestFilter.add(writer, requestKey);
             }
         }
@@ -138,7 +138,7 @@ public final class RequestTable {
                 >= TimeUnit.SECONDS.toMillis(record.requestRetentionSeconds)) {
             writer.deleteRange(getKey(0, new byte[0]), getKey(record.requestGeneration, new byte[0]));
             record.requestGeneration++;
-            if (record.getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION) {
+            if (record.getClusterVersion() >= ClusterVersion.COMMIT_GUARDS) {
                 writer.put(getHorizonKey(record), Longs.toByteArray(record.requestGenerationStartMillis));
             }
             record.requestGenerationStartMillis = nowMillis;

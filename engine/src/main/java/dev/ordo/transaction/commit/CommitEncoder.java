@@ -5,7 +5,6 @@ import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.catalog.Publication;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;
@@ -16,6 +15,7 @@ import dev.ordo.statemachine.message.Invocation;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.StatementDefinition;
 import dev.ordo.statemachine.message.Step;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.transaction.PublishedWrites;
 import dev.ordo.transaction.escrow.EscrowReads;
 import dev.ordo.transaction.readset.BackfillScans;
@@ -94,7 +94,7 @@ public final class CommitEncoder {
                     dropRepeatedReads(reads.subList(readStart, end.readEnd())),
                     transaction.getWrites(writeStart, end.writeEnd()),
                     transaction.usesRequestId(steps.size())
-                            && clusterVersion.getAsInt() >= ValueContext.CORRECTED_CLUSTER_VERSION));
+                            && clusterVersion.getAsInt() >= ClusterVersion.CORRECTIONS));
             readStart = end.readEnd();
             writeStart = end.writeEnd();
         }

@@ -9,10 +9,10 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.cluster.HeapSizeTable;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.participant.TransactionParticipant;
@@ -70,9 +70,7 @@ public final class HeapLimit {
 
     /** Declares this site's heap, once in each run. It runs on the scheduler. */
     public void tick() {
-        if (!isDeclared
-                && lease.isCurrent()
-                && database.getClusterVersion() >= Message.DeclareHeap.MIN_CLUSTER_VERSION) {
+        if (!isDeclared && lease.isCurrent() && database.getClusterVersion() >= ClusterVersion.HEAP_DECLARATIONS) {
             isDeclared = true;
             Futures.whenDone(
                     submitter.submit(
@@ -108,7 +106,7 @@ public final class HeapLimit {
                 transaction.hasStructuralWrites() ? getTables(newCatalog).findDefinitionRefusal(heap) : null;
         // Only from that version is a slot's creation checked again at its position, which may follow this commit.
         if (refusal != null
-                && database.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION
+                && database.getClusterVersion() < ClusterVersion.CORRECTIONS
                 && new CapturedTables(oldCatalog).findDefinitionRefusal(heap) == null) {
             throw refusal;
         }

@@ -10,6 +10,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.snapshot.ReadGate;
@@ -184,7 +185,7 @@ final class PendingCommit {
         // A client that attaches elsewhere after this point waits for that site's periodic report instead.
         boolean needsProgress = (path.attachments().isAttachedElsewhere(client)
                         || path.attachments().isAttachedElsewhere(firstClient))
-                && path.database().getClusterVersion() >= Message.RequestProgress.MIN_CLUSTER_VERSION;
+                && path.database().getClusterVersion() >= ClusterVersion.PROGRESS_REQUESTS;
         Futures.whenDone(
                 path.submitter()
                         .submit(

@@ -11,9 +11,9 @@ import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.lock.LockTable;
-import dev.ordo.statemachine.message.CommitGuards;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.participant.CommitBuilder;
@@ -308,6 +308,6 @@ public final class AdvisoryLocks {
     }
 
     private boolean hasQueues() {
-        return manager.database.getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION;
+        return manager.database.getClusterVersion() >= ClusterVersion.COMMIT_GUARDS;
     }
 }

@@ -6,7 +6,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.message.CapturedValues;
-import dev.ordo.statemachine.message.CommitGuards;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.participant.CommitBuilder;
 import dev.ordo.transaction.participant.CommitResult;
@@ -172,7 +172,7 @@ public final class LockParticipant implements TransactionParticipant {
 
     @Override
     public void prepareCommit(CommitBuilder commit) {
-        if (hasCertifiedLock && manager.database.getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION) {
+        if (hasCertifiedLock && manager.database.getClusterVersion() >= ClusterVersion.COMMIT_GUARDS) {
             throw new SqlException(
                             SqlState.SERIALIZATION_FAILURE,
                             "transaction aborted: it took an advisory lock before the upgrade of the cluster")

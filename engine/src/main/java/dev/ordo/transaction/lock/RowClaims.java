@@ -2,8 +2,8 @@ package dev.ordo.transaction.lock;
 
 import dev.ordo.coordinator.contention.RowIntents;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.participant.RollbackCause;
 import dev.ordo.transaction.participant.Savepoint;
@@ -68,8 +68,7 @@ public final class RowClaims implements TransactionParticipant {
     /** Returns whether replay can skip the rows that the running attempt has skipped. */
     public boolean isReplayable() {
         return !hasSkippedRows
-                || (!hasExhaustedCandidates
-                        && transaction.database.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION);
+                || (!hasExhaustedCandidates && transaction.database.getClusterVersion() >= ClusterVersion.CORRECTIONS);
     }
 
     private boolean hasChanged(byte[] rowKey) {

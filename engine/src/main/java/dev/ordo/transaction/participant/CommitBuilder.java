@@ -1,10 +1,12 @@
 package dev.ordo.transaction.participant;
 
 import dev.ordo.statemachine.message.CommitGuards;
+import dev.ordo.statemachine.message.CommitSections;
 import dev.ordo.statemachine.message.IndexBuild;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.PredicateRead;
 import dev.ordo.statemachine.message.Step;
+import dev.ordo.statemachine.version.ClusterVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ public final class CommitBuilder {
     private List<Long> releasedLockTickets = List.of();
     private List<IndexBuild> indexBuilds = List.of();
     private List<PredicateRead> predicateReads = List.of();
+    private CommitSections sections = CommitSections.NONE;
 
     /** With keepsLocks, the transaction may run again after an abort, so its session releases its locks. */
     public CommitBuilder(long transactionTimestamp, int clusterVersion, boolean keepsLocks) {
@@ -51,8 +54,17 @@ public final class CommitBuilder {
         predicateReads = reads;
     }
 
+    /** Sets the optional section of tag. */
+    public void setSection(int tag, byte[] content) {
+        if (clusterVersion < ClusterVersion.COMMIT_SECTIONS) {
+            throw new IllegalStateException(
+                    "no commit has the section of tag=%d at clusterVersion=%d".formatted(tag, clusterVersion));
+        }
+        sections = sections.withSection(tag, content);
+    }
+
     public Message.Commit buildMessage(long snapshotSeqno, List<Step> steps, long chunkGroupId, int chunkCount) {
-        CommitGuards guards = clusterVersion >= CommitGuards.MIN_CLUSTER_VERSION
+        CommitGuards guards = clusterVersion >= ClusterVersion.COMMIT_GUARDS
                 ? new CommitGuards(roleRequestKey, lockTickets, releasedLockTickets)
                 : CommitGuards.NONE;
         return new Message.Commit(
@@ -64,6 +76,7 @@ public final class CommitBuilder {
                 chunkCount,
                 guards,
                 indexBuilds,
-                predicateReads);
+                predicateReads,
+                sections);
     }
 }

@@ -16,7 +16,7 @@ import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.evaluation.IndexCatchUp;
 import dev.ordo.statemachine.evaluation.PredicatePlanning;
 import dev.ordo.statemachine.message.IndexBuild;
-import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
@@ -80,8 +80,7 @@ public final class BackfillScans implements TransactionParticipant {
     }
 
     public void addLastRead(int tableOid, int memberOid) {
-        if (transaction.isRecording()
-                && transaction.database.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION) {
+        if (transaction.isRecording() && transaction.database.getClusterVersion() >= ClusterVersion.TABLE_WATCHES) {
             List<Read> reads = transaction.getReads();
             Table table = transaction.loadCurrentCatalog().getTable(tableOid);
             // An empty table is not in use, and its watch would cost a commit latency.

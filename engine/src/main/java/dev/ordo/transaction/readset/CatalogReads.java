@@ -7,6 +7,7 @@ import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.statemachine.request.FormerRoleNames;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
@@ -18,7 +19,6 @@ import java.util.Set;
 
 /** What a transaction has used of the catalog. With it, a step that cannot be replayed survives unrelated DDL. */
 public final class CatalogReads {
-    private static final int MIN_CLUSTER_VERSION = 3;
 
     private final RecordingTransaction transaction;
 
@@ -51,7 +51,7 @@ public final class CatalogReads {
         isNarrowed = false;
         if (transaction.dependsOnWholeCatalog()
                 || transaction.hasStructuralWrites()
-                || transaction.database.getClusterVersion() < MIN_CLUSTER_VERSION
+                || transaction.database.getClusterVersion() < ClusterVersion.CATALOG_READS
                 || steps.stream().allMatch(step -> step.invocation() != null)) {
             return steps;
         }

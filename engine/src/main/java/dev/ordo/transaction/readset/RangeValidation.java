@@ -7,6 +7,7 @@ import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.evaluation.Replayer;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Step;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
@@ -72,7 +73,7 @@ public final class RangeValidation {
                         || (backfills != null && !backfills.isEmpty())
                         || !listFilteredStorageIds(transaction).isEmpty())
                 && transaction.isRecording()
-                && transaction.database.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION;
+                && transaction.database.getClusterVersion() >= ClusterVersion.TABLE_WATCHES;
     }
 
     /** Returns a future that completes when the missing watches are published, or their requests have timed out. */

@@ -4,8 +4,8 @@ import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.LeaseKeeper;
 import dev.ordo.statemachine.cluster.ClusterRecord;
-import dev.ordo.statemachine.message.CommitGuards;
 import dev.ordo.statemachine.request.RequestFilterBatch;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
@@ -30,7 +30,7 @@ public final class RequestFilterBackfill {
     }
 
     private static boolean hasFilter(Snapshot state) {
-        return ClusterRecord.read(state, BlockingMode.BLOCKING).getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION;
+        return ClusterRecord.read(state, BlockingMode.BLOCKING).getClusterVersion() >= ClusterVersion.COMMIT_GUARDS;
     }
 
     public void tick() {

@@ -12,10 +12,10 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.message.CapturedValues;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.participant.CommitResult;
@@ -136,8 +136,7 @@ final class PrivateSequences implements TransactionParticipant {
         Map<Integer, Message.SkipSequenceValues> skipsByOid = new TreeMap<>();
         for (Position position : positions) {
             Sequence committed = position.committed();
-            if (committed != null
-                    && transaction.database.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+            if (committed != null && transaction.database.getClusterVersion() >= ClusterVersion.CORRECTIONS) {
                 skipsByOid.merge(
                         committed.oid(),
                         new Message.SkipSequenceValues(committed.oid(), committed.generation(), position.lastValue()),

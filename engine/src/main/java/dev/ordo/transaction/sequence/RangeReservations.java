@@ -6,8 +6,8 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.HashMap;
@@ -139,7 +139,7 @@ final class RangeReservations {
 
     /** Returns the site's values after the claimed ones, which the commit would discard, and lets transaction see that counter. */
     void endStatement(RecordingTransaction transaction, IntPredicate usesCounter) {
-        if (claimsByOid.isEmpty() || site.database.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION) {
+        if (claimsByOid.isEmpty() || site.database.getClusterVersion() < ClusterVersion.CORRECTIONS) {
             return;
         }
         for (int oid : claimsByOid.keySet()) {

@@ -7,10 +7,10 @@ import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.message.BufferedResult;
 import dev.ordo.statemachine.message.CapturedValues;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.participant.RollbackCause;
@@ -231,7 +231,7 @@ public final class SequenceParticipant implements TransactionParticipant {
         Sequence committed = recording != null && !recording.isWritten(CatalogKeys.encodeCounterKey(previous.oid()))
                 ? findInSnapshot(previous, recording)
                 : null;
-        return committed != null && database.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION
+        return committed != null && database.getClusterVersion() >= ClusterVersion.CORRECTIONS
                 ? session.site.reclaimValues(committed, altered)
                 : null;
     }

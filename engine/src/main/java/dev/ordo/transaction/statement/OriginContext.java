@@ -20,7 +20,7 @@ import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.message.CapturedSettings;
 import dev.ordo.statemachine.message.CapturedValues;
-import dev.ordo.statemachine.message.CommitGuards;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreReader;
@@ -391,7 +391,7 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
 
     @Override
     public @Nullable TransactionLocks getTransactionLocks() {
-        return getClusterVersion() < CommitGuards.MIN_CLUSTER_VERSION
+        return getClusterVersion() < ClusterVersion.COMMIT_GUARDS
                 ? null
                 : (key, isShared, waits) -> getLocks().acquireTransactionLock(key, isShared, waits, getAttempt());
     }
@@ -419,8 +419,7 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
         SiteFunctionEffects effects = known != null ? known : participants.add(new SiteFunctionEffects(client));
         effects.beginCall(name, getAttempt());
         Object result = environment.siteCalls().callFunction(name, arguments, this);
-        if (name.equals(CapturedSettings.FUNCTION_NAME)
-                && getClusterVersion() >= CapturedSettings.MIN_CLUSTER_VERSION) {
+        if (name.equals(CapturedSettings.FUNCTION_NAME) && getClusterVersion() >= ClusterVersion.CAPTURED_SETTINGS) {
             effects.captureSetting((String) arguments[0], (String) result, getAttempt());
         } else {
             getAttempt().disableReplay("it calls " + name);

@@ -3,7 +3,7 @@ package dev.ordo.transaction.statement;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.keyspace.RowFilter;
-import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.transaction.client.ClientContext;
@@ -31,9 +31,7 @@ final class OriginTransaction extends RecordingTransaction {
     @Override
     public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {
         KeyValueCursor entries = scan(start, end, reverse);
-        return isRecording()
-                        && !isAlwaysReadOnly
-                        && database.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION
+        return isRecording() && !isAlwaysReadOnly && database.getClusterVersion() >= ClusterVersion.TABLE_WATCHES
                 ? FilteredScans.of(this).recordScan(entries, filter)
                 : entries;
     }

@@ -6,9 +6,9 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.certification.Read;
-import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.message.CapturedValues;
 import dev.ordo.statemachine.message.Invocation;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.escrow.EscrowReads;
@@ -121,7 +121,7 @@ public final class Reexecution {
     }
 
     private static byte[] computeDigest(PreparedSql statement, QueryResult result) {
-        return Invocation.computeResultDigest(statement, result.getBuffered(), null, ClusterRecord.SUPPORTED_VERSION);
+        return Invocation.computeResultDigest(statement, result.getBuffered(), null, ClusterVersion.SUPPORTED);
     }
 
     private @Nullable PreparedSql findBuiltInQuery(RecordedStep step) {

@@ -6,9 +6,9 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.message.BufferedResult;
 import dev.ordo.statemachine.message.CapturedValues;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.WouldBlockException;
@@ -189,7 +189,7 @@ public final class StatementExecutor {
         long labelDigest = context.session
                 .getParameterLabels()
                 .checkLabels(types, parameters, current.database.loadCatalog(current), current);
-        if (context.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+        if (context.getClusterVersion() >= ClusterVersion.CORRECTIONS) {
             context.getAttempt().captureInput(CapturedValues.PARAMETER_LABELS, labelDigest);
         }
     }

@@ -6,6 +6,7 @@ import dev.ordo.statemachine.evaluation.Replayer;
 import dev.ordo.statemachine.message.CapturedModes;
 import dev.ordo.statemachine.message.CapturedValues;
 import dev.ordo.statemachine.message.StatementDefinition;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.transaction.activity.HeapEstimates;
 import dev.ordo.transaction.activity.StatementTexts;
 import dev.ordo.transaction.lock.RowClaims;
@@ -132,7 +133,7 @@ public final class StepRecorder {
         if (modes.equals(DeferredConstraints.Modes.INITIAL)) {
             return;
         }
-        if (context.getClusterVersion() < CapturedModes.MIN_CLUSTER_VERSION) {
+        if (context.getClusterVersion() < ClusterVersion.CAPTURED_MODES) {
             attempt.disableReplay("it follows SET CONSTRAINTS");
         }
         CapturedModes.encodeModes(modes).forEach(value -> attempt.captureInput(tag, value));

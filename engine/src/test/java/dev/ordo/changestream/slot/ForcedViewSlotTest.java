@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.changestream.log.StreamLog;
-import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
@@ -26,7 +26,7 @@ class ForcedViewSlotTest {
 
     @Test
     void newCommitsReuseNoPositionOfLostOnes() {
-        createSlot(ClusterRecord.SUPPORTED_VERSION);
+        createSlot(ClusterVersion.SUPPORTED);
         StoreReader state = cluster.getSite(1).store.getWriter();
         long survivorPosition = StreamLog.readEndPosition(state);
         long lostPosition = survivorPosition + 60;
@@ -84,7 +84,7 @@ class ForcedViewSlotTest {
         long lostPosition = StreamLog.readEndPosition(state) + 60;
         orderForcedView();
         cluster.orderEntry(new Configuration(2, List.of(new Configuration.Site(1, true, "site-1"))));
-        cluster.apply(new Message.FinalizeUpgrade(ClusterRecord.SUPPORTED_VERSION));
+        cluster.apply(new Message.FinalizeUpgrade(ClusterVersion.SUPPORTED));
         cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 2, 0));
         assertThat(SlotTable.read(state).getSlot("slot").confirmedPosition()).isGreaterThan(lostPosition);
     }

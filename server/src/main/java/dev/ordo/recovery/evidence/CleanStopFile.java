@@ -7,7 +7,7 @@ import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.SiteConfiguration;
-import dev.ordo.sql.type.ValueContext;
+import dev.ordo.statemachine.version.ClusterVersion;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -55,7 +55,7 @@ public final class CleanStopFile {
 
     /** Below the corrected cluster version, a release can run next that would leave the file in place. */
     public void handleClusterVersion(int clusterVersion) {
-        if (!isEnabled && clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+        if (!isEnabled && clusterVersion >= ClusterVersion.CORRECTIONS) {
             isEnabled = true;
         }
     }

@@ -1,0 +1,79 @@
+package dev.ordo.statemachine.evaluation;
+
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.sql.error.ReplayDeniedException;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.keyspace.RowFilter;
+import dev.ordo.statemachine.certification.BufferedTransaction;
+import dev.ordo.statemachine.certification.ChangedKeys;
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.message.Invocation;
+import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.message.PredicateRead;
+import dev.ordo.statemachine.message.ReplayAbortException;
+import dev.ordo.statemachine.message.StatementDefinition;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.VersionedValue;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Tests the rows that have changed against the condition of a {@link PredicateRead}. */
+public final class PredicateCertifier {
+    private static final long ROW_COST = 1000;
+    private static final long BYTE_COST = 4;
+
+    private PredicateCertifier() {}
+
+    /** Returns null, or the conflict with a row of state, which has the catalog of the snapshot. */
+    public static @Nullable Outcome findConflict(
+            PredicateRead read, SqlEngine sqlEngine, StoreReader state, ReplayContext context) {
+        byte[] key = CatalogKeys.getVersionKey();
+        try {
+            RowFilter filter = bindFilter(read.invocation(), sqlEngine, state, context);
+            key = filter.getTablePrefix();
+            Set<byte[]> changedKeys = new ChangedKeys(state, BlockingMode.BLOCKING)
+                    .findKeys(Read.ofStorage(TableWatches.getStorageId(key)), read.validatedSeqno());
+            if (changedKeys == null) {
+                return new Outcome.Conflict(key, ChangedKeys.LIMIT_REASON);
+            }
+            for (byte[] changedKey : changedKeys) {
+                key = changedKey;
+                VersionedValue row = state.get(key, BlockingMode.BLOCKING);
+                context.chargeCost(ROW_COST + (row == null ? 0 : row.value().length * BYTE_COST));
+                if (row != null && filter.acceptsRow(key, row.value())) {
+                    return new Outcome.Conflict(
+                            key, "that row now satisfies the condition of a statement that cannot be replayed");
+                }
+            }
+            return null;
+        } catch (ReplayAbortException | ReplayDeniedException e) {
+            return new Outcome.Conflict(key, String.valueOf(e.getMessage()));
+        } catch (SqlException e) {
+            return new Outcome.Conflict(key, "a statement would now fail with SQLSTATE " + e.code());
+        } catch (RuntimeException e) {
+            return Replayer.handleExecutorFailure(e);
+        }
+    }
+
+    /** Plans the statement as replay would. */
+    static RowFilter bindFilter(Invocation invocation, SqlEngine sqlEngine, StoreReader state, ReplayContext context) {
+        BufferedTransaction transaction = new BufferedTransaction(state, BlockingMode.BLOCKING);
+        StatementDefinition.Fields fields =
+                Objects.requireNonNull(invocation.inlineDefinition()).getFields();
+        context.beginStatement(fields, invocation.capturedValues());
+
+        PreparedSql statement = sqlEngine.prepare(fields.text(), fields.declaredTypes(), transaction, context);
+        fields.checkTypesOf(statement);
+        RowFilter filter =
+                sqlEngine.bindRowFilter(statement, invocation.decodeParameters(statement), transaction, context);
+        if (filter == null) {
+            throw new ReplayAbortException("the statement does not begin with a filtered scan");
+        }
+        return filter;
+    }
+}

@@ -1,0 +1,46 @@
+package dev.ordo.statemachine.version;
+
+/**
+ * All version gates. Each constant is the first cluster version at which its feature takes effect.
+ *
+ * <p>A cluster reaches a version only when all its sites support it. Until then, earlier releases must be able to apply all
+ * that a site sends, and to open all that it stores.
+ */
+public final class ClusterVersion {
+    /** The version that this release implements. A new cluster starts at it. */
+    public static final int SUPPORTED = 5;
+
+    // Release 0.1.0.
+    public static final int LEASE_UPTIME = 2;
+    public static final int PROGRESS_REQUESTS = 2;
+    public static final int STAGED_LOADS = 2;
+
+    // Release 0.2.0.
+    /** A cluster rises to this version without a command, because the releases up to it expect that. */
+    public static final int EXPLICIT_FINALIZATION = 3;
+
+    public static final int CAPTURED_MODES = 3;
+    public static final int CAPTURED_SETTINGS = 3;
+    public static final int CATALOG_READS = 3;
+
+    /** The guards of a commit, lock queues and request filters. */
+    public static final int COMMIT_GUARDS = 3;
+
+    public static final int HEAP_DECLARATIONS = 3;
+    public static final int REPLICAS = 3;
+    public static final int REPLICATION_SLOTS = 3;
+    public static final int TABLE_WATCHES = 3;
+    public static final int VALUE_COMPRESSION = 3;
+
+    // Release 0.3.0.
+    /** Its corrections of sequences, row claims, result digests, the change stream and clean stops. */
+    public static final int CORRECTIONS = 4;
+
+    // Release 0.4.0.
+    /** This release's SQL engine evaluates entries. Below it, that of the previous release does. */
+    public static final int CURRENT_SQL = 5;
+
+    public static final int COMMIT_SECTIONS = 5;
+
+    private ClusterVersion() {}
+}
