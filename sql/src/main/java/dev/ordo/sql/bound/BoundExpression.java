@@ -77,7 +77,7 @@ public sealed interface BoundExpression {
     record OutputReference(int queryId, int index, SqlType type) implements BoundExpression {}
 
     /**
-     * A value that the innermost enclosing {@link Let}, {@link Case} with an operand, {@link NullIf}, {@link ArrayComparison} or
+     * A value that the innermost enclosing {@link Let}, {@link Case} with an operand, {@link NullIf} or
      * {@link SubqueryComparison} supplies to its comparisons. Only the last supplies several, so index is otherwise 0.
      */
     record Placeholder(int index, SqlType type) implements BoundExpression {}
@@ -158,9 +158,21 @@ public sealed interface BoundExpression {
     record DistinctTest(Call equality) implements Condition {}
 
     /** {@code (a, b) < (c, d)} or the like, as the comparisons {@code a < c} and {@code b < d}. */
-    record RowComparison(List<Call> comparisons) implements Condition {}
+    record RowComparison(List<Call> comparisons) implements Condition {
+        /** Returns the comparison of two rows, given the comparisons of their fields with its operator. */
+        public static BoundExpression create(List<Call> comparisons) {
+            if (comparisons.size() == 1) {
+                return comparisons.getFirst();
+            }
+            return switch (comparisons.getFirst().function().name()) {
+                case "=" -> new And(List.copyOf(comparisons));
+                case "<>" -> new Or(List.copyOf(comparisons));
+                default -> new RowComparison(comparisons);
+            };
+        }
+    }
 
-    /** {@code left operator ANY (array)}, or ALL. The arguments of comparison are left and a {@link Placeholder}. */
+    /** {@code left operator ANY (array)}, or ALL. The arguments of comparison are left and a null of the element type. */
     record ArrayComparison(Call comparison, BoundExpression array, boolean isAll) implements Condition {}
 
     /**

@@ -2,6 +2,8 @@ package dev.ordo.sql.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,13 @@ public record Column(
     /** Creates a nullable column without a default. */
     public static Column of(int id, String name, SqlType type) {
         return new Column(id, name, type, false, null, null, Identity.NONE, null, null, false);
+    }
+
+    /** Creates the error for a statement that gives this column a value. */
+    public SqlException createGeneratedAlwaysError() {
+        return new SqlException(
+                        SqlState.GENERATED_ALWAYS, "cannot assign a non-DEFAULT value to column \"" + name + "\"")
+                .withDetail("Column \"" + name + "\" is defined as GENERATED ALWAYS.");
     }
 
     public Column withName(String newName) {

@@ -115,6 +115,11 @@ public record Routine(
                 .toList();
     }
 
+    /** Returns the parameters that a call has arguments for. A procedure takes its output parameters too. */
+    public List<Parameter> getCallParameters() {
+        return isProcedure ? parameters : getInputParameters();
+    }
+
     /** Returns the types that identify the routine among those with its name. */
     public List<SqlType> getInputTypes() {
         return getInputParameters().stream().map(Parameter::type).toList();

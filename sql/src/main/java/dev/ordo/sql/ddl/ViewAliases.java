@@ -2,6 +2,7 @@ package dev.ordo.sql.ddl;
 
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.ResolvedNames;
+import dev.ordo.sql.analyzer.ColumnNames;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.FromItem;
 import dev.ordo.sql.ast.QualifiedName;
@@ -13,7 +14,6 @@ import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.TextEditor;
 import dev.ordo.sql.parser.Token;
-import dev.ordo.sql.planner.ColumnNames;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.analyzer.ColumnNames;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SelectItem;
 import dev.ordo.sql.ast.SortKey;

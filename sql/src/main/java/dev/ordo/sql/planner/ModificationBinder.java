@@ -26,7 +26,6 @@ import dev.ordo.sql.executor.operator.Sort;
 import dev.ordo.sql.executor.operator.TableScan;
 import dev.ordo.sql.executor.table.IndexLayout;
 import dev.ordo.sql.executor.table.TableTriggers;
-import dev.ordo.sql.executor.table.TableWriter;
 import dev.ordo.sql.planner.optimizer.EvaluationOrder;
 import dev.ordo.sql.planner.optimizer.Implications;
 import dev.ordo.sql.planner.optimizer.LogicalPlan;
@@ -303,7 +302,7 @@ final class ModificationBinder {
     private Scalar assignValue(Scalar value, Column column, DmlStatement.Overriding overriding) {
         if (column.generation() != null
                 || (column.identity() == Column.Identity.ALWAYS && overriding == DmlStatement.Overriding.NONE)) {
-            throw TableWriter.createGeneratedAlwaysError(column);
+            throw column.createGeneratedAlwaysError();
         }
         binder.findNameRecorder().ifPresent(recorder -> recorder.recordAssignment(table, column));
         return binder.coercions.assign(value, column);

@@ -71,6 +71,28 @@ public final class Casts {
                 && !((from.kind() == TypeKind.OBJECT_ID || from.kind() == TypeKind.INTERVAL) && to.category() == 'S');
     }
 
+    /** Returns whether the value of text as type can depend on DateStyle or IntervalStyle. */
+    public static boolean mayDependOnStyles(SqlType type, String text) {
+        return type.scalarType().kind() == TypeKind.INTERVAL
+                ? IntervalParser.mayDependOnStyle(text)
+                : type.scalarType().category() == 'D' && DateTimeParser.mayDependOnDateOrder(text);
+    }
+
+    /** Returns whether target takes a value of source as it is. */
+    public static boolean isUnnecessary(SqlType source, SqlType target) {
+        return source.equals(target)
+                || target.kind() == TypeKind.PSEUDO
+                || target.isUnknown()
+                || (target.equals(Types.RECORD) && source.isSameAs(target));
+    }
+
+    /** Returns whether both types are records of equally many fields, which are cast one by one. */
+    public static boolean isFieldwise(SqlType source, SqlType target) {
+        return source.kind() == TypeKind.RECORD
+                && target.kind() == TypeKind.RECORD
+                && source.fields().size() == target.fields().size();
+    }
+
     /** Returns the result type of a {@code construct} such as UNION, CASE or VALUES, or raises 42804. */
     public static SqlType resolveCommonType(List<SqlType> types, String construct) {
         SqlType common = Types.UNKNOWN;

@@ -173,7 +173,7 @@ public final class TableWriter {
             if (generation.isRestored) {
                 // A routine's EXECUTE shares its plans with sessions that have the same role and search path.
                 if (execution.hasOverriddenSession()) {
-                    throw createGeneratedAlwaysError(table.columns().get(generation.columnIndex));
+                    throw table.columns().get(generation.columnIndex).createGeneratedAlwaysError();
                 }
                 isRestored = true;
             } else if (row[generation.columnIndex] == null || !keptColumns.contains(generation.columnIndex)) {
@@ -371,12 +371,5 @@ public final class TableWriter {
                 .withDetail(execution.getAccessControl().hasPrivilege(table, Privilege.SELECT) ? detail : null)
                 .withSchema(execution.getCatalog().getSchema(table.schemaOid()).name())
                 .withTable(table.name());
-    }
-
-    public static SqlException createGeneratedAlwaysError(Column column) {
-        return new SqlException(
-                        SqlState.GENERATED_ALWAYS,
-                        "cannot assign a non-DEFAULT value to column \"" + column.name() + "\"")
-                .withDetail("Column \"" + column.name() + "\" is defined as GENERATED ALWAYS.");
     }
 }

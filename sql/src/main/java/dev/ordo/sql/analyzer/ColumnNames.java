@@ -1,4 +1,4 @@
-package dev.ordo.sql.planner;
+package dev.ordo.sql.analyzer;
 
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;

@@ -1,0 +1,189 @@
+package dev.ordo.sql.analyzer;
+
+import com.google.common.collect.Iterables;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.BoundQuery;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.CastContext;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Analyzes what has the syntax of a call: a scalar, aggregate, window or set-returning function, a special form, or a cast. */
+final class CallAnalyzer {
+    private final ExpressionAnalyzer expressions;
+    private final Analyzer analyzer;
+    private final TypeCoercions coercions;
+    private final Expression.FunctionCall call;
+    private final String name;
+    private final CallResolver resolver;
+
+    CallAnalyzer(ExpressionAnalyzer expressions, Expression.FunctionCall call) {
+        this.expressions = expressions;
+        this.analyzer = expressions.analyzer;
+        this.coercions = analyzer.coercions;
+        this.call = call;
+        this.name = call.name().name();
+        this.resolver = new CallResolver(expressions, call);
+    }
+
+    BoundExpression analyze() {
+        if (call.window() != null) {
+            SelectState select =
+                    getSelect(SelectState.Position::allowsWindows, SqlState.WINDOWING_ERROR, "window functions");
+            select.hasWindowCall = true;
+            return select.analyzeAt(
+                    SelectState.Position.WINDOW_ARGUMENT, () -> select.windows.analyzeCall(expressions, call));
+        }
+        if (!resolver.hasRoutines() && analyzer.context.functions().isAggregate(name)) {
+            return analyzeAggregate();
+        }
+        if (call.isStar()
+                || call.isDistinct()
+                || call.filter() != null
+                || !call.orderBy().isEmpty()) {
+            if (resolver.resolve(false).kind() == CallResolver.Kind.AGGREGATE) {
+                return analyzeAggregate();
+            }
+            throw SqlException.format(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "aggregate syntax specified, but %s is not an aggregate function",
+                    name);
+        }
+        BoundExpression specialForm = resolver.hasRoutines() ? null : analyzeSpecialForm();
+        if (specialForm != null) {
+            return specialForm;
+        }
+        CallResolver.Resolution resolution = resolver.resolve(false);
+        if (resolution.kind() == CallResolver.Kind.AGGREGATE) {
+            return analyzeAggregate();
+        }
+        if (resolution.kind() == CallResolver.Kind.SET_RETURNING) {
+            getSelect(SelectState.Position::allowsSets, SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions")
+                    .setCallCount++;
+        }
+        // Both spellings must be equal expressions, for GROUP BY and indexes.
+        return name.equals("date") && resolution.call() instanceof BoundExpression.Call builtin
+                ? coercions.coerce(builtin.arguments().getFirst(), Types.DATE, CastContext.EXPLICIT)
+                : resolution.call();
+    }
+
+    private SelectState getSelect(Predicate<SelectState.Position> isAllowed, SqlState state, String kindName) {
+        SelectState select = expressions.scope.select;
+        if (select == null || !isAllowed.test(select.position)) {
+            throw SqlException.format(
+                    state,
+                    "%s are not allowed in %s",
+                    kindName,
+                    select != null && select.position.isArgument()
+                            ? "the arguments of an aggregate or window function"
+                            : expressions.clauseName);
+        }
+        return select;
+    }
+
+    /** Analyzes the constructs that only look like calls, or returns null. */
+    private @Nullable BoundExpression analyzeSpecialForm() {
+        List<Expression> arguments = call.arguments();
+        if (!arguments.isEmpty() && name.equals("coalesce")) {
+            List<BoundExpression> values =
+                    expressions.analyzeConditional("COALESCE", () -> expressions.analyzeAll(arguments));
+            SqlType type = TypeCoercions.findCommonType(TypeCoercions.listTypes(values), "COALESCE");
+            return new BoundExpression.Coalesce(coercions.coerceAll(values, type), type);
+        }
+        if (!arguments.isEmpty() && (name.equals("greatest") || name.equals("least"))) {
+            List<BoundExpression> values = expressions.analyzeAll(arguments);
+            SqlType type = TypeCoercions.findCommonType(TypeCoercions.listTypes(values), name.toUpperCase(Locale.ROOT));
+            return new BoundExpression.Extremum(name.equals("greatest"), coercions.coerceAll(values, type), type);
+        }
+        if (arguments.size() == 2 && name.equals("nullif")) {
+            List<BoundExpression> values = expressions.analyzeAll(arguments);
+            return new ComparisonAnalyzer(expressions).createNullIf(values.get(0), values.get(1));
+        }
+        if (WindowAnalyzer.isWindowFunction(name)) {
+            throw SqlException.format(SqlState.WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", name);
+        }
+        return arguments.size() == 1 ? analyzeFunctionStyleCast(arguments.getFirst()) : null;
+    }
+
+    /** Analyzes {@code type(operand)}, which selects a field if operand has one of that name, or returns null. */
+    private @Nullable BoundExpression analyzeFunctionStyleCast(Expression operand) {
+        boolean isDateLiteral = name.equals("date")
+                && operand instanceof Expression.StringLiteral
+                && !analyzer.context.dialect().parsesDateArgumentAsTimestamp();
+        SqlType type =
+                isDateLiteral || analyzer.context.functions().getOverloads(name).isEmpty()
+                        ? Types.findByName(name)
+                        : null;
+        if (type == null) {
+            return null;
+        }
+        BoundExpression argument = expressions.analyze(operand);
+        int fieldIndex = Iterables.indexOf(
+                argument.type().fields(), field -> field.name().equals(name));
+        return fieldIndex < 0
+                ? coercions.coerce(argument, type, CastContext.EXPLICIT)
+                : BoundExpression.FieldSelection.of(argument, fieldIndex);
+    }
+
+    private BoundExpression analyzeAggregate() {
+        SelectState ownSelect = expressions.scope.select;
+        AggregateParts parts = ownSelect == null
+                ? analyzeAggregateParts()
+                : ownSelect.analyzeAt(SelectState.Position.AGGREGATE_ARGUMENT, this::analyzeAggregateParts);
+        SelectState owner =
+                findOwner(RangeVariable.findReadIds(Arrays.asList(parts.call, parts.orderBy, parts.filter)));
+        owner.hasAggregate = true;
+        return new BoundExpression.Aggregate(owner.queryId, parts.call, call.isDistinct(), parts.orderBy, parts.filter);
+    }
+
+    /** An aggregate belongs to the innermost query whose columns it reads. readIds are those of its arguments. */
+    private SelectState findOwner(BitSet readIds) {
+        for (Scope scope = expressions.scope; scope != null; scope = scope.parent) {
+            if (scope.select != null && readIds.get(scope.select.queryId)) {
+                throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
+            }
+            if (RangeVariable.isAnyRead(scope.variables, readIds)) {
+                if (scope.select != null && scope.select.position.allowsAggregates()) {
+                    return scope.select;
+                }
+                if (scope.select != expressions.scope.select) {
+                    throw new SqlException(
+                            SqlState.GROUPING_ERROR,
+                            "aggregate functions are not allowed in this clause of the query whose columns they read");
+                }
+                break;
+            }
+        }
+        return getSelect(SelectState.Position::allowsAggregates, SqlState.GROUPING_ERROR, "aggregate functions");
+    }
+
+    private record AggregateParts(
+            BoundExpression.Call call,
+            List<BoundQuery.SortKey> orderBy,
+            @Nullable BoundExpression filter) {}
+
+    private AggregateParts analyzeAggregateParts() {
+        BoundExpression.Call aggregate = resolver.resolveAggregate();
+        List<BoundQuery.SortKey> order =
+                call.orderBy().stream().map(expressions::analyzeSortKey).toList();
+        if (call.isDistinct()) {
+            aggregate.arguments().forEach(argument -> ExpressionAnalyzer.checkComparable(argument.type()));
+            if (!call.orderBy().stream().allMatch(key -> call.arguments().contains(key.expression()))
+                    && !order.stream().allMatch(key -> aggregate.arguments().contains(key.value()))) {
+                throw new SqlException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+            }
+        }
+        return new AggregateParts(
+                aggregate, order, call.filter() == null ? null : expressions.analyzeCondition(call.filter(), "FILTER"));
+    }
+}

@@ -1,0 +1,5 @@
+/** Transforms bound trees between the analysis and the planning. */
+@NullMarked
+package dev.ordo.sql.rewrite;
+
+import org.jspecify.annotations.NullMarked;
