@@ -23,9 +23,11 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
+import dev.ordo.sql.type.TypeKind;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.activity.SessionActivity;
+import dev.ordo.transaction.readset.NameLookups;
 import dev.ordo.transaction.retry.StatementSuspension;
 import dev.ordo.transaction.statement.ParameterLabels;
 import java.util.List;
@@ -221,6 +223,10 @@ public final class ClientSession implements AutoCloseable {
                     context.memory.keepValue();
                 }
             } catch (SqlException e) {
+                SqlType type = types.get(index).scalarType();
+                if (catalog != null && type.kind() == TypeKind.ENUM) {
+                    block.getTransaction().recordLookup(new NameLookups.LabelLookup(type.oid()), catalog);
+                }
                 throw e.withContext("parameter $" + (index + 1));
             }
         }

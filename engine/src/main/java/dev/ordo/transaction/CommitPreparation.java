@@ -12,6 +12,7 @@ import dev.ordo.transaction.commit.CommitClient;
 import dev.ordo.transaction.commit.Committer;
 import dev.ordo.transaction.participant.CommitBuilder;
 import dev.ordo.transaction.participant.CommitResult;
+import dev.ordo.transaction.readset.NameLookups;
 import dev.ordo.transaction.readset.RangeValidation;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.snapshot.LocalDatabase;
@@ -97,7 +98,7 @@ final class CommitPreparation {
         }
         // Replay finds the role by its name, which may denote another role by now.
         context.checkRole(current.database.loadLatestCatalog(mode));
-        isReexecutable = mayReexecute && state.hasWrites() && Reexecution.mayRepeatAfterAbort(current);
+        isReexecutable = mayReexecute && state.hasWrites() && Reexecution.mayRepeatAfterAbort(current, context);
         if (isReexecutable) {
             current.retainCatalog();
         }
@@ -121,7 +122,8 @@ final class CommitPreparation {
             return;
         }
         try {
-            if (state.hasWrites() && Reexecution.isNeededToCommit(requireNonNull(state.recording), mode)) {
+            if (state.hasWrites()
+                    && Reexecution.isNeededToCommit(requireNonNull(state.recording), state.context, mode)) {
                 requireWorker(mode);
                 state.tryReexecute();
             }
@@ -135,6 +137,13 @@ final class CommitPreparation {
             }
             if (state.context.hasDeferredChecks()) {
                 checkDeferredConstraints(current, mode);
+            }
+            NameLookups lookups = state.context.participants.find(NameLookups.class);
+            if (lookups != null && state.needsOrder()) {
+                state.executor.runAttempt(current, mode, () -> {
+                    lookups.addCertifiedStep(current);
+                    return true;
+                });
             }
         } catch (SqlException e) {
             failure = e;

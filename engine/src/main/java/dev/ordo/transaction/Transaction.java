@@ -18,6 +18,7 @@ import dev.ordo.transaction.client.ReadConsistency;
 import dev.ordo.transaction.client.TransactionOptions;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.participant.RollbackCause;
+import dev.ordo.transaction.readset.NameLookups;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.sequence.SequenceParticipant;
@@ -220,6 +221,14 @@ public final class Transaction {
         soleStatement = null;
         if (state.recording != null) {
             state.recording.markResultsReceived();
+        }
+    }
+
+    /** Makes the commit depend on the result of lookup in catalog, which is the one that the next statement would see. */
+    public void recordLookup(NameLookups.Lookup lookup, Catalog catalog) {
+        // A transaction with DDL conflicts with every other schema change anyway.
+        if (state.recording == null || !state.recording.hasStructuralWrites()) {
+            NameLookups.of(state.context.participants).recordLookup(lookup, catalog);
         }
     }
 
@@ -520,7 +529,7 @@ public final class Transaction {
 
     /** After a conflict, returns whether the schema has changed and the statements still have the same results. It can then be submitted again. */
     boolean tryReexecute() {
-        if (!Reexecution.isNeededToCommit(requireNonNull(state.submitted), BlockingMode.BLOCKING)
+        if (!Reexecution.isNeededToCommit(requireNonNull(state.submitted), state.context, BlockingMode.BLOCKING)
                 || !state.tryReexecute()) {
             return false;
         }
@@ -534,6 +543,10 @@ public final class Transaction {
         complete(CommitResult.Discarded.SUPERSEDED);
         Transaction successor = new Transaction(state.services, state.context.session, state.options);
         successor.state.gate.continueRequest(state.gate, waitedNanos);
+        NameLookups lookups = state.context.participants.find(NameLookups.class);
+        if (lookups != null) {
+            successor.state.context.participants.add(lookups); // It reuses the parameters.
+        }
         return successor;
     }
 }

@@ -1,7 +1,9 @@
 package dev.ordo.session.block;
 
 import dev.ordo.session.context.SessionContext;
+import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.system.ObjectNames;
@@ -13,6 +15,7 @@ import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
+import dev.ordo.transaction.readset.NameLookups;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -83,9 +86,23 @@ public final class SessionValueContext implements ValueContext {
     @Override
     public long resolveObjectOid(SqlType type, String name) {
         Transaction transaction = block.findWritingTransaction();
-        return transaction == null
-                ? getCommittedNames().resolveListedOid(type, name, _ -> false)
-                : lookUp(transaction, names -> names.resolveObjectOid(type, name));
+        if (transaction != null && isForFile) {
+            return lookUp(transaction, names -> names.resolveObjectOid(type, name));
+        }
+        Catalog catalog = block.getCatalog();
+        AccessControl access = new AccessControl(catalog, catalog.getRole(context.getRoleName()));
+        NameLookups.ObjectLookup lookup = new NameLookups.ObjectLookup(
+                type,
+                name,
+                Catalog.expandSearchPath(context.getSearchPath(), context.getRoleName()).stream()
+                        .filter(access::maySearchSchema)
+                        .toList());
+        block.getTransaction().recordLookup(lookup, catalog);
+        long oid = lookup.resolve(catalog);
+        if (catalog.findObject((int) oid) instanceof SchemaObject object) {
+            access.checkSchemaUsage(object);
+        }
+        return oid;
     }
 
     @Override

@@ -44,6 +44,7 @@ import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
+import dev.ordo.transaction.readset.NameLookups;
 import dev.ordo.transaction.record.QueryResult;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -264,8 +265,13 @@ public final class SessionCommands {
     private String prepare(Prepare prepare, BlockingMode mode) {
         List<String> searchPath = Catalog.expandSearchPath(context.getSearchPath(), context.getRoleName());
         List<@Nullable SqlType> types = new ArrayList<>();
-        prepare.parameterTypes()
-                .forEach(name -> types.add(block.refreshCatalog(mode).getType(name, searchPath)));
+        prepare.parameterTypes().forEach(name -> {
+            Catalog catalog = block.refreshCatalog(mode);
+            if (catalog.findType(name, searchPath) == null) {
+                block.getTransaction().recordLookup(new NameLookups.TypeLookup(name, searchPath), catalog);
+            }
+            types.add(catalog.getType(name, searchPath));
+        });
         objects.addStatement(prepare.name(), preparer.prepare(ScriptStatement.of(prepare.statement()), types, mode));
         return "PREPARE";
     }

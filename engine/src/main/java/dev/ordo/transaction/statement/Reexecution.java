@@ -14,6 +14,7 @@ import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.escrow.EscrowReads;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.readset.BuiltInQueries;
+import dev.ordo.transaction.readset.NameLookups;
 import dev.ordo.transaction.record.CapturedStatement;
 import dev.ordo.transaction.record.NonReplayableSteps;
 import dev.ordo.transaction.record.QueryResult;
@@ -38,16 +39,16 @@ public final class Reexecution {
     }
 
     /** Returns whether any schema change aborts the commit of transaction, although another execution may pass it. */
-    public static boolean mayRepeatAfterAbort(RecordingTransaction transaction) {
-        return NonReplayableSteps.hasDeniedStatement(transaction)
-                && transaction.dependsOnWholeCatalog()
+    public static boolean mayRepeatAfterAbort(RecordingTransaction transaction, OriginContext context) {
+        return ((NonReplayableSteps.hasDeniedStatement(transaction) && transaction.dependsOnWholeCatalog())
+                        || hasNameLookups(context))
                 && !transaction.hasStructuralWrites()
                 && !transaction.isLarge();
     }
 
     /** Returns whether a schema change is bound to abort transaction, because replay cannot check all of its steps. */
-    public static boolean isNeededToCommit(RecordingTransaction transaction, BlockingMode mode) {
-        if (!NonReplayableSteps.hasDeniedStatement(transaction)) {
+    public static boolean isNeededToCommit(RecordingTransaction transaction, OriginContext context, BlockingMode mode) {
+        if (!NonReplayableSteps.hasDeniedStatement(transaction) && !hasNameLookups(context)) {
             return false;
         }
         try (Snapshot latest = transaction.database.store.acquireSnapshot()) {
@@ -61,7 +62,9 @@ public final class Reexecution {
                 || original.hasStreamingResults()
                 || !original.isReplayable()
                 || !original.getSteps().stream()
-                        .allMatch(step -> findRepeatableStatement(step) != null || findBuiltInQuery(step) != null)) {
+                        .allMatch(step -> findRepeatableStatement(step) != null
+                                || findBuiltInQuery(step) != null
+                                || NameLookups.isCertifiedStep(step))) {
             return null;
         }
         Snapshot latest = original.database.store.acquireSnapshot();
@@ -99,6 +102,9 @@ public final class Reexecution {
 
     /** Adds step to replacement, and returns whether its result is the same. */
     private boolean tryRepeatStep(RecordedStep step, RecordingTransaction replacement) {
+        if (NameLookups.isCertifiedStep(step)) {
+            return true;
+        }
         CapturedStatement captured = findRepeatableStatement(step);
         if (captured == null) {
             replacement.database.loadCatalog(replacement);
@@ -143,5 +149,9 @@ public final class Reexecution {
                         || !statement.hasSettingsOf(context)
                 ? null
                 : statement;
+    }
+
+    private static boolean hasNameLookups(OriginContext context) {
+        return context.participants.find(NameLookups.class) != null;
     }
 }

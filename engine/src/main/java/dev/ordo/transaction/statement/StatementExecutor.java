@@ -14,6 +14,7 @@ import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.activity.HeapEstimates;
 import dev.ordo.transaction.participant.RollbackCause;
+import dev.ordo.transaction.readset.NameLookups;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.record.StatementAttempt;
@@ -147,7 +148,7 @@ public final class StatementExecutor {
     public QueryResult runStatement(
             PlannedExecution planned, @Nullable Object[] parameters, RecordingTransaction current) {
         PreparedSql statement = planned.getStatement();
-        checkParameterLabels(statement, parameters, current);
+        checkBoundNames(statement, parameters, current);
         StatementResult source = planned.execute(parameters);
         List<@Nullable Object[]> rows = statement.returnsRows() ? new ArrayList<>() : List.of();
         long byteCount = 0;
@@ -179,9 +180,12 @@ public final class StatementExecutor {
         return new StreamingResult(source, current, context, streamingResults);
     }
 
-    /** As {@link ParameterLabels#checkLabels}, and makes replay repeat the check. */
-    private void checkParameterLabels(
-            PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current) {
+    /** Checks the names and labels that Bind has resolved. Replay repeats the check of the labels. */
+    private void checkBoundNames(PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current) {
+        NameLookups lookups = context.participants.find(NameLookups.class);
+        if (lookups != null) {
+            lookups.checkResults(current);
+        }
         List<SqlType> types = statement.getParameterTypes();
         if (!ParameterLabels.hasEnum(types)) {
             return;
@@ -204,7 +208,7 @@ public final class StatementExecutor {
             BlockingMode mode) {
         VolatileCursor source = runAttempt(current, mode, () -> {
             PlannedExecution planned = planStatement(query, allowsNewColumns, current);
-            checkParameterLabels(planned.getStatement(), parameters, current);
+            checkBoundNames(planned.getStatement(), parameters, current);
             return new VolatileCursor(planned, parameters, current, replayable);
         });
         if (replayable == null) {

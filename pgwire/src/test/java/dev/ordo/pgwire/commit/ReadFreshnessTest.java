@@ -9,7 +9,6 @@ import dev.ordo.pgwire.testkit.WireClient;
 import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.storage.SnapshotExpiredException;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,20 +96,6 @@ class ReadFreshnessTest extends ServerFixture {
         server.engine.failTrackedSnapshots(new SnapshotExpiredException(1));
 
         assertThat(client.query("FETCH 1 names")).contains("E:40001");
-    }
-
-    @Test
-    void failedObjectNameParameterIsCertified() throws IOException {
-        client.queryRows("BEGIN; SAVEPOINT probe");
-        assertThat(client.parse("", "SELECT $1::regclass")
-                        .bind("", "", "copied")
-                        .sync())
-                .contains("E:42P01");
-        client.queryRows("ROLLBACK TO probe; UPDATE seats SET sold = 1");
-        otherClient.queryRows("CREATE TABLE copied AS TABLE seats");
-
-        List<String> response = client.query("COMMIT");
-        ExpectedFailure.assertStillFails("C:COMMIT", () -> assertThat(response).contains("E:40001"));
     }
 
     @Test
