@@ -72,8 +72,11 @@ class SubscriberTest {
             }
             waitForEqualRows(client, subscriber);
 
-            Jdbc.execute(subscriber, "ALTER TABLE events ADD rank float8");
-            Jdbc.execute(client, "ALTER TABLE events ADD rank float8 DEFAULT random()");
+            for (Connection connection : List.of(subscriber, client)) {
+                Jdbc.execute(
+                        connection, "ALTER TABLE events ADD rank float8; ALTER TABLE tickets ALTER classes TYPE text");
+            }
+            Jdbc.execute(client, "UPDATE events SET rank = random() WHERE name = 'twin'");
             Jdbc.execute(client, "DELETE FROM tickets");
             Jdbc.execute(client, "TRUNCATE trips CASCADE; INSERT INTO trips VALUES (1, 1)");
             waitForEqualRows(client, subscriber);

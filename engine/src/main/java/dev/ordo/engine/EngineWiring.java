@@ -1,6 +1,5 @@
 package dev.ordo.engine;
 
-import dev.ordo.changestream.slot.SlotAdministration;
 import dev.ordo.changestream.slot.SlotServices;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Counters;
@@ -26,6 +25,7 @@ import dev.ordo.engine.system.ReplicaAdministration;
 import dev.ordo.engine.system.SiteFunction;
 import dev.ordo.engine.system.SiteFunctions;
 import dev.ordo.engine.system.SiteRelations;
+import dev.ordo.engine.system.SlotAdministration;
 import dev.ordo.engine.system.SystemHandlers;
 import dev.ordo.memory.SiteMemory;
 import dev.ordo.sql.engine.SqlEngine;

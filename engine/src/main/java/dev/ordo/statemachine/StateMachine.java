@@ -154,12 +154,12 @@ public final class StateMachine {
 
     /** Returns the slots whose consumers' positions may be those of commits that a forced view has given up. Thread-safe. */
     public Set<String> getUnsafeSlotNames() {
-        return Set.copyOf(changes.unsafeSlotNames);
+        return changes.getUnsafeSlotNames();
     }
 
     /** Returns a number that changes with each renewal of the slot called name. Thread-safe. */
     public long getSlotChangeSeqno(String name) {
-        return changes.slotChangeSeqnos.getOrDefault(name, 0L);
+        return changes.getSlotChangeSeqno(name);
     }
 
     public Replayer getReplayer() {

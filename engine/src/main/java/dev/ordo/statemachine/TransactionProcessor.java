@@ -78,7 +78,7 @@ final class TransactionProcessor {
 
     Outcome process(int originSiteId, Message.Commit commit) {
         certifier.beginTransaction();
-        changes.beginTransaction(commit);
+        changes.beginTransaction(commit.timestamp());
 
         SqlException refusal = RequestTable.findRefusal(writer, record, commit);
         if (refusal == null) {
@@ -255,8 +255,9 @@ final class TransactionProcessor {
         watches.recordWrites(writes);
         chunks.recordWrites(writes);
         for (int i = 0; i < writes.size(); i++) {
-            changes.captureWrite(writes.get(i), certifiedReads);
-            writes.get(i).applyTo(writer);
+            if (changes.captureWrite(writes.get(i), certifiedReads)) {
+                writes.get(i).applyTo(writer);
+            }
         }
     }
 }

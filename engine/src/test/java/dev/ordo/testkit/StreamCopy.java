@@ -3,11 +3,14 @@ package dev.ordo.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.ordo.changestream.log.StreamLog;
 import dev.ordo.changestream.log.StreamRecord;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.statemachine.certification.BufferedTransaction;
@@ -15,7 +18,6 @@ import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
-import dev.ordo.transaction.RewriteDifference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,8 +26,32 @@ import java.util.Map;
 
 /** A consumer's copy of all rows, in their stored form. It follows the stream of a publication of all tables. */
 public final class StreamCopy {
-    private final Map<Integer, Map<ByteBuffer, ByteBuffer>> rowsByTable;
+    /** A row as a version of its table stores it. */
+    private record Row(Table table, byte[] key, byte[] value) {
+        /** The stream omits a rewrite, so rows from both sides of one are compared in the columns that both have. */
+        boolean matches(Row other) {
+            if (table.storageId() == other.table.storageId()) {
+                return Arrays.equals(value, other.value);
+            }
+            return Maps.difference(decodeValues(), other.decodeValues())
+                    .entriesDiffering()
+                    .isEmpty();
+        }
+
+        private Map<Integer, Object> decodeValues() {
+            Object[] values = new TableLayout(table).decodeRow(key, value);
+            Map<Integer, Object> valuesByColumnId = new HashMap<>();
+            table.columns().forEach(column -> valuesByColumnId.put(column.id(), values[valuesByColumnId.size()]));
+            return valuesByColumnId;
+        }
+    }
+
+    private final Map<Integer, Map<ByteBuffer, Row>> rowsByTable;
     private final CatalogStore catalogStore = new CatalogStore(List.of());
+
+    /** Those of the current transaction. */
+    private final Map<Integer, PublishedTable> definitionsByOid = new HashMap<>();
+
     private long position;
     private int changeCount;
 
@@ -52,56 +78,66 @@ public final class StreamCopy {
                 while (part.records().hasRemaining()) {
                     applyRecord(StreamRecord.decode(part.records()), snapshot);
                 }
-                position = part.isLast() ? part.endPosition() : position;
+                if (part.isLast()) {
+                    position = part.endPosition();
+                    definitionsByOid.clear();
+                }
             }
         }
-        readTables(snapshot)
-                .forEach((oid, rows) -> assertThat(
-                                Maps.difference(getRows(oid), rows).toString())
-                        .as("StreamAgreement: tableOid=%d, seqno=%d", oid, snapshot.getSeqno())
-                        .isEqualTo("equal"));
+        readTables(snapshot).forEach((oid, rows) -> {
+            Map<ByteBuffer, Row> copies = getRows(oid);
+            assertThat(Sets.union(copies.keySet(), rows.keySet()))
+                    .as("StreamAgreement: tableOid=%d, seqno=%d", oid, snapshot.getSeqno())
+                    .allMatch(key -> copies.containsKey(key)
+                            && rows.containsKey(key)
+                            && copies.get(key).matches(rows.get(key)));
+        });
     }
 
-    @SuppressWarnings("ByteBufferBackingArray") // Each key wraps a whole array.
     private void applyRecord(StreamRecord record, Snapshot snapshot) {
         if (record instanceof StreamRecord.Truncation truncation) {
             truncation.tableOids().forEach(rowsByTable::remove);
-        } else if (record instanceof StreamRecord.OldRowDeletion deletion) {
-            Table table =
-                    StreamLog.readTable(snapshot, deletion.tableOid(), position).table();
-            assertThat(getRows(table.oid()).keySet())
-                    .anyMatch(
-                            key -> Arrays.equals(RewriteDifference.moveToStorage(key.array(), table), deletion.key()));
+        } else if (record instanceof StreamRecord.Definition definition) {
+            definitionsByOid.put(definition.tableOid(), PublishedTable.decode(definition.table()));
         } else if (record instanceof StreamRecord.RowChange change) {
             changeCount++;
-            Table table =
-                    StreamLog.readTable(snapshot, change.tableOid(), position).table();
+            Table table = definitionsByOid
+                    .computeIfAbsent(change.tableOid(), oid -> StreamLog.readTable(snapshot, oid, position))
+                    .table();
             assertThat(TableWatches.getStorageId(change.key())).isEqualTo(table.storageId());
-            ByteBuffer key = ByteBuffer.wrap(change.key());
-            ByteBuffer oldValue = change.operation() == Publication.Operation.DELETE
-                    ? getRows(table.oid()).remove(key)
-                    : getRows(table.oid()).put(key, ByteBuffer.wrap(change.newValue()));
-            assertThat(change.operation() == Publication.Operation.INSERT).isEqualTo(oldValue == null);
-            if (oldValue != null && table.findIdentityIndex() == null) {
-                assertThat(ByteBuffer.wrap(change.oldValue())).isEqualTo(oldValue);
+            Map<ByteBuffer, Row> rows = getRows(table.oid());
+            Row oldRow = rows.remove(removeStorageId(change.oldKey()));
+            if (change.operation() != Publication.Operation.DELETE) {
+                assertThat(rows.put(removeStorageId(change.key()), new Row(table, change.key(), change.newValue())))
+                        .isNull();
+            }
+            assertThat(change.operation() == Publication.Operation.INSERT).isEqualTo(oldRow == null);
+            if (oldRow != null && table.findIdentityIndex() == null) {
+                assertThat(new Row(table, change.oldKey(), change.oldValue())).matches(oldRow::matches);
             }
         }
     }
 
-    private Map<ByteBuffer, ByteBuffer> getRows(int tableOid) {
+    private static ByteBuffer removeStorageId(byte[] key) {
+        ByteReader in = new ByteReader(key);
+        TableLayout.readStorageId(in);
+        return ByteBuffer.wrap(in.readBytes(in.remaining()));
+    }
+
+    private Map<ByteBuffer, Row> getRows(int tableOid) {
         return rowsByTable.computeIfAbsent(tableOid, _ -> new HashMap<>());
     }
 
-    private Map<Integer, Map<ByteBuffer, ByteBuffer>> readTables(Snapshot snapshot) {
-        Map<Integer, Map<ByteBuffer, ByteBuffer>> tables = new HashMap<>();
+    private Map<Integer, Map<ByteBuffer, Row>> readTables(Snapshot snapshot) {
+        Map<Integer, Map<ByteBuffer, Row>> tables = new HashMap<>();
         for (Table table : catalogStore
                 .load(new BufferedTransaction(snapshot, BlockingMode.BLOCKING))
                 .getObjects(Table.class)) {
-            Map<ByteBuffer, ByteBuffer> rows = new HashMap<>();
+            Map<ByteBuffer, Row> rows = new HashMap<>();
             byte[] prefix = TableLayout.encodePrefix(table.storageId());
             try (Cursor cursor = snapshot.scan(prefix, KeyCodec.getPrefixEnd(prefix), false, BlockingMode.BLOCKING)) {
                 while (cursor.next()) {
-                    rows.put(ByteBuffer.wrap(cursor.getKey()), ByteBuffer.wrap(cursor.getValue()));
+                    rows.put(removeStorageId(cursor.getKey()), new Row(table, cursor.getKey(), cursor.getValue()));
                 }
             }
             tables.put(table.oid(), rows);

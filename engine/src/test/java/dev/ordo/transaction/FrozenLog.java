@@ -18,12 +18,13 @@ import java.util.List;
 public final class FrozenLog {
     private static final String CLUSTER_RECORD_KEY = "0056";
 
+    public final MemoryStore store = new MemoryStore();
     private final StateMachine stateMachine;
     private long payloadCount;
 
     /** @param clusterVersion replaces the recorded one, unless it is 0 */
-    FrozenLog(String foundingRows, int clusterVersion) {
-        MemoryStore store = new MemoryStore();
+    public FrozenLog(String foundingRows, int clusterVersion) {
+
         StoreWriter writer = store.getWriter();
         writer.beginEntry(1);
         for (String row : Splitter.on(' ').split(foundingRows)) {
@@ -38,7 +39,7 @@ public final class FrozenLog {
     }
 
     /** Applies the next payload, and returns the state digest and the outcome of each message. */
-    String applyPayload(byte[] payload) {
+    public String applyPayload(byte[] payload) {
         payloadCount++;
         DecodedEntry entry =
                 new DecodedEntry(new Entry(2 + payloadCount, 0, 0, new Payload(1, 1, payloadCount, false, payload)));

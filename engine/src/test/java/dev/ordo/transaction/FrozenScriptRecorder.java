@@ -2,9 +2,9 @@ package dev.ordo.transaction;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.SlotAction;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import java.io.IOException;
@@ -40,7 +40,7 @@ final class FrozenScriptRecorder {
         otherClient.run("CREATE TABLE public.probe (id int PRIMARY KEY, is_replay bool, result text)");
         otherClient.run("INSERT INTO public.probe VALUES (1, false)");
         otherClient.run("CREATE PUBLICATION everything FOR ALL TABLES WITH (publish = 'insert, truncate')");
-        cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 1, 0));
+        cluster.apply(new Message.ChangeSlot(SlotAction.CREATE, "slot", 1, 0));
         for (String statement : Splitter.onPattern("\n(?=\\S)")
                 .trimResults(CharMatcher.anyOf("; \n"))
                 .split(script)) {

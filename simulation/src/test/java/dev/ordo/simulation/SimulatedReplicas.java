@@ -10,6 +10,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.MessageCodec;
+import dev.ordo.statemachine.message.SlotAction;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.storage.Snapshot;
@@ -120,7 +121,7 @@ final class SimulatedReplicas {
     private void requestConfiguration(EngineReplica site) {
         Stream.<Message>concat(
                         REPLICA_IDS.stream().map(id -> new Message.SetReplicaMembership(id, true)),
-                        Stream.of(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 1, 0)))
+                        Stream.of(new Message.ChangeSlot(SlotAction.CREATE, "slot", 1, 0)))
                 .forEach(message -> site.submit(MessageCodec.encodeBatch(0, MessageCodec.encodeMessage(message))));
         Transaction transaction = site.engine
                 .openConnection(new SystemClient("administrator"))

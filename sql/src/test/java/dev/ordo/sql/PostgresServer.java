@@ -27,6 +27,7 @@ public final class PostgresServer {
     private final Path directory;
     private final int port;
     private int databaseCount;
+    private int takenLogLength;
 
     private PostgresServer() throws IOException, InterruptedException {
         binaryDirectory = findBinaryDirectory();
@@ -46,7 +47,8 @@ public final class PostgresServer {
                 "--pgdata=data",
                 "--log=log",
                 "--wait",
-                "--options=-p " + port + " -h 127.0.0.1 -k '' -c fsync=off -c jit=off -c timezone=UTC");
+                "--options=-p " + port + " -h 127.0.0.1 -k '' -c fsync=off -c jit=off -c timezone=UTC"
+                        + " -c wal_level=logical -c wal_retrieve_retry_interval=20ms");
         Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
     }
 
@@ -66,6 +68,14 @@ public final class PostgresServer {
             statement.execute("SET TimeZone = 'UTC'");
         }
         return connection;
+    }
+
+    /** Returns what the server has logged since the last call. */
+    public static synchronized String takeLog() throws IOException {
+        String log = Files.readString(instance.directory.resolve("log"), StandardCharsets.ISO_8859_1)
+                .substring(instance.takenLogLength);
+        instance.takenLogLength += log.length();
+        return log;
     }
 
     private Connection connect(String databaseName) throws SQLException {

@@ -1,35 +1,29 @@
 package dev.ordo.changestream.capture;
 
-import dev.ordo.changestream.log.StreamRecord;
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
-import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.Read;
-import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.cluster.HeapSizeTable;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.storage.BlockingMode;
-import dev.ordo.storage.Cursor;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The tables whose changes go to the {@link dev.ordo.changestream.log.StreamLog}, under one catalog. Immutable. */
@@ -43,37 +37,19 @@ public final class CapturedTables {
     static final byte[] NO_VALUE = {};
 
     /** needsOldRow is false if a row's key holds its replica identity. */
-    record Entry(PublishedTable published, boolean needsOldRow) {
-        int getOid() {
+    public record Entry(PublishedTable published, boolean needsOldRow) {
+        public int getOid() {
             return published.table().oid();
         }
 
         /** Returns what the stream keeps of the row at key: null if there is none, and no bytes if its value is not needed. */
-        byte @Nullable [] readOldValue(StoreReader state, byte[] key) {
+        public byte @Nullable [] readOldValue(StoreReader state, byte[] key) {
             VersionedValue row = state.get(key, BlockingMode.BLOCKING);
             return selectOldValue(row == null ? null : row.value());
         }
 
-        byte @Nullable [] selectOldValue(byte @Nullable [] storedValue) {
+        public byte @Nullable [] selectOldValue(byte @Nullable [] storedValue) {
             return storedValue == null || needsOldRow ? storedValue : NO_VALUE;
-        }
-
-        /** Returns null if write deletes no row. */
-        @Nullable
-        StreamRecord createChange(Write write, byte @Nullable [] oldValue) {
-            byte[] newValue = write.value();
-            if (oldValue == null && newValue == null) {
-                return null;
-            }
-            Publication.Operation operation = oldValue == null
-                    ? Publication.Operation.INSERT
-                    : newValue == null ? Publication.Operation.DELETE : Publication.Operation.UPDATE;
-            return new StreamRecord.RowChange(
-                    operation,
-                    getOid(),
-                    write.key(),
-                    Objects.requireNonNullElse(oldValue, NO_VALUE),
-                    Objects.requireNonNullElse(newValue, NO_VALUE));
         }
 
         /** Returns the one of validReads that tells all that the stream needs of the row at key, or null. */
@@ -90,9 +66,9 @@ public final class CapturedTables {
         }
     }
 
-    final Catalog catalog;
+    private final Catalog catalog;
     private final Map<Integer, Entry> entriesByStorageId = new HashMap<>();
-    final Map<Integer, PublishedTable> tablesByOid = new TreeMap<>();
+    private final Map<Integer, PublishedTable> tablesByOid = new TreeMap<>();
 
     public CapturedTables(Catalog catalog) {
         this.catalog = catalog;
@@ -104,11 +80,34 @@ public final class CapturedTables {
     }
 
     /** Returns whether the key of a row of table holds its replica identity. */
-    public static boolean isIdentityInKey(Table table) {
+    private static boolean isIdentityInKey(Table table) {
         Index identity = table.findIdentityIndex();
         return identity != null
                 && table.isClustered(identity)
                 && identity.keys().stream().allMatch(key -> KeyCodec.isLossless(key.type()));
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    /** Returns the tables in oid order. */
+    public Collection<PublishedTable> listTables() {
+        return Collections.unmodifiableCollection(tablesByOid.values());
+    }
+
+    public @Nullable PublishedTable findTable(int oid) {
+        return tablesByOid.get(oid);
+    }
+
+    Set<Integer> getOids() {
+        return tablesByOid.keySet();
+    }
+
+    /** Returns the definition of a table as state stores it, or null if it is not one of these. */
+    byte @Nullable [] encodeDefinition(int oid, StoreReader state) {
+        PublishedTable table = findTable(oid);
+        return table == null ? null : table.encode(new BufferedTransaction(state, BlockingMode.BLOCKING));
     }
 
     public boolean isEmpty() {
@@ -162,9 +161,8 @@ public final class CapturedTables {
     }
 
     /** Returns null unless write changes one row of a captured table. */
-    @Nullable
-    Entry findEntry(Write write) {
-        return write.end() == null ? entriesByStorageId.get(TableWatches.getStorageId(write.key())) : null;
+    public @Nullable Entry findEntry(Write write) {
+        return write.end() == null ? entriesByStorageId.get(write.getStorageId()) : null;
     }
 
     /** Returns about how many bytes write adds to the stream, if it is applied to state. */
@@ -187,51 +185,5 @@ public final class CapturedTables {
             }
         }
         return keys;
-    }
-
-    /** Returns the tables whose rows are stored differently than under previous, after a TRUNCATE or a rewrite. */
-    Set<Integer> findReplacedTables(CapturedTables previous) {
-        Set<Integer> oids = new TreeSet<>();
-        tablesByOid.forEach((oid, published) -> {
-            if (previous.catalog.findObject(oid) instanceof Table old && isReplaced(old, published.table())) {
-                oids.add(oid);
-            }
-        });
-        return oids;
-    }
-
-    /** Returns whether the rows of oldTable, an earlier version of table, are stored differently. */
-    public static boolean isReplaced(Table oldTable, Table table) {
-        return oldTable.storageId() != table.storageId()
-                || (oldTable.findClusteredIndex() == null) != (table.findClusteredIndex() == null);
-    }
-
-    /** Returns whether oids has every captured table that refers to one of them. */
-    boolean containsReferencingTables(List<Integer> oids) {
-        return oids.stream()
-                .flatMap(oid -> catalog.getReferencingKeys(oid).stream())
-                .map(ForeignKey::tableOid)
-                .filter(tablesByOid::containsKey)
-                .allMatch(Set.copyOf(oids)::contains);
-    }
-
-    /** Adds the tables that refer to those of oids, and are empty or in emptiedOids. TRUNCATE skips them, but a subscriber must name them. */
-    List<Integer> addEmptyReferencingTables(Set<Integer> oids, Set<Integer> emptiedOids, StoreReader state) {
-        List<Integer> allOids = new ArrayList<>(oids);
-        for (int index = 0; index < allOids.size(); index++) {
-            for (ForeignKey key : catalog.getReferencingKeys(allOids.get(index))) {
-                if (tablesByOid.containsKey(key.tableOid()) && !allOids.contains(key.tableOid())) {
-                    byte[] prefix = TableLayout.encodePrefix(
-                            catalog.getTable(key.tableOid()).storageId());
-                    try (Cursor rows =
-                            state.scan(prefix, KeyCodec.getPrefixEnd(prefix), false, BlockingMode.BLOCKING)) {
-                        if (emptiedOids.contains(key.tableOid()) || !rows.next()) {
-                            allOids.add(key.tableOid());
-                        }
-                    }
-                }
-            }
-        }
-        return allOids;
     }
 }

@@ -1,5 +1,6 @@
 package dev.ordo.changestream.capture;
 
+import dev.ordo.changestream.log.StreamLog;
 import dev.ordo.changestream.log.StreamRecord;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.certification.Write;
@@ -17,6 +18,7 @@ public final class StagedCapture {
 
     private final StoreReader state;
     private final CapturedTables tables;
+    private final RowChangeBuilder rowChanges = new RowChangeBuilder();
     private final Map<byte[], Write> lastWritesByKey = new TreeMap<>(Arrays::compareUnsigned);
 
     /** The records, divided as the {@link dev.ordo.changestream.log.StreamLog} stores them. */
@@ -35,14 +37,15 @@ public final class StagedCapture {
             return;
         }
         Write earlierWrite = lastWritesByKey.put(write.key(), write);
-        StreamRecord change = entry.createChange(
+        StreamRecord change = rowChanges.addWrite(
+                entry,
                 write,
                 earlierWrite != null
                         ? entry.selectOldValue(earlierWrite.value())
                         : entry.readOldValue(state, write.key()));
         heapBytes += HEAP_BYTES_PER_KEY;
         if (change != null) {
-            if (parts.isEmpty() || ChangeCapture.isPartFull(parts.getLast())) {
+            if (parts.isEmpty() || StreamLog.isPartFull(parts.getLast())) {
                 parts.add(new ByteWriter());
             }
             ByteWriter part = parts.getLast();

@@ -25,8 +25,7 @@ public final class PublicationHistory {
     private PublicationHistory() {}
 
     /** Records the names that the transaction at transactionStart changes from oldCatalog to newCatalog. */
-    public static void recordChanges(
-            StoreWriter writer, Catalog oldCatalog, Catalog newCatalog, long transactionStart) {
+    static void recordChanges(StoreWriter writer, Catalog oldCatalog, Catalog newCatalog, long transactionStart) {
         for (Publication publication :
                 Iterables.concat(oldCatalog.getObjects(Publication.class), newCatalog.getObjects(Publication.class))) {
             String oldName = getName(oldCatalog, publication.oid());
@@ -47,10 +46,16 @@ public final class PublicationHistory {
     /**
      * Returns what the publications with currentNames in catalog were called after the transaction at transactionStart.
      * As in PostgreSQL, a name that another publication had at that time selects that one.
+     *
+     * @param knownNamesByOid the names at a change within that transaction, which take precedence
      */
     public static List<String> resolveNames(
-            StoreReader state, Catalog catalog, List<String> currentNames, long transactionStart) {
-        Map<Integer, String> formerNamesByOid = new HashMap<>();
+            StoreReader state,
+            Catalog catalog,
+            List<String> currentNames,
+            long transactionStart,
+            Map<Integer, String> knownNamesByOid) {
+        Map<Integer, String> formerNamesByOid = new HashMap<>(knownNamesByOid);
         try (Cursor rows = state.scan(createKey(0, 0), StreamLog.createTableKey(1, 0), false, BlockingMode.BLOCKING)) {
             while (rows.next()) {
                 ByteReader in = new ByteReader(rows.getValue());

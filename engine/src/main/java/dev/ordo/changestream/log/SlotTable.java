@@ -8,6 +8,7 @@ import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.Lsns;
 import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.SlotAction;
 import dev.ordo.statemachine.version.FormatVersions;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
@@ -26,6 +27,10 @@ public final class SlotTable {
     public static final long LEASE_MILLIS = 4000;
 
     private static final int FORMAT_VERSION = 1;
+
+    /** Adds the resumed positions. It is written only while a slot has one, so never below cluster version 5. */
+    private static final int RESUMED_FORMAT_VERSION = 2;
+
     private static final int MAX_SLOT_COUNT = 64;
     private static final long TEMPORARY_SLOT_TIMEOUT_MILLIS = 60_000;
 
@@ -38,32 +43,14 @@ public final class SlotTable {
     private static final Instant POSITION_EPOCH = Instant.parse("2025-01-01T00:00:00Z");
 
     /** More than the lost sites have written beyond the survivor of a forced view, and more than twice what a slot retains. */
-    public static final long FORCED_VIEW_POSITION_GAP = 1L << 44;
-
-    /** The names are part of the message format. */
-    public enum Action {
-        /** Creates a slot and acquires it. */
-        CREATE,
-        CREATE_TEMPORARY,
-        ACQUIRE,
-        /** The owner confirms a position and keeps the slot. */
-        RENEW,
-        /** The owner confirms a position and frees the slot, which drops a temporary one. */
-        RELEASE,
-        /** Confirms a position of a free slot. */
-        ADVANCE,
-        DROP;
-
-        public boolean isCreation() {
-            return this == CREATE || this == CREATE_TEMPORARY;
-        }
-    }
+    static final long FORCED_VIEW_POSITION_GAP = 1L << 44;
 
     /**
      * A consumer's position in the stream.
      *
      * @param confirmedPosition the transactions that end at or before it are not sent again
      * @param isLost whether it has exceeded the retention, and so retains nothing
+     * @param resumedPosition its stream passes the stops at DDL that are at or before it
      */
     public record Slot(
             String name,
@@ -71,7 +58,8 @@ public final class SlotTable {
             long confirmedPosition,
             boolean isLost,
             long ownerToken,
-            long leaseEndMillis) {
+            long leaseEndMillis,
+            long resumedPosition) {
         public boolean isActive(long nowMillis) {
             return isTemporary || nowMillis < leaseEndMillis;
         }
@@ -102,13 +90,13 @@ public final class SlotTable {
     }
 
     private final Map<String, Slot> slotsByName = new TreeMap<>();
-    public long retentionBytes = 4L << 30;
+    long retentionBytes = 4L << 30;
 
     /** The log holds every transaction that ends after this position. */
-    public long startPosition = 1 << 24;
+    long startPosition = 1 << 24;
 
     /** The stored value trails the log's last key, because transactions do not write this row. */
-    public long endPosition = startPosition;
+    long endPosition = startPosition;
 
     private SlotTable() {}
 
@@ -119,16 +107,17 @@ public final class SlotTable {
 
     /** Returns whether a slot retains changes, and adds the slots to the read set of transaction. */
     public static boolean hasRetainingSlot(KeyValueTransaction transaction) {
-        return decode(transaction.get(SystemKeys.SLOT_TABLE))
-                .findRetainedPosition()
-                .isPresent();
+        return decode(transaction.get(SystemKeys.SLOT_TABLE)).isRetaining();
     }
 
     private static SlotTable decode(byte @Nullable [] value) {
         SlotTable table = new SlotTable();
         if (value != null) {
             ByteReader in = new ByteReader(value);
-            FormatVersions.checkVersion("slot table", in.readByte(), FORMAT_VERSION);
+            int version = in.readByte();
+            if (version != FORMAT_VERSION) {
+                FormatVersions.checkVersion("slot table", version, RESUMED_FORMAT_VERSION);
+            }
             table.retentionBytes = in.readVarLong();
             table.startPosition = in.readVarLong();
             table.endPosition = in.readVarLong();
@@ -139,18 +128,25 @@ public final class SlotTable {
                         in.readVarLong(),
                         in.readBoolean(),
                         in.readLong(),
-                        in.readVarLong()));
+                        in.readVarLong(),
+                        version == FORMAT_VERSION ? 0 : in.readVarLong()));
             }
         }
         return table;
     }
 
     public void write(StoreWriter writer) {
-        ByteWriter out = new ByteWriter().writeByte(FORMAT_VERSION).writeVarLong(retentionBytes);
+        boolean hasResumedSlot = slotsByName.values().stream().anyMatch(slot -> slot.resumedPosition != 0);
+        ByteWriter out = new ByteWriter()
+                .writeByte(hasResumedSlot ? RESUMED_FORMAT_VERSION : FORMAT_VERSION)
+                .writeVarLong(retentionBytes);
         out.writeVarLong(startPosition).writeVarLong(endPosition);
         for (Slot slot : slotsByName.values()) {
             out.writeString(slot.name).writeBoolean(slot.isTemporary).writeVarLong(slot.confirmedPosition);
             out.writeBoolean(slot.isLost).writeLong(slot.ownerToken).writeVarLong(slot.leaseEndMillis);
+            if (hasResumedSlot) {
+                out.writeVarLong(slot.resumedPosition);
+            }
         }
         writer.put(SystemKeys.SLOT_TABLE, out.toByteArray());
     }
@@ -191,8 +187,22 @@ public final class SlotTable {
         return retentionBytes;
     }
 
+    public void setRetentionBytes(long byteCount) {
+        retentionBytes = byteCount;
+    }
+
+    /** It is current only in the state machine's instance. */
+    public long getEndPosition() {
+        return endPosition;
+    }
+
+    /** Returns whether a slot retains changes. */
+    public boolean isRetaining() {
+        return findRetainedPosition().isPresent();
+    }
+
     /** Returns the least confirmed position of the slots that are not lost. */
-    public OptionalLong findRetainedPosition() {
+    OptionalLong findRetainedPosition() {
         return slotsByName.values().stream()
                 .filter(slot -> !slot.isLost)
                 .mapToLong(Slot::confirmedPosition)
@@ -201,20 +211,24 @@ public final class SlotTable {
 
     /** Applies change, or throws {@link SqlException} and changes nothing. */
     public void applyChange(Message.ChangeSlot change, long nowMillis) {
-        Action action = change.action();
+        SlotAction action = change.action();
         if (action.isCreation()) {
             createSlot(change, nowMillis);
             return;
         }
         Slot slot = getSlot(change.slotName());
-        if (action == Action.RENEW || action == Action.RELEASE || slot.isActive(nowMillis)) {
+        if (action == SlotAction.RESUME) {
+            resumeSlot(slot, change.position());
+            return;
+        }
+        if (action == SlotAction.RENEW || action == SlotAction.RELEASE || slot.isActive(nowMillis)) {
             slot.checkOwner(change.ownerToken());
         }
-        if (action == Action.DROP || (action == Action.RELEASE && slot.isTemporary)) {
+        if (action == SlotAction.DROP || (action == SlotAction.RELEASE && slot.isTemporary)) {
             slotsByName.remove(slot.name);
             return;
         }
-        if (action != Action.RELEASE) {
+        if (action != SlotAction.RELEASE) {
             slot.checkNotLost();
         }
         putSlot(new Slot(
@@ -225,7 +239,24 @@ public final class SlotTable {
                         : Math.clamp(change.position(), slot.confirmedPosition, endPosition),
                 slot.isLost,
                 change.ownerToken(),
-                action == Action.ACQUIRE || action == Action.RENEW ? nowMillis + LEASE_MILLIS : 0));
+                action == SlotAction.ACQUIRE || action == SlotAction.RENEW ? nowMillis + LEASE_MILLIS : 0,
+                slot.resumedPosition));
+    }
+
+    private void resumeSlot(Slot slot, long position) {
+        slot.checkNotLost();
+        if (position > endPosition) {
+            throw SqlException.invalidParameter("position=%s is after the end of the change stream at %s"
+                    .formatted(Lsns.format(position), Lsns.format(endPosition)));
+        }
+        putSlot(new Slot(
+                slot.name,
+                slot.isTemporary,
+                slot.confirmedPosition,
+                false,
+                slot.ownerToken,
+                slot.leaseEndMillis,
+                Math.max(slot.resumedPosition, position)));
     }
 
     private void createSlot(Message.ChangeSlot change, long nowMillis) {
@@ -238,9 +269,9 @@ public final class SlotTable {
                     SqlState.CONFIGURATION_LIMIT_EXCEEDED,
                     "all replication slots are in use: maxSlotCount=" + MAX_SLOT_COUNT);
         }
-        boolean isTemporary = change.action() == Action.CREATE_TEMPORARY;
+        boolean isTemporary = change.action() == SlotAction.CREATE_TEMPORARY;
         putSlot(new Slot(
-                change.slotName(), isTemporary, endPosition, false, change.ownerToken(), nowMillis + LEASE_MILLIS));
+                change.slotName(), isTemporary, endPosition, false, change.ownerToken(), nowMillis + LEASE_MILLIS, 0));
     }
 
     /** Drops abandoned temporary slots, and marks those past the retention as lost. Returns whether there were any. */
@@ -256,7 +287,8 @@ public final class SlotTable {
                         slot.confirmedPosition,
                         true,
                         slot.ownerToken,
-                        slot.leaseEndMillis));
+                        slot.leaseEndMillis,
+                        slot.resumedPosition));
             }
         }
         return !slots.equals(getSlots());

@@ -22,10 +22,12 @@ import java.util.List;
  */
 public final class StreamLog {
     /** The positions of a part that are not those of records. They also account for its key and header. */
-    public static final int PART_OVERHEAD = 24;
+    static final int PART_OVERHEAD = 24;
 
     /** The end of the validity of a table's current definition. */
-    public static final long CURRENT = Long.MAX_VALUE;
+    static final long CURRENT = Long.MAX_VALUE;
+
+    static final int PART_BYTES = 32 << 10;
 
     private static final int FORMAT_VERSION = 1;
 
@@ -46,6 +48,20 @@ public final class StreamLog {
     }
 
     private StreamLog() {}
+
+    public static boolean isPartFull(ByteWriter partRecords) {
+        return partRecords.size() >= PART_BYTES;
+    }
+
+    /** Returns the record whose {@link Part#getRecordPosition} is position. */
+    public static StreamRecord readRecord(StoreReader state, long position) {
+        try (Cursor parts = scanParts(state, position)) {
+            Preconditions.checkState(parts.next(), "the stream has no record at position=%s", position);
+            Part part = Part.read(parts);
+            part.records.skip(Math.toIntExact(position - part.getRecordPosition()));
+            return StreamRecord.decode(part.records);
+        }
+    }
 
     /** Opens a cursor over the parts that end after position. */
     public static Cursor scanParts(StoreReader state, long position) {
@@ -89,7 +105,10 @@ public final class StreamLog {
         return last.endPosition;
     }
 
-    /** Returns the table as the transaction at transactionStart has left it, or has found it if it drops it or has a PreviousDefinition of it. */
+    /**
+     * Returns the table as the transaction at transactionStart has found it. For net changes, it is the table as they have left it,
+     * unless they drop it or have a {@link StreamRecord.PreviousDefinition} of it.
+     */
     public static PublishedTable readTable(StoreReader state, int tableOid, long transactionStart) {
         try (Cursor rows = state.scan(
                 createTableKey(tableOid, transactionStart + 1),
@@ -117,7 +136,7 @@ public final class StreamLog {
         return previousKey == null || previousKey.oid() != key.oid();
     }
 
-    public static void putPart(
+    static void putPart(
             StoreWriter writer,
             long transactionStart,
             long endPosition,
@@ -132,7 +151,7 @@ public final class StreamLog {
     }
 
     /** Deletes the transactions through position, which ends one, and the definitions that only they use. */
-    public static void deleteThrough(StoreWriter writer, long position) {
+    static void deleteThrough(StoreWriter writer, long position) {
         writer.deleteRange(createPartKey(0), createPartKey(position + 1));
         List<byte[]> outdatedKeys = new ArrayList<>();
         try (Cursor rows = writer.scan(
@@ -146,13 +165,16 @@ public final class StreamLog {
         outdatedKeys.forEach(writer::delete);
     }
 
-    public static void deleteAll(StoreWriter writer) {
+    static void deleteAll(StoreWriter writer) {
         writer.deleteRange(createPartKey(0), SystemKeys.getEnd(SystemKeys.STREAM_PART));
         writer.deleteRange(createTableKey(0, 0), SystemKeys.getEnd(SystemKeys.STREAM_TABLE));
+        writer.deleteRange(
+                SystemKeys.begin(SystemKeys.STREAM_RECORDING).toByteArray(),
+                SystemKeys.getEnd(SystemKeys.STREAM_RECORDING));
     }
 
     /** Returns the key of the definition that applies to the transactions that start before validityEnd. */
-    public static byte[] createTableKey(int tableOid, long validityEnd) {
+    static byte[] createTableKey(int tableOid, long validityEnd) {
         return SystemKeys.begin(SystemKeys.STREAM_TABLE)
                 .writeInt(tableOid)
                 .writeLong(validityEnd)

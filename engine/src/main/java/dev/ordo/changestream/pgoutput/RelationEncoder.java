@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Encodes the pgoutput messages of one version of a table. */
 public final class RelationEncoder {
     /** A value is held as text, as bytes, in its message and in the output buffer, and the last two grow by doubling. */
-    private static final int OUTPUT_COPY_COUNT = 5;
+    static final int OUTPUT_COPY_COUNT = 5;
 
     /** The heap that a stored byte can take once it is decoded, in a row without and with arrays or jsonb. */
     private static final int SCALAR_EXPANSION = 3;
@@ -44,7 +44,6 @@ public final class RelationEncoder {
     /** By column index. */
     private final boolean[] identityFlags;
 
-    /** As in PostgreSQL, generated columns are left to the subscriber, unless they are in the primary key. */
     private final int[] sentColumnIndexes;
 
     public RelationEncoder(
@@ -77,8 +76,7 @@ public final class RelationEncoder {
                     hasFullIdentity || keyIds.contains(columns.get(index).id());
         }
         this.sentColumnIndexes = IntStream.range(0, columns.size())
-                .filter(index -> columns.get(index).generation() == null
-                        || keyIds.contains(columns.get(index).id()))
+                .filter(index -> PublishedTable.isSent(table, columns.get(index)))
                 .toArray();
     }
 
@@ -132,13 +130,13 @@ public final class RelationEncoder {
         memoryReserver.accept(storedBytes * decodingExpansion);
         LongConsumer outputReserver = byteCount -> memoryReserver.accept(storedBytes + byteCount * OUTPUT_COPY_COUNT);
         @Nullable
-        Object[] oldRow = change.oldValue().length == 0 ? null : layout.decodeRow(change.key(), change.oldValue());
+        Object[] oldRow = change.oldValue().length == 0 ? null : layout.decodeRow(change.oldKey(), change.oldValue());
+        if (oldRow == null && (change.operation() == Publication.Operation.DELETE || change.isMove())) {
+            oldRow = new Object[identityFlags.length];
+            keyDecoder.decode(change.oldKey(), oldRow);
+        }
         if (change.operation() == Publication.Operation.DELETE) {
-            if (oldRow == null) {
-                oldRow = new Object[identityFlags.length];
-                keyDecoder.decode(change.key(), oldRow);
-            }
-            encodeTuple(oldRow, true, out.writeByte('D').writeInt(table.oid()), outputReserver);
+            encodeTuple(Objects.requireNonNull(oldRow), true, out.writeByte('D').writeInt(table.oid()), outputReserver);
             return;
         }
         @Nullable Object[] newRow = layout.decodeRow(change.key(), change.newValue());

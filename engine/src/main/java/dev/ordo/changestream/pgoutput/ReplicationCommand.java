@@ -21,7 +21,18 @@ public sealed interface ReplicationCommand {
     /** DROP_REPLICATION_SLOT. */
     record DropSlot(String slotName, boolean waits) implements ReplicationCommand {}
 
-    /** START_REPLICATION. */
-    record StartReplication(String slotName, long position, List<String> publicationNames, boolean isBinary)
+    /**
+     * START_REPLICATION.
+     *
+     * @param sendsDdl whether each DDL statement is sent as a logical message
+     * @param stopsAtDdl whether the stream ends at DDL that would leave a subscriber with wrong rows
+     */
+    record StartReplication(
+            String slotName,
+            long position,
+            List<String> publicationNames,
+            boolean isBinary,
+            boolean sendsDdl,
+            boolean stopsAtDdl)
             implements ReplicationCommand {}
 }

@@ -74,14 +74,22 @@ public final class ReplicationParser {
                 });
     }
 
-    /** No transaction is sent before its commit, and none has logical messages or an origin, whatever the options. */
+    /** No transaction is sent before its commit, and the options messages and origin have no effect. */
     private ReplicationCommand parseStartReplication() {
         expectLogicalKeyword("slot");
         String slotName = tokens.expectLabel();
         expectLogicalKeyword("logical");
         long position = Lsns.parse(tokens.expectString());
-        Map<String, String> options = parseOptions(
-                Set.of("proto_version", "publication_names", "binary", "messages", "streaming", "origin", "two_phase"));
+        Map<String, String> options = parseOptions(Set.of(
+                "proto_version",
+                "publication_names",
+                "binary",
+                "messages",
+                "streaming",
+                "origin",
+                "two_phase",
+                "ddl_messages",
+                "stop_at_ddl"));
         if (!options.getOrDefault("proto_version", "").matches("[1-3]")) {
             throw SqlException.invalidParameter("the option proto_version must be 1, 2 or 3");
         }
@@ -92,7 +100,13 @@ public final class ReplicationParser {
         TokenStream nameTokens = new TokenStream(names);
         List<String> publicationNames = nameTokens.parseList(nameTokens::expectLabel);
         expectEnd(nameTokens);
-        return new ReplicationCommand.StartReplication(slotName, position, publicationNames, isOn(options, "binary"));
+        return new ReplicationCommand.StartReplication(
+                slotName,
+                position,
+                publicationNames,
+                isOn(options, "binary"),
+                isOn(options, "ddl_messages"),
+                !options.containsKey("stop_at_ddl") || isOn(options, "stop_at_ddl"));
     }
 
     private Map<String, String> parseOptions(Set<String> knownNames) {

@@ -13,6 +13,7 @@ import dev.ordo.sql.type.Lsns;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.cluster.HeapSizeTable;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.SlotAction;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
@@ -74,8 +75,7 @@ public final class ReplicationSlots {
         try (Snapshot snapshot = site.database().store.acquireSnapshot()) {
             for (SlotTable.Slot slot : SlotTable.read(snapshot).getSlots()) {
                 if (site.database().stateMachine.getUnsafeSlotNames().contains(slot.name())) {
-                    site.submitter()
-                            .send(new Message.ChangeSlot(SlotTable.Action.DROP, slot.name(), slot.ownerToken(), 0));
+                    site.submitter().send(new Message.ChangeSlot(SlotAction.DROP, slot.name(), slot.ownerToken(), 0));
                 }
             }
         }
@@ -114,7 +114,7 @@ public final class ReplicationSlots {
         }
         return startLease(
                 new SlotLease(site, name, isTemporary, token),
-                isTemporary ? SlotTable.Action.CREATE_TEMPORARY : SlotTable.Action.CREATE);
+                isTemporary ? SlotAction.CREATE_TEMPORARY : SlotAction.CREATE);
     }
 
     /** Takes a free slot for a stream from startPosition. The caller releases the lease. */
@@ -125,7 +125,7 @@ public final class ReplicationSlots {
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "replication slot \"%s\" is being dropped after the recovery from a lost majority".formatted(name));
         }
-        return startLease(new SlotLease(site, name, false, site.random().nextLong()), SlotTable.Action.ACQUIRE);
+        return startLease(new SlotLease(site, name, false, site.random().nextLong()), SlotAction.ACQUIRE);
     }
 
     /** As {@link #acquireSlot}, for the lease of this session's temporary slot. */
@@ -142,17 +142,16 @@ public final class ReplicationSlots {
     /** Confirms position, and returns once that is durable. */
     public void storePosition(SlotLease lease, long position) {
         lease.confirmPosition(position);
-        applyMessage(lease.createMessage(SlotTable.Action.RENEW));
+        applyMessage(lease.createMessage(SlotAction.RENEW));
     }
 
     public void dropSlot(String name, boolean waitsForConsumer) {
         awaitFreeSlot(name, waitsForConsumer);
-        applyMessage(new Message.ChangeSlot(
-                SlotTable.Action.DROP, name, site.random().nextLong(), 0));
+        applyMessage(new Message.ChangeSlot(SlotAction.DROP, name, site.random().nextLong(), 0));
     }
 
     /** Confirms position for a free slot, and returns the slot's new position. */
-    long advanceSlot(String name, long position) {
+    public long advanceSlot(String name, long position) {
         SlotTable.Slot slot = awaitFreeSlot(name, false);
         ReusedPositions.checkPosition(slot, position);
         long confirmedPosition = slot.confirmedPosition();
@@ -164,7 +163,7 @@ public final class ReplicationSlots {
         }
         long token = site.random().nextLong();
         applyMessage(new Message.ChangeSlot(
-                SlotTable.Action.ADVANCE,
+                SlotAction.ADVANCE,
                 name,
                 ReusedPositions.isMarked(slot) ? ReusedPositions.markToken(token) : token,
                 position));
@@ -173,7 +172,15 @@ public final class ReplicationSlots {
         }
     }
 
-    private SlotLease startLease(SlotLease lease, SlotTable.Action action) {
+    /** Lets the stream of a slot pass the stops at DDL through position. */
+    public void resumeSlot(String name, long position) {
+        if (site.database().getClusterVersion() < ClusterVersion.RECORDED_COMMITS) {
+            throw SqlException.unsupported("ordo_resume_slot before the upgrade is finalized");
+        }
+        applyMessage(new Message.ChangeSlot(SlotAction.RESUME, name, 0, position));
+    }
+
+    private SlotLease startLease(SlotLease lease, SlotAction action) {
         applyMessage(lease.createMessage(action));
         lease.scheduleRenewal();
         return lease;
@@ -197,7 +204,7 @@ public final class ReplicationSlots {
                         && site.lease().isCurrent()
                         && site.scheduler().getNanoTime() - changeNanos
                                 > TimeUnit.MILLISECONDS.toNanos(SlotTable.LEASE_MILLIS)) {
-                    applyMessage(new Message.ChangeSlot(SlotTable.Action.RELEASE, name, slot.ownerToken(), 0));
+                    applyMessage(new Message.ChangeSlot(SlotAction.RELEASE, name, slot.ownerToken(), 0));
                     return slot;
                 }
                 boolean isRenewed =
@@ -214,7 +221,11 @@ public final class ReplicationSlots {
         }
     }
 
-    void applyMessage(Message message) {
+    public void setRetention(long byteCount) {
+        applyMessage(new Message.SetStreamRetention(byteCount));
+    }
+
+    private void applyMessage(Message message) {
         checkPrivilege(site.database().loadLatestCatalog(BlockingMode.BLOCKING));
         if (site.database().getClusterVersion() < ClusterVersion.REPLICATION_SLOTS) {
             throw SqlException.unsupported(
@@ -234,7 +245,7 @@ public final class ReplicationSlots {
             return message instanceof Message.Barrier;
         }
         return switch (change.action()) {
-            case ACQUIRE, RENEW, RELEASE -> true;
+            case ACQUIRE, RENEW, RELEASE, RESUME -> true;
             case CREATE, CREATE_TEMPORARY, ADVANCE, DROP -> false;
         };
     }

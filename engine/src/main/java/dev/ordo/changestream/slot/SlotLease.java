@@ -2,6 +2,7 @@ package dev.ordo.changestream.slot;
 
 import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.SlotAction;
 import dev.ordo.storage.StoreReader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -59,12 +60,12 @@ public final class SlotLease {
     /** Frees the slot, or drops a temporary one. The future never fails: a lease also ends by itself. */
     public synchronized CompletableFuture<?> releaseSlot() {
         if (release == null) {
-            release = site.submitter().submit(createMessage(SlotTable.Action.RELEASE));
+            release = site.submitter().submit(createMessage(SlotAction.RELEASE));
         }
         return release;
     }
 
-    synchronized Message createMessage(SlotTable.Action action) {
+    synchronized Message createMessage(SlotAction action) {
         return new Message.ChangeSlot(action, slotName, ownerToken, confirmedPosition);
     }
 
@@ -89,7 +90,7 @@ public final class SlotLease {
         if (release != null || site.lease().isRevoked()) {
             return false;
         }
-        site.submitter().send(createMessage(SlotTable.Action.RENEW));
+        site.submitter().send(createMessage(SlotAction.RENEW));
         submittedPosition = confirmedPosition;
         return true;
     }

@@ -1,6 +1,5 @@
 package dev.ordo.engine.system;
 
-import dev.ordo.changestream.slot.SlotAdministration;
 import dev.ordo.coordinator.admission.WorkerWaits;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.error.SqlException;

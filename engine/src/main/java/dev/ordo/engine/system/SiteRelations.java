@@ -1,6 +1,5 @@
 package dev.ordo.engine.system;
 
-import dev.ordo.changestream.slot.SlotAdministration;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.admission.AdmissionControl;

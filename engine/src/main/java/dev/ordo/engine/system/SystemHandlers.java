@@ -1,7 +1,5 @@
 package dev.ordo.engine.system;
 
-import dev.ordo.changestream.slot.SlotAdministration;
-
 /** The objects that implement the site's functions and views. They exist only at a running site, unlike the signatures. */
 public record SystemHandlers(
         SiteRelations relations,

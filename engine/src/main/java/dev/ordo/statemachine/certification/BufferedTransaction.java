@@ -170,6 +170,16 @@ public class BufferedTransaction implements KeyValueTransaction {
         handleRollback(savepoint);
     }
 
+    @Override
+    public void markRowMove() {
+        buffer.markMove();
+    }
+
+    /** Returns the last earlier write of the same key as the write with writeIndex, or null. It ignores range deletions. */
+    public final @Nullable Write findPreviousWrite(int writeIndex) {
+        return buffer.findPrevious(writeIndex);
+    }
+
     /** Returns whether the transaction has written or deleted key. */
     public final boolean isWritten(byte[] key) {
         return buffer.find(key) != null;

@@ -11,11 +11,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value the new value; null for both kinds of deletion
  * @param end the exclusive end of a deleted range; null for a single key
+ * @param isMove whether it deletes a row that the next write stores under another key. Only the change stream tells the difference
  */
-public record Write(byte[] key, byte @Nullable [] value, byte @Nullable [] end) {
+public record Write(byte[] key, byte @Nullable [] value, byte @Nullable [] end, boolean isMove) {
     private static final int PUT = 0;
     private static final int DELETE = 1;
     private static final int DELETE_RANGE = 2;
+
+    /** From cluster version 5. */
+    private static final int MOVE = 3;
+
+    public Write(byte[] key, byte @Nullable [] value, byte @Nullable [] end) {
+        this(key, value, end, false);
+    }
+
+    public Write withoutMove() {
+        return isMove ? new Write(key, null, null) : this;
+    }
+
+    /** Returns the storage id of its table or index, or -1 for any other key. */
+    public int getStorageId() {
+        return TableWatches.getStorageId(key);
+    }
 
     public void applyTo(StoreWriter writer) {
         if (value != null) {
@@ -39,7 +56,7 @@ public record Write(byte[] key, byte @Nullable [] value, byte @Nullable [] end) 
 
     public void encode(ByteWriter out) {
         byte[] operand = value != null ? value : end;
-        int kind = value != null ? PUT : end != null ? DELETE_RANGE : DELETE;
+        int kind = value != null ? PUT : end != null ? DELETE_RANGE : isMove ? MOVE : DELETE;
         out.writeVarLong((long) key.length << 2 | kind).writeBytes(key);
         if (operand != null) {
             out.writeSizedBytes(operand);
@@ -53,7 +70,7 @@ public record Write(byte[] key, byte @Nullable [] value, byte @Nullable [] end) 
             case PUT -> new Write(key, in.readSizedBytes(), null);
             case DELETE -> new Write(key, null, null);
             case DELETE_RANGE -> new Write(key, null, in.readSizedBytes());
-            default -> throw new IllegalArgumentException("unknown kind of write: header=" + header);
+            default -> new Write(key, null, null, true);
         };
     }
 }

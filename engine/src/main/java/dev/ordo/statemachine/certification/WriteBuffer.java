@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteBuffer {
     /** A write, its position in the log, and the earlier write of the same key. */
     private static final class Entry {
-        final Write write;
+        Write write;
         final int index;
 
         @Nullable
@@ -51,6 +51,19 @@ final class WriteBuffer {
         } else {
             entry.previous = latestByKey.put(write.key(), entry);
         }
+    }
+
+    /** Marks the deletion that precedes the last write as {@link Write#isMove}. */
+    void markMove() {
+        Entry deletion = log.get(log.size() - 2);
+        deletion.write = new Write(deletion.write.key(), null, null, true);
+    }
+
+    /** Returns the last write of a single key that the write with writeIndex replaces, or null. */
+    @Nullable
+    Write findPrevious(int writeIndex) {
+        Entry previous = log.get(writeIndex).previous;
+        return previous == null ? null : previous.write;
     }
 
     /** Undoes all writes but the first writeCount. */

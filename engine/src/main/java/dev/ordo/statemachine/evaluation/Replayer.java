@@ -25,6 +25,7 @@ import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.WouldBlockException;
+import java.io.Reader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -193,7 +194,8 @@ public final class Replayer {
     }
 
     private static byte[] encodeWrites(List<Write> writes) {
-        return new Step(null, List.of(), writes).encode();
+        // A statement that ran before the finalization has no marked moves.
+        return new Step(null, List.of(), writes.stream().map(Write::withoutMove).toList()).encode();
     }
 
     private @Nullable StatementDefinition findDefinition(Invocation invocation) {

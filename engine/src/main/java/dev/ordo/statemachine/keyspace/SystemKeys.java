@@ -13,6 +13,7 @@ public final class SystemKeys {
     public static final char HEAP_SIZE = 'H';
     public static final char STREAM_PART = 'J';
     public static final char STREAM_TABLE = 'K';
+    public static final char STREAM_RECORDING = 'M';
     public static final char ADVISORY_LOCK = 'L';
     public static final char FORMER_ROLE_NAME = 'N';
     public static final char REPLICA = 'P';

@@ -170,7 +170,7 @@ public sealed interface Message {
      * @param ownerToken the random identity of one use of the slot
      * @param position what the consumer has confirmed, or 0
      */
-    record ChangeSlot(SlotTable.Action action, String slotName, long ownerToken, long position) implements Message {}
+    record ChangeSlot(SlotAction action, String slotName, long ownerToken, long position) implements Message {}
 
     /** Sets how much of the change stream a slot may retain. */
     record SetStreamRetention(long byteCount) implements Message {}

@@ -1,6 +1,5 @@
 package dev.ordo.statemachine.message;
 
-import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.version.FormatVersions;
@@ -223,7 +222,7 @@ public final class MessageCodec {
             case END_REPLICA_RUN -> new Message.EndReplicaRun(in.readByte(), in.readVarLong());
             case CHANGE_SLOT ->
                 new Message.ChangeSlot(
-                        SlotTable.Action.valueOf(in.readString()), in.readString(), in.readLong(), in.readVarLong());
+                        SlotAction.valueOf(in.readString()), in.readString(), in.readLong(), in.readVarLong());
             case SET_STREAM_RETENTION -> new Message.SetStreamRetention(in.readVarLong());
             case COMMAND -> new Message.Command(in.readSizedBytes());
             default -> throw new IllegalStateException("unknown message: type=" + type + "; upgrade this site");

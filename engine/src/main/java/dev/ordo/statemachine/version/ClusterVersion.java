@@ -42,5 +42,8 @@ public final class ClusterVersion {
 
     public static final int COMMIT_SECTIONS = 5;
 
+    /** An origin records the change stream of its DDL, and marks the updates that move a row. */
+    public static final int RECORDED_COMMITS = 5;
+
     private ClusterVersion() {}
 }

@@ -1,12 +1,12 @@
 package dev.ordo.transaction.commit;
 
 import com.google.common.collect.Comparators;
+import dev.ordo.changestream.recording.ChangeRecorder;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.statemachine.certification.Read;
-import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.evaluation.StatementDictionary;
 import dev.ordo.statemachine.message.BufferedResult;
@@ -16,7 +16,6 @@ import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.StatementDefinition;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.statemachine.version.ClusterVersion;
-import dev.ordo.transaction.PublishedWrites;
 import dev.ordo.transaction.escrow.EscrowReads;
 import dev.ordo.transaction.readset.BackfillScans;
 import dev.ordo.transaction.record.CapturedStatement;
@@ -121,13 +120,12 @@ public final class CommitEncoder {
 
     /** Omits the deletions of storage that the transaction itself has allocated, of which no site has a row. */
     private static List<Write> listNetWrites(RecordingTransaction transaction) {
-        List<Write> writes = new ArrayList<>(PublishedWrites.listWrites(transaction));
-        if (transaction.hasStructuralWrites()) {
-            int firstNewStorageId =
-                    transaction.loadCommittedCatalog().getVersion().nextStorageId();
-            writes.removeIf(
-                    write -> write.end() != null && TableWatches.getStorageId(write.key()) >= firstNewStorageId);
+        if (!transaction.hasStructuralWrites()) {
+            return transaction.getNetWrites();
         }
+        List<Write> writes = new ArrayList<>(ChangeRecorder.of(transaction).listWrites());
+        int firstNewStorageId = transaction.loadCommittedCatalog().getVersion().nextStorageId();
+        writes.removeIf(write -> write.end() != null && write.getStorageId() >= firstNewStorageId);
         return writes;
     }
 

@@ -1,13 +1,12 @@
 package dev.ordo.transaction.commit;
 
+import dev.ordo.changestream.recording.ChangeRecorder;
 import dev.ordo.coordinator.contention.ConflictPredictor;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.storage.BlockingMode;
-import dev.ordo.transaction.PublicationRenames;
-import dev.ordo.transaction.PublishedWrites;
 import dev.ordo.transaction.participant.CommitBuilder;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.readset.CatalogReads;
@@ -49,7 +48,7 @@ public final class Committer {
 
     /** Returns whether {@link #commit} must run on a worker. */
     public boolean mayBlock(RecordingTransaction transaction) {
-        return transaction.isLarge() || PublishedWrites.mayReadTables(transaction);
+        return transaction.isLarge() || ChangeRecorder.mayBlock(transaction);
     }
 
     /** Throws 53100 while the disks are nearly full. */
@@ -86,16 +85,13 @@ public final class Committer {
         CatalogReads catalogReads = new CatalogReads(transaction);
         if (transaction.hasStructuralWrites()) {
             catalogReads.invalidateDependents();
-            client.contexts().runAsClient(context -> {
-                new PublishedWrites(context, path.memory(), transaction).prepareWrites();
-                return true;
-            });
+            ChangeRecorder.of(transaction).addStreamWrites();
         }
         transaction.finishSteps();
         ReadSetCheck readSetCheck = new ReadSetCheck(transaction);
         RangeValidation ranges = RangeValidation.isNeeded(transaction) ? new RangeValidation(transaction) : null;
         transaction.participants.prepareCommit(commit);
-        PublicationRenames.checkRecordable(transaction);
+
         path.heapLimit().checkTransactionSize(transaction, client.context().getRoleName());
         List<Step> steps = catalogReads.narrowSteps(
                 transaction.isReplayable() && path.database().stateMachine.isReplayEnabled()

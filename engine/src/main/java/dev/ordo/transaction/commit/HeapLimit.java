@@ -1,7 +1,7 @@
 package dev.ordo.transaction.commit;
 
 import dev.ordo.changestream.capture.CapturedTables;
-import dev.ordo.changestream.log.SlotTable;
+import dev.ordo.changestream.recording.ChangeRecorder;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.LeaseKeeper;
@@ -113,16 +113,16 @@ public final class HeapLimit {
         if (refusal == null) {
             refusal = tryAdmitCommit(transaction, streamByteCount, heap);
         }
-        if (refusal != null && database.stateMachine.getCapturedTables() == null && requireNoSlot(transaction)) {
+        if (refusal != null && requireNoSlot(transaction)) {
             refusal = tryAdmitCommit(transaction, 0, heap);
         }
         throwIfPresent(refusal);
     }
 
-    /** Returns false if a slot retains changes in transaction's snapshot. Otherwise a new slot now conflicts with it. */
-    public static boolean requireNoSlot(RecordingTransaction transaction) {
+    /** Returns false if a slot may retain the changes of transaction. Otherwise a new slot now conflicts with it. */
+    private static boolean requireNoSlot(RecordingTransaction transaction) {
         transaction.setReadMode(BlockingMode.BLOCKING);
-        boolean hasSlot = SlotTable.hasRetainingSlot(transaction);
+        boolean hasSlot = ChangeRecorder.mayHaveSlot(transaction);
         transaction.endStep(null, "it cannot commit beside a replication slot");
         return !hasSlot;
     }
@@ -193,10 +193,10 @@ public final class HeapLimit {
         CapturedTables oldTables = getTables(oldCatalog);
         CapturedTables newTables = getTables(newCatalog);
         long byteCount = transaction.hasStructuralWrites() ? newTables.estimateRedefinitionBytes(oldTables) : 0;
-        for (Write write : transaction.droppedTableWrites) {
-            byteCount += oldTables.estimateBytes(write, transaction.getSnapshot());
-        }
-        if (!newTables.isEmpty()) {
+        // The writes of a recorded commit include its records.
+        if (!newTables.isEmpty()
+                && !(transaction.hasStructuralWrites()
+                        && ChangeRecorder.of(transaction).isRecorded())) {
             for (Write write : transaction.getWrites(0, transaction.getWriteCount())) {
                 byteCount += newTables.estimateBytes(write, transaction.getSnapshot());
             }

@@ -12,6 +12,7 @@ import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.BufferedResult;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreReader;
@@ -70,15 +71,6 @@ public class RecordingTransaction extends BufferedTransaction {
 
     /** Those whose state belongs to this execution. */
     public final Participants participants = new Participants();
-
-    /** The tables whose net writes the change stream needs in the order of {@link #orderedWrites}. */
-    public Set<Integer> orderedStorageIds = Set.of();
-
-    /** The net writes that the change stream needs in this order. */
-    public List<Write> orderedWrites = List.of();
-
-    /** The writes of dropped tables that the change stream needs before all others. */
-    public List<Write> droppedTableWrites = List.of();
 
     private final ArrayList<RecordedStep> steps = new ArrayList<>(2);
     private @Nullable BitSet requestIdSteps;
@@ -423,8 +415,7 @@ public class RecordingTransaction extends BufferedTransaction {
 
     /** Frees the read and write sets before they are encoded, because encoding and applying them each take as much memory again. */
     public void discardReadsAndWrites() {
-        orderedWrites = List.of();
-        droppedTableWrites = List.of();
+
         isDiscarded = true;
         disableReplay(LARGE_REASON);
         readSet.truncateReads(0);
@@ -532,6 +523,13 @@ public class RecordingTransaction extends BufferedTransaction {
     protected void recordScannedRow(byte[] key, int byteCount) {
         if (byteCount >= BYTES_PER_SCANNED_ROW) {
             readSet.addScanCost(key, byteCount / BYTES_PER_SCANNED_ROW);
+        }
+    }
+
+    @Override
+    public void markRowMove() {
+        if (database.getClusterVersion() >= ClusterVersion.RECORDED_COMMITS) {
+            super.markRowMove();
         }
     }
 

@@ -2,6 +2,7 @@ package dev.ordo.transaction.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.changestream.recording.ChangeRecorder;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.ExecutionContext;
@@ -9,6 +10,7 @@ import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ExportView;
+import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
@@ -467,5 +469,19 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
         if (recording != null) {
             BackfillScans.of(recording, this).addLastRead(tableOid, memberOid);
         }
+    }
+
+    @Override
+    public void reportSchemaEvent(SchemaEvent event) {
+        RecordingTransaction recording = getAttempt().findRecording();
+        if (recording != null) {
+            ChangeRecorder.of(recording).addEvent(event);
+        }
+    }
+
+    @Override
+    public boolean mayHaveReplicationSlot() {
+        RecordingTransaction recording = getAttempt().findRecording();
+        return recording != null && ChangeRecorder.mayHaveSlot(recording);
     }
 }

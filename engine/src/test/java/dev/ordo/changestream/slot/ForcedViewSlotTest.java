@@ -7,6 +7,7 @@ import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.changestream.log.StreamLog;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.SlotAction;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.testkit.TestClient;
@@ -47,7 +48,7 @@ class ForcedViewSlotTest {
         orderForcedView();
         assertThat(client.run("SELECT slot_name FROM pg_replication_slots")).isEmpty();
 
-        cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 2, 0));
+        cluster.apply(new Message.ChangeSlot(SlotAction.CREATE, "slot", 2, 0));
         cluster.runFor(Duration.ofSeconds(1));
         assertThat(client.run("SELECT slot_name FROM pg_replication_slots")).containsExactly("slot");
     }
@@ -85,7 +86,7 @@ class ForcedViewSlotTest {
         orderForcedView();
         cluster.orderEntry(new Configuration(2, List.of(new Configuration.Site(1, true, "site-1"))));
         cluster.apply(new Message.FinalizeUpgrade(ClusterVersion.SUPPORTED));
-        cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 2, 0));
+        cluster.apply(new Message.ChangeSlot(SlotAction.CREATE, "slot", 2, 0));
         assertThat(SlotTable.read(state).getSlot("slot").confirmedPosition()).isGreaterThan(lostPosition);
     }
 
@@ -109,7 +110,7 @@ class ForcedViewSlotTest {
         client = cluster.connect(1);
         client.run("CREATE TABLE notes (id int PRIMARY KEY)");
         client.run("CREATE PUBLICATION everything FOR ALL TABLES");
-        cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 1, 0));
+        cluster.apply(new Message.ChangeSlot(SlotAction.CREATE, "slot", 1, 0));
         client.run("INSERT INTO notes VALUES (-1)");
     }
 

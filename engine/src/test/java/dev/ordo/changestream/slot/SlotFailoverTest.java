@@ -10,6 +10,7 @@ import dev.ordo.session.tracking.OutcomeListener;
 import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.SlotAction;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.testkit.LocalEngine;
 import dev.ordo.testkit.TestClient;
@@ -75,7 +76,7 @@ class SlotFailoverTest {
         TestClient client = cluster.connect(1);
         client.run("CREATE PUBLICATION everything FOR ALL TABLES");
         SlotLease lease = new SlotLease(site.engine.getSlotServices(), "slot", false, 1);
-        cluster.apply(lease.createMessage(SlotTable.Action.CREATE));
+        cluster.apply(lease.createMessage(SlotAction.CREATE));
         client.run("CREATE TABLE notes AS SELECT 1 AS id");
         long position = StreamLog.readEndPosition(site.store.getWriter());
         lease.confirmPosition(position);
@@ -91,7 +92,7 @@ class SlotFailoverTest {
     void abandonedSlotIsFreedWhileTheOrderedTimeStandsStill() {
         try (LocalEngine local = LocalEngine.start("password")) {
             await().until(local.getEngine()::isCurrent);
-            local.applyMessage(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 1, 0));
+            local.applyMessage(new Message.ChangeSlot(SlotAction.CREATE, "slot", 1, 0));
             local.wallClockOffsetMicros = -TimeUnit.HOURS.toMicros(1);
 
             ReplicationSlots slots = local.getEngine().openSlots(new SystemClient("consumer"));
@@ -107,7 +108,7 @@ class SlotFailoverTest {
     void consumerThatStartsAsItsSiteIsCutOffGetsAConnectionError() {
         try (LocalEngine local = LocalEngine.start("password")) {
             await().until(local.getEngine()::isCurrent);
-            local.applyMessage(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 1, 0));
+            local.applyMessage(new Message.ChangeSlot(SlotAction.CREATE, "slot", 1, 0));
             ReplicationSlots slots = local.getEngine().openSlots(new SystemClient("consumer"));
             local.dropsPayloads = true;
 

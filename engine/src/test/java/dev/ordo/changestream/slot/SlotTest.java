@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.changestream.log.SlotTable;
-import dev.ordo.changestream.log.SlotTable.Action;
 import dev.ordo.changestream.log.StreamLog;
 import dev.ordo.engine.Engine;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.SlotAction;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.testkit.TestClient;
@@ -26,20 +26,20 @@ class SlotTest {
     void createSlot() {
         client.run("CREATE TABLE notes (body text)");
         client.run("CREATE PUBLICATION everything FOR ALL TABLES");
-        cluster.apply(new Message.ChangeSlot(Action.CREATE, "slot", 1, 0));
+        cluster.apply(new Message.ChangeSlot(SlotAction.CREATE, "slot", 1, 0));
         client.run("INSERT INTO notes VALUES (repeat('x', 400000))");
     }
 
     @Test
     void passesToAnotherConsumerOnlyAfterItsLeaseAndThenIgnoresTheFirst() {
         SlotTable.Slot initial = readSlots().getFirst();
-        cluster.apply(new Message.ChangeSlot(Action.ACQUIRE, "slot", 2, 0));
-        cluster.apply(new Message.ChangeSlot(Action.DROP, "slot", 2, 0));
+        cluster.apply(new Message.ChangeSlot(SlotAction.ACQUIRE, "slot", 2, 0));
+        cluster.apply(new Message.ChangeSlot(SlotAction.DROP, "slot", 2, 0));
         assertThat(readSlots()).containsExactly(initial);
 
         cluster.runFor(Duration.ofMillis(SlotTable.LEASE_MILLIS));
-        cluster.apply(new Message.ChangeSlot(Action.ACQUIRE, "slot", 2, 0));
-        cluster.apply(new Message.ChangeSlot(Action.RENEW, "slot", 1, Long.MAX_VALUE));
+        cluster.apply(new Message.ChangeSlot(SlotAction.ACQUIRE, "slot", 2, 0));
+        cluster.apply(new Message.ChangeSlot(SlotAction.RENEW, "slot", 1, Long.MAX_VALUE));
         assertThat(readSlots().getFirst().ownerToken()).isEqualTo(2);
         assertThat(readSlots().getFirst().confirmedPosition()).isEqualTo(initial.confirmedPosition());
     }
@@ -47,10 +47,10 @@ class SlotTest {
     @Test
     void storesOnlyWhatSomeSlotRetains() {
         cluster.apply(new Message.SetStreamRetention(1 << 20));
-        cluster.apply(new Message.ChangeSlot(Action.CREATE_TEMPORARY, "abandoned", 2, 0));
+        cluster.apply(new Message.ChangeSlot(SlotAction.CREATE_TEMPORARY, "abandoned", 2, 0));
         client.run("INSERT INTO notes VALUES ('second')");
         assertThat(countParts()).isEqualTo(2);
-        cluster.apply(new Message.ChangeSlot(Action.DROP, "slot", 1, 0));
+        cluster.apply(new Message.ChangeSlot(SlotAction.DROP, "slot", 1, 0));
         assertThat(countParts()).isEqualTo(1);
 
         cluster.runFor(Duration.ofSeconds(65));

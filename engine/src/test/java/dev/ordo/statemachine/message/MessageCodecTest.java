@@ -3,7 +3,6 @@ package dev.ordo.statemachine.message;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
@@ -41,7 +40,7 @@ class MessageCodecTest {
                 new Message.Lease(0, 1, 0, 0, false, true, 123_456_789),
                 new Message.FinalizeUpgrade(4),
                 new Message.DeclareHeap(1L << 33),
-                new Message.ChangeSlot(SlotTable.Action.RENEW, "slot", -7, 1L << 40),
+                new Message.ChangeSlot(SlotAction.RENEW, "slot", -7, 1L << 40),
                 new Message.SetStreamRetention(1L << 33),
                 new Message.Barrier(),
                 new Message.WatchTable(300),

@@ -3,12 +3,12 @@ package dev.ordo.transaction.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.engine.Engine;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.MessageCodec;
+import dev.ordo.statemachine.message.SlotAction;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import java.time.Duration;
@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a commit may need of the smallest heap, at its position in the order. */
 class HeapLimitTest {
-    private static final Message CREATE_SLOT = new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 1, 0);
+    private static final Message CREATE_SLOT = new Message.ChangeSlot(SlotAction.CREATE, "slot", 1, 0);
 
     private VirtualCluster cluster = new VirtualCluster(1);
     private TestClient client = cluster.connect(1);

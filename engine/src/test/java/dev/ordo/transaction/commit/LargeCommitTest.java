@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import dev.ordo.broadcast.entry.Entry;
-import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.engine.Engine;
 import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.SiteObjects;
@@ -14,6 +13,7 @@ import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.SlotAction;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
@@ -40,7 +40,7 @@ class LargeCommitTest {
     void capturedLargeTransactionLeavesLittleWorkToItsCommit() {
         client.run("CREATE TABLE notes (id int PRIMARY KEY)");
         client.run("CREATE PUBLICATION changes FOR TABLE notes");
-        cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "changes", 1, 0));
+        cluster.apply(new Message.ChangeSlot(SlotAction.CREATE, "changes", 1, 0));
         client.execute("INSERT INTO notes SELECT generate_series(1, 20000)");
         long commitSeqno = client.commit();
 
@@ -87,7 +87,7 @@ class LargeCommitTest {
         client.run("CREATE TABLE notes (id int PRIMARY KEY, body text)");
         client.run("INSERT INTO notes SELECT n, repeat('x', 100) FROM generate_series(1, 1000) n");
         client.run("CREATE PUBLICATION changes FOR TABLE notes");
-        cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "changes", 1, 0));
+        cluster.apply(new Message.ChangeSlot(SlotAction.CREATE, "changes", 1, 0));
         MemoryStore store = cluster.getSite(1).store;
         List<Write> puts = listRows(store).stream()
                 .filter(row -> TableWatches.getStorageId(row.key()) >= 0)

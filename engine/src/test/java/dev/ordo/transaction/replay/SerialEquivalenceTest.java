@@ -3,11 +3,11 @@ package dev.ordo.transaction.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
-import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.ddl.SchemaChangeDriver;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.SlotAction;
 import dev.ordo.testkit.RandomStatements;
 import dev.ordo.testkit.StreamCopy;
 import dev.ordo.testkit.TestClient;
@@ -90,7 +90,7 @@ class SerialEquivalenceTest {
         RandomStatements.SCHEMA.forEach(cluster.connect(1)::run);
         cluster.connect(1).run("CREATE PUBLICATION everything FOR ALL TABLES");
         cluster.connect(1).run("ALTER TABLE parents REPLICA IDENTITY FULL");
-        cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 1, 0));
+        cluster.apply(new Message.ChangeSlot(SlotAction.CREATE, "slot", 1, 0));
         StreamCopy copy = new StreamCopy(cluster.getSite(1).store.acquireSnapshot());
         runClients(seed);
         copy.advanceTo(cluster.getSite(2).store.acquireSnapshot());

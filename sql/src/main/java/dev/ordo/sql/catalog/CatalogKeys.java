@@ -14,7 +14,7 @@ public final class CatalogKeys {
     /** Written by each change that can affect transactions on any table. See {@link CatalogDependencies}. */
     static final byte[] SHARED_OBJECTS = {PREFIX, 16};
 
-    static final byte[] REWRITE_MARKER = {PREFIX, 17};
+    // Commits of release 0.3.0 delete keys that start with {PREFIX, 17}.
 
     static final byte[] OBJECTS_START = {PREFIX, OBJECT};
     static final byte[] OBJECTS_END = {PREFIX, OBJECT + 1};

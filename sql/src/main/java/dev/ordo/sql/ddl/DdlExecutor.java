@@ -9,6 +9,7 @@ import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import java.util.List;
 
 /** The entry point of DDL. */
 public final class DdlExecutor {
@@ -35,27 +36,18 @@ public final class DdlExecutor {
 
     /** Reports statement to the change stream, unless it changes no definition, or concerns a role and so may hold a password. */
     private static void reportStart(DdlStatement statement, String text, DdlContext context) {
-        switch (statement) {
-            case DdlStatement.StartSchemaChange start ->
-                reportStart(start.statement(), SchemaChangeDriver.removeStartPrefix(text), context);
-            case DdlStatement.Truncate _,
-                    DdlStatement.Maintenance _,
-                    DdlStatement.CreateRole _,
-                    DdlStatement.AlterRole _,
-                    DdlStatement.SetRoleSetting _,
-                    DdlStatement.ChangeMembership _ -> {}
-            default -> {
-                String tag = getCommandTag(statement);
-                if (!tag.equals(SCHEMA_CHANGE_TAG) && !tag.equals("DROP ROLE")) {
-                    context.execution.reportSchemaEvent(new SchemaEvent.StatementStart(
-                            tag,
-                            text,
-                            context.execution.getRoleName(),
-                            context.searchPath.stream()
-                                    .filter(name -> context.getCatalog().findSchema(name) != null)
-                                    .toList()));
-                }
-            }
+        String tag = getCommandTag(statement);
+        if (statement instanceof DdlStatement.StartSchemaChange start) {
+            reportStart(start.statement(), SchemaChangeDriver.removeStartPrefix(text), context);
+        } else if (!(statement instanceof DdlStatement.Truncate
+                || statement instanceof DdlStatement.Maintenance
+                || tag.equals(SCHEMA_CHANGE_TAG)
+                || tag.endsWith(" ROLE"))) {
+            List<String> schemaNames = context.searchPath.stream()
+                    .filter(name -> context.getCatalog().findSchema(name) != null)
+                    .toList();
+            context.execution.reportSchemaEvent(
+                    new SchemaEvent.StatementStart(tag, text, context.execution.getRoleName(), schemaNames));
         }
     }
 

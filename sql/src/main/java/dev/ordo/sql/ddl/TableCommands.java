@@ -242,9 +242,11 @@ final class TableCommands {
             }
         }
         new TableStorage(context)
-                .truncate(tableOids.stream()
-                        .map(oid -> new SchemaChangeCommands(context).requireNoChange(context.getTable(oid)))
-                        .toList());
+                .truncate(
+                        tableOids.stream()
+                                .map(oid -> new SchemaChangeCommands(context).requireNoChange(context.getTable(oid)))
+                                .toList(),
+                        statement);
         if (statement.restartIdentity()) {
             for (Sequence sequence : context.getCatalog().getObjects(Sequence.class)) {
                 if (tableOids.contains(sequence.ownerTableOid())) {

@@ -1,18 +1,16 @@
 package dev.ordo.sql.ddl;
 
+import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
-import dev.ordo.sql.catalog.RewriteMarker;
 import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Table;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces or deletes all stored rows and index entries of a table. */
@@ -23,29 +21,29 @@ final class TableStorage {
         this.context = context;
     }
 
-    /** Truncates the tables of one statement. */
-    void truncate(List<Table> tables) {
+    /** Truncates the tables of statement, including those that it cascades to. */
+    void truncate(List<Table> tables, DdlStatement.Truncate statement) {
         // An empty table needs no schema change, which would conflict with the other jobs of a parallel restore.
-        Set<Integer> nonEmptyOids = tables.stream()
-                .filter(table ->
-                        context.support.withUnrecordedReads().hasMoreRowsThan(table, 0) || !context.isEmpty(table))
-                .map(Table::oid)
-                .collect(Collectors.toSet());
-        for (Table table : tables) {
-            if (nonEmptyOids.contains(table.oid()) || (!nonEmptyOids.isEmpty() && isTruncatedBySubscribers(table))) {
-                context.editor.put(allocateStorage(context.getTable(table.oid())));
-                deleteStorage(table);
-            }
+        List<Table> replacedTables = tables.stream()
+                .filter(table -> context.support.withUnrecordedReads().hasMoreRowsThan(table, 0)
+                        || isTruncatedBySubscribers(table)
+                        || !context.isEmpty(table))
+                .toList();
+        if (!replacedTables.isEmpty()) {
+            context.execution.reportSchemaEvent(new SchemaEvent.Truncation(
+                    tables.stream().map(Table::oid).toList(), statement.cascade(), statement.restartIdentity()));
+        }
+        for (Table table : replacedTables) {
+            context.editor.put(allocateStorage(context.getTable(table.oid())));
+            deleteStorage(table);
         }
     }
 
-    /** A subscriber must truncate a referencing table with its parent, even if this transaction has deleted its rows. */
+    /** A subscriber may have rows although table has none. */
     private boolean isTruncatedBySubscribers(Table table) {
-        List<Publication> publications = Publication.listByTable(context.getCatalog(), table.oid());
-        return !table.foreignKeys().isEmpty()
-                && !publications.isEmpty()
-                && publications.stream()
-                        .allMatch(publication -> publication.operations().contains(Publication.Operation.TRUNCATE));
+        return Publication.listByTable(context.getCatalog(), table.oid()).stream()
+                        .anyMatch(publication -> publication.operations().contains(Publication.Operation.TRUNCATE))
+                && context.execution.mayHaveReplicationSlot();
     }
 
     /**
@@ -56,9 +54,7 @@ final class TableStorage {
         Catalog oldCatalog = context.getCatalog();
         Table newTable = allocateStorage(newDefinition);
         context.editor.put(newTable);
-        if (!context.getCatalog().getObjects(Publication.class).isEmpty()) {
-            context.transaction.delete(new RewriteMarker(table.storageId(), newTable.storageId()).encodeKey());
-        }
+
         context.execution.reportSchemaEvent(new SchemaEvent.Rewrite(table.storageId(), newTable.storageId()));
         // Older rows are exempt from a check that is NOT VALID.
         Table enforced = newTable.withChecks(

@@ -1,9 +1,10 @@
-package dev.ordo.changestream.slot;
+package dev.ordo.engine.system;
 
 import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.changestream.log.StreamLog;
-import dev.ordo.engine.system.SiteCall;
-import dev.ordo.engine.system.SiteFunctions;
+import dev.ordo.changestream.slot.ReplicationSlots;
+import dev.ordo.changestream.slot.SlotLease;
+import dev.ordo.changestream.slot.SlotServices;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.catalog.Catalog;
@@ -12,7 +13,6 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.cluster.ClusterRecord;
-import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.record.StatementAttempt;
@@ -69,6 +69,10 @@ public final class SlotAdministration {
                 createResultType("end_lsn"),
                 (arguments, call) ->
                         List.of(arguments[0], openSlots(call).advanceSlot((String) arguments[0], (Long) arguments[1])));
+        functions.add("ordo_resume_slot", List.of(Types.NAME, Types.PG_LSN), Types.VOID, (arguments, call) -> {
+            openSlots(call).resumeSlot((String) arguments[0], (Long) arguments[1]);
+            return SiteFunctions.VOID;
+        });
         for (String name : List.of("pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_last_wal_receive_lsn")) {
             functions.add(
                     new SiteObjects.Function(name, List.of(), Types.PG_LSN, false),
@@ -107,7 +111,7 @@ public final class SlotAdministration {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "bytes=%d is below minBytes=%d".formatted(byteCount, MIN_RETENTION_BYTES));
         }
-        openSlots(call).applyMessage(new Message.SetStreamRetention(byteCount));
+        openSlots(call).setRetention(byteCount);
         return SiteFunctions.VOID;
     }
 

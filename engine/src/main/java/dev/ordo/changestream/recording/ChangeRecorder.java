@@ -1,0 +1,154 @@
+package dev.ordo.changestream.recording;
+
+import com.google.common.primitives.Ints;
+import dev.ordo.changestream.capture.CapturedTables;
+import dev.ordo.changestream.log.SlotTable;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.catalog.SchemaEvent;
+import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
+import dev.ordo.statemachine.certification.BufferedTransaction;
+import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.version.ClusterVersion;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.participant.TransactionParticipant;
+import dev.ordo.transaction.record.RecordingTransaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Gives the change stream a transaction with DDL, TRUNCATE or setval. Its commit has only net writes, and the catalogs between
+ * its statements exist only at its origin. So the origin encodes its stream records, which makes it a recorded commit.
+ */
+public final class ChangeRecorder implements TransactionParticipant {
+    private static final int EVENT_OVERHEAD_BYTES = 128;
+
+    /** An event that precedes the write with writeIndex. */
+    record PositionedEvent(int writeIndex, SchemaEvent event) {}
+
+    private final RecordingTransaction transaction;
+    private final List<PositionedEvent> events = new ArrayList<>();
+
+    /** The heap of events, and the most that has been reserved for them. */
+    private long eventBytes;
+
+    private long reservedBytes;
+
+    /** See {@link NetChangeCheck#getOrderedStorageIds}. */
+    private Set<Integer> orderedStorageIds = Set.of();
+
+    private boolean isRecorded;
+
+    private ChangeRecorder(RecordingTransaction transaction) {
+        this.transaction = transaction;
+    }
+
+    public static ChangeRecorder of(RecordingTransaction transaction) {
+        ChangeRecorder recorder = transaction.participants.find(ChangeRecorder.class);
+        return recorder != null ? recorder : transaction.participants.add(new ChangeRecorder(transaction));
+    }
+
+    /** Returns whether a slot may retain changes at the commit of transaction. If not, a new slot now conflicts with it. */
+    public static boolean mayHaveSlot(RecordingTransaction transaction) {
+        // Each confirmation writes the slots, so only their absence is certified.
+        return transaction.database.stateMachine.getCapturedTables() != null
+                || SlotTable.hasRetainingSlot(ForwardingTransaction.withUnrecordedReads(transaction))
+                || SlotTable.hasRetainingSlot(transaction);
+    }
+
+    /** Returns whether {@link #addStreamWrites} may read the disk for each write of transaction. */
+    public static boolean mayBlock(RecordingTransaction transaction) {
+        return transaction.hasStructuralWrites() && transaction.database.stateMachine.getCapturedTables() != null;
+    }
+
+    public void addEvent(SchemaEvent event) {
+        if (event instanceof SchemaEvent.StatementStart) {
+            rollbackWrites(transaction.getWriteCount()); // The events of a statement without an effect.
+        }
+        long missingBytes = eventBytes + estimateBytes(event) - reservedBytes;
+        if (missingBytes > 0) {
+            transaction.footprint.retainBytes(Ints.saturatedCast(missingBytes));
+            reservedBytes += missingBytes;
+        }
+        eventBytes += estimateBytes(event);
+        events.add(new PositionedEvent(transaction.getWriteCount(), event));
+    }
+
+    @Override
+    public void rollbackWrites(int writeCount) {
+        while (!events.isEmpty() && events.getLast().writeIndex() >= writeCount) {
+            eventBytes -= estimateBytes(events.removeLast().event());
+        }
+    }
+
+    private static long estimateBytes(SchemaEvent event) {
+        return EVENT_OVERHEAD_BYTES
+                + (event instanceof SchemaEvent.StatementStart start
+                        ? 2L * start.text().length()
+                        : 0);
+    }
+
+    /** Completes the writes of a transaction that has changed the catalog. Throws 0A000 if the stream cannot carry it yet. */
+    public void addStreamWrites() {
+        Catalog finalCatalog = transaction.loadCurrentCatalog();
+        if ((finalCatalog.getObjects(Publication.class).isEmpty()
+                        && transaction
+                                .loadCommittedCatalog()
+                                .getObjects(Publication.class)
+                                .isEmpty())
+                || !mayHaveSlot(transaction)) {
+            return;
+        }
+        Snapshot snapshot = transaction.getSnapshot();
+        CatalogStore catalogStore = transaction.database.sqlEngine.getCatalogStore();
+        if (transaction.database.getClusterVersion() >= ClusterVersion.RECORDED_COMMITS) {
+            TransactionHistory history = new TransactionHistory(transaction, snapshot, catalogStore, events);
+            RecordEncoder encoder = new RecordEncoder(history, transaction, new SchemaHistory(snapshot, transaction));
+            history.visitAll(encoder);
+            encoder.finishTransaction();
+            isRecorded = true;
+        } else {
+            TransactionHistory history = new TransactionHistory(
+                    transaction,
+                    snapshot,
+                    catalogStore,
+                    events.isEmpty()
+                            ? NetChangeCheck.deriveEvents(transaction.getWrites(0, transaction.getWriteCount()))
+                            : events);
+            // Sites of the earlier release would never delete its rows, so they stay out of the commit.
+            SchemaHistory schemaHistory =
+                    new SchemaHistory(snapshot, new BufferedTransaction(snapshot, BlockingMode.BLOCKING));
+            NetChangeCheck check =
+                    new NetChangeCheck(history.getTables(), new CapturedTables(finalCatalog), schemaHistory);
+            history.visitAll(check);
+            check.checkNoRewrite();
+            if (transaction.database.getClusterVersion() < ClusterVersion.CORRECTIONS) {
+                check.checkPublicationNames(transaction.loadCommittedCatalog());
+            }
+            orderedStorageIds = check.getOrderedStorageIds();
+        }
+    }
+
+    /** Returns whether its writes include its stream records, so that the state machine captures none of its rows. */
+    public boolean isRecorded() {
+        return isRecorded;
+    }
+
+    /** Returns the writes of its commit. */
+    public List<Write> listWrites() {
+        if (orderedStorageIds.isEmpty()) {
+            return transaction.getNetWrites();
+        }
+        Predicate<Write> isOrdered = write -> orderedStorageIds.contains(write.getStorageId());
+        return Stream.concat(
+                        transaction.getNetWrites().stream().filter(isOrdered.negate()),
+                        transaction.getWrites(0, transaction.getWriteCount()).stream()
+                                .filter(isOrdered))
+                .toList();
+    }
+}
