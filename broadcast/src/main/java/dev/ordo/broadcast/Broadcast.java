@@ -53,7 +53,6 @@ import dev.ordo.broadcast.site.BroadcastStatus.PeerStatus;
 import dev.ordo.broadcast.site.LocalSite;
 import dev.ordo.broadcast.timestamp.PhasePolicy;
 import dev.ordo.broadcast.timestamp.TimestampOrder;
-import dev.ordo.broadcast.timing.LinkCongestion;
 import dev.ordo.broadcast.wire.WireFormatException;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,9 +69,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Broadcast {
     /** Timers run this many times per failure timeout. */
-    private static final int TIMER_RUNS_PER_TIMEOUT = 40;
-
     private final LocalSite site;
+
     private final Peers peers;
     private final DiskQueue disk;
     private final ReplicatedLog log;
@@ -246,7 +244,7 @@ public final class Broadcast {
     /** Reports that congestion has delayed frames from siteId, which will still arrive. Repairs then wait. This call is optional. */
     public void handleCongestion(int siteId) {
         beginEvent();
-        getSender(siteId).queue.recordRetransmissions();
+        getSender(siteId).link.recordRetransmissions();
     }
 
     /** Reports that all writes up to {@code writeId}, inclusive, are durable. */
@@ -311,14 +309,14 @@ public final class Broadcast {
             disk.writeEntries();
             delivery.flush();
             forks.checkLocalFork();
-            return site.failureTimeoutNanos / TIMER_RUNS_PER_TIMEOUT;
+            return site.timeouts.timerIntervalNanos;
         }
         submissions.flush();
         long delayNanos = follower.flush();
         announceConfiguration();
         if (site.getNowNanos() >= nextTimerNanos) {
-            nextTimerNanos = site.getNowNanos()
-                    + Math.min(site.failureTimeoutNanos / TIMER_RUNS_PER_TIMEOUT, heartbeats.getIntervalNanos());
+            nextTimerNanos =
+                    site.getNowNanos() + Math.min(site.timeouts.timerIntervalNanos, heartbeats.getIntervalNanos());
             runTimers();
         }
         if (election.flush()) {
@@ -359,7 +357,7 @@ public final class Broadcast {
                 log.isMajority(peers.selectWithSelf(peer -> peer.isConnected)),
                 peers.hearsWorkingMajority(),
                 disk.isStalled(),
-                site.linkCongestion.isSaturated(),
+                site.congestion.hasSaturatedLinks(),
                 site.isRerouting,
                 log.getConfiguration(),
                 log.getLastSeqno(),
@@ -452,11 +450,11 @@ public final class Broadcast {
     }
 
     private void runTimers() {
-        site.linkCongestion = LinkCongestion.measureLinks(site, peers, log.getVoterSet());
+        site.congestion.sampleLinks(peers.listLiveLinks(log.getVoterSet()), Long.bitCount(log.getVoterSet()));
         boolean hasRouteChanged = peers.updateRoutes();
         site.isRerouting = peers.isRerouting();
         if (site.isRerouting) {
-            site.queueDelay.ignoreSentPayloads(site.getNowNanos());
+            site.congestion.ignoreSentPayloads(site.getNowNanos());
         }
         pool.prune(log.getStableState());
         rejoining.runTimers(delivery.awaitsState());
@@ -486,7 +484,7 @@ public final class Broadcast {
             sendToSequencer(rejoining.createRequest());
         }
         Configuration proposal = proposedConfiguration;
-        if (proposal == null || site.getNanosSince(proposedNanos) < site.failureTimeoutNanos / 2) {
+        if (proposal == null || site.getNanosSince(proposedNanos) < site.timeouts.requestRetryNanos) {
             return;
         }
         if (log.getStableState().getConfiguration().version() >= proposal.version()) {

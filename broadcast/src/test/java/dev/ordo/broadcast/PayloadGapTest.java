@@ -35,7 +35,7 @@ class PayloadGapTest {
         List<Message.PayloadId> ids = queue.takeOverdueGap(state, site.getNowNanos(), 0);
 
         for (int step = 1; step <= 4; step++) {
-            nowNanos += site.failureTimeoutNanos / 4;
+            nowNanos += site.timeouts.failureNanos / 4;
             site.advanceTime();
             pool.prune(state);
             assertThat(queue.takeOverdueGap(state, site.getNowNanos(), 0)).isEqualTo(step < 4 ? List.of() : ids);

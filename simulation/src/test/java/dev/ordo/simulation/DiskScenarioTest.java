@@ -5,7 +5,7 @@ import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.broadcast.entry.View.Reason;
-import dev.ordo.broadcast.message.Ordering;
+import dev.ordo.broadcast.site.Ordering;
 import dev.ordo.broadcast.site.BroadcastSettings;
 import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.broadcast.site.BroadcastStatus.Participation;

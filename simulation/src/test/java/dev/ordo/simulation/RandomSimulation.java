@@ -1,10 +1,11 @@
 package dev.ordo.simulation;
 
+import static org.awaitility.Awaitility.await;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 
 import dev.ordo.broadcast.entry.Configuration;
-import dev.ordo.broadcast.message.Ordering;
+import dev.ordo.broadcast.site.Ordering;
 import dev.ordo.broadcast.site.BroadcastSettings;
 import dev.ordo.broadcast.site.BroadcastStatus.Participation;
 import java.util.ArrayList;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.broadcast.entry.View;
-import dev.ordo.broadcast.message.Ordering;
+import dev.ordo.broadcast.site.Ordering;
 import dev.ordo.broadcast.site.BroadcastSettings;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

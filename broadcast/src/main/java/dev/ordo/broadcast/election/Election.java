@@ -29,12 +29,6 @@ public final class Election {
     /** Candidates of this rank or worse differ only by their random delay. */
     private static final int MAX_RANK = 3;
 
-    /**
-     * A sequencer without a majority resigns after this many failure timeouts. It is in no hurry, because its peers may
-     * only be paused, and those that run replace it without its help.
-     */
-    private static final int RESIGNATION_TIMEOUTS = 3;
-
     private record Candidacy(LogPosition lastPosition, long placementCostMillis, int siteId) {
         static final Comparator<Candidacy> BEST_FIRST = Comparator.comparing(Candidacy::lastPosition)
                 .reversed()
@@ -159,8 +153,8 @@ public final class Election {
                 != SiteSet.EMPTY;
     }
 
-    public boolean isCongested() {
-        return detector.isCongested();
+    public boolean wasMajorityLate() {
+        return detector.wasMajorityLate();
     }
 
     /** Returns this site's pre-vote. */
@@ -297,7 +291,7 @@ public final class Election {
                 || log.isMajority(peers.selectWithSelf(
                         peer -> peer.isConnected && peer.getStanding().isVoting()))) {
             majorityNanos = site.getNowNanos();
-        } else if (site.getNanosSince(majorityNanos) >= RESIGNATION_TIMEOUTS * site.failureTimeoutNanos) {
+        } else if (site.getNanosSince(majorityNanos) >= site.timeouts.resignationNanos) {
             resign();
         }
         Candidacy candidacy = new Candidacy(log.getLastPosition(), placementCostMillis, site.id);
@@ -312,7 +306,7 @@ public final class Election {
             ineligibleNanos = site.getNowNanos();
         }
         // A site that has just become eligible waits to hear whether better ones have too, as after a total outage.
-        boolean isRankKnown = site.getNanosSince(ineligibleNanos) >= site.failureTimeoutNanos / 2
+        boolean isRankKnown = site.getNanosSince(ineligibleNanos) >= site.timeouts.candidacyDelayNanos
                 || log.isMajority(SiteSet.of(site.id));
         if (isEligible && isRankKnown && seeksSequencer() && hasPreVotes()) {
             campaignInTurn(candidacy);
@@ -371,7 +365,7 @@ public final class Election {
     private boolean isFirstCampaignOverdue() {
         return getView() == decidedView + 1
                 && disk.isVoteDurable()
-                && site.getNanosSince(viewEnteredNanos) > site.failureTimeoutNanos / 2;
+                && site.getNanosSince(viewEnteredNanos) > site.timeouts.firstCampaignNanos;
     }
 
     /** Returns whether other sites campaign in this view too, and all of them rank lower. */
@@ -394,7 +388,7 @@ public final class Election {
     }
 
     private void campaignInTurn(Candidacy candidacy) {
-        long turnNanos = site.failureTimeoutNanos * 3 / 4;
+        long turnNanos = site.timeouts.campaignTurnNanos;
         int rank = Math.min(MAX_RANK, Long.bitCount(peers.select(peer -> isBetterCandidate(peer, candidacy))));
         // When a better candidate drops out, all ranks change at once, and the turns start again.
         if (preVotedNanos == 0 || rank != previousRank) {
@@ -413,7 +407,7 @@ public final class Election {
                                 && isAvailable(peer)
                                 && !peer.getStanding().seeksSequencer())
                         != SiteSet.EMPTY) {
-            delayNanos += site.failureTimeoutNanos / 4;
+            delayNanos += site.timeouts.undecidedPeerDelayNanos;
         }
         if (site.getNanosSince(preVotedNanos) >= delayNanos) {
             campaign(getView() + 1, reason);
@@ -444,13 +438,13 @@ public final class Election {
     private void requestVotes() {
         if (campaignDeadlineNanos == 0) {
             // Repeated failures lengthen the campaign, so that slow disks cannot defeat every one.
-            long timeoutNanos = site.failureTimeoutNanos * Math.min(1 + failedCampaignCount, 4);
+            long timeoutNanos = site.timeouts.campaignNanos * Math.min(1 + failedCampaignCount, 4);
             campaignDeadlineNanos = site.getNowNanos() + timeoutNanos;
         }
         if (site.getNowNanos() >= campaignDeadlineNanos) {
             role = Role.FOLLOWER;
             failedCampaignCount++;
-        } else if (site.getNanosSince(requestedNanos) >= site.settings.getHeartbeatIntervalNanos()) {
+        } else if (site.getNanosSince(requestedNanos) >= site.timeouts.heartbeatIntervalNanos) {
             requestedNanos = site.getNowNanos();
             peers.sendToAll(
                     log.getVoterSet() & ~ballot.getGrantSet(),

@@ -26,9 +26,9 @@ final class FailureDetector {
         for (Peer peer : peers.getAll()) {
             longestPauseNanos = Math.max(longestPauseNanos, peer.getRecentPauseNanos());
         }
-        sequencerTimeoutNanos = isCongested() || site.isCongested() || !isMajorityPrompt()
+        sequencerTimeoutNanos = wasMajorityLate() || site.congestion.isCongested() || !isMajorityTimely()
                 ? Long.MAX_VALUE
-                : site.failureTimeoutNanos / 2 + 2 * longestPauseNanos;
+                : site.timeouts.sequencerSilenceNanos + 2 * longestPauseNanos;
     }
 
     /** A sequencer gets half of the failure timeout, and more of it where sites have paused or links are congested. */
@@ -38,25 +38,27 @@ final class FailureDetector {
 
     /** If a majority is late, the cause is this site or the whole network, and no other sequencer would do better. */
     boolean isSuspected(Peer peer) {
-        return !peer.isResponsive() && congestionNanos == 0 && !site.hasLinkQueues() && isMajorityPrompt();
+        return !peer.isResponsive() && congestionNanos == 0 && !site.congestion.hasLinkQueues() && isMajorityTimely();
     }
 
     /** Returns whether a majority's links have been slow lately, so that no site's links can be judged. */
-    boolean isCongested() {
+    boolean wasMajorityLate() {
         return congestionNanos > 0;
     }
 
-    private boolean isMajorityPrompt() {
-        return log.isMajority(peers.selectWithSelf(peer -> peer.isPrompt() && peer.isResponsive()));
+    private boolean isMajorityTimely() {
+        return log.isMajority(peers.selectWithSelf(peer -> peer.hasTimelyHeartbeats() && peer.isResponsive()));
     }
 
     /** Queues drain at different times, so no peer is suspected for as long as a connected majority was late. */
     private void trackCongestion() {
-        boolean isCongested = !isMajorityPrompt()
+        boolean isMajorityLate = !isMajorityTimely()
                 && log.isMajority(peers.selectWithSelf(peer -> site.isRecent(peer.heardDirectlyNanos)));
-        long elapsedNanos = Math.min(site.getNanosSince(congestionCheckNanos), site.failureTimeoutNanos);
+        long elapsedNanos = Math.min(site.getNanosSince(congestionCheckNanos), site.timeouts.failureNanos);
         congestionCheckNanos = site.getNowNanos();
         congestionNanos = Math.clamp(
-                congestionNanos + (isCongested ? elapsedNanos : -elapsedNanos), 0, 3 * site.failureTimeoutNanos);
+                congestionNanos + (isMajorityLate ? elapsedNanos : -elapsedNanos),
+                0,
+                site.timeouts.maxSuspicionDelayNanos);
     }
 }

@@ -1,5 +1,6 @@
 package dev.ordo.broadcast.entry;
 
+import dev.ordo.broadcast.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.Optional;
  */
 public record Configuration(long version, List<Site> sites) implements Entry.Body {
     /** The highest site id. The lowest is 1. */
-    public static final int MAX_SITE_ID = 63;
+    public static final int MAX_SITE_ID = WireReader.MAX_SITE_ID;
 
     /**
      * One site.

@@ -1,7 +1,6 @@
 package dev.ordo.broadcast.link;
 
 import dev.ordo.broadcast.entry.SiteSet;
-import dev.ordo.broadcast.membership.Placement;
 import dev.ordo.broadcast.message.Message.Stamper;
 import dev.ordo.broadcast.site.LocalSite;
 import java.util.Arrays;
@@ -27,6 +26,13 @@ public final class PathDelays {
         quorumSize = Long.bitCount(voterSet) / 2 + 1;
     }
 
+    /** Returns the round trip to siteId in a report's roundTripMicros, or unknownNanos if it has none. */
+    static long estimateRoundTripNanos(long[] roundTripMicros, int siteId, long unknownNanos) {
+        return siteId < roundTripMicros.length && roundTripMicros[siteId] != 0
+                ? roundTripMicros[siteId] * 1000
+                : unknownNanos;
+    }
+
     public boolean hasQuorum() {
         return ackingVoterIds.length >= quorumSize;
     }
@@ -39,7 +45,7 @@ public final class PathDelays {
         long[] roundTripMicros = sourceId == site.id
                 ? ownRoundTripMicros
                 : peers.get(sourceId).report.roundTripMicros();
-        return Placement.estimateRoundTripNanos(roundTripMicros, destinationId, site.failureTimeoutNanos) / 2;
+        return estimateRoundTripNanos(roundTripMicros, destinationId, site.timeouts.failureNanos) / 2;
     }
 
     /** Returns the delay from sourceId through intermediateId to destinationId. */

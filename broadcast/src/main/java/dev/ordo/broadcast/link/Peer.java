@@ -4,29 +4,19 @@ import dev.ordo.broadcast.entry.LogPosition;
 import dev.ordo.broadcast.message.Message;
 import dev.ordo.broadcast.message.Message.Echo;
 import dev.ordo.broadcast.message.Message.Heartbeat;
-import dev.ordo.broadcast.message.Ordering;
 import dev.ordo.broadcast.message.SiteReport;
 import dev.ordo.broadcast.site.BroadcastSettings;
 import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.broadcast.site.LocalSite;
-import dev.ordo.broadcast.timing.LinkQueue;
+import dev.ordo.broadcast.site.Ordering;
+import dev.ordo.broadcast.timing.LinkEstimator;
 import java.util.List;
 
 /** What this site knows of another site and of the link to it. Times are in protocol time. */
 public final class Peer {
-    /** The round trip is the minimum over the last one or two windows of this many failure timeouts. */
-    private static final int ROUND_TRIP_WINDOW_TIMEOUTS = 5;
-
-    /** A pause is remembered for this many failure timeouts. */
-    private static final int PAUSE_MEMORY_TIMEOUTS = 75;
-
-    /** A silent peer is sent the live stream for this many failure timeouts. */
-    private static final int STREAM_TIMEOUTS = 5;
-
-    private static final long NO_SAMPLE = Long.MAX_VALUE;
 
     public final int id;
-    public final LinkQueue queue;
+    public final LinkEstimator link;
 
     public SiteReport report = SiteReport.UNKNOWN;
     public Ordering ordering = Ordering.SEQUENCER;
@@ -88,14 +78,10 @@ public final class Peer {
     /** When this site sent the latest heartbeat that the peer has echoed. */
     private long echoedNanos;
 
-    private long windowStartNanos;
-    private long windowMinimumNanos = NO_SAMPLE;
-    private long previousWindowMinimumNanos = NO_SAMPLE;
-
     Peer(int id, LocalSite site) {
         this.id = id;
         this.site = site;
-        this.queue = new LinkQueue(site);
+        this.link = new LinkEstimator(site.timeouts, site::getNowNanos);
     }
 
     public SiteReport.Standing getStanding() {
@@ -103,12 +89,12 @@ public final class Peer {
     }
 
     public boolean isAlive() {
-        return site.isRecent(heardNanos + site.getQueueAllowanceNanos());
+        return site.isRecent(heardNanos + site.congestion.getQueueAllowanceNanos());
     }
 
     /** Returns whether it is sent the live stream. Its own frames may only be queued, and a repair would cost more. */
     public boolean receivesStream() {
-        return isAlive() || site.getNanosSince(heardNanos) < STREAM_TIMEOUTS * site.failureTimeoutNanos;
+        return isAlive() || site.getNanosSince(heardNanos) < site.timeouts.streamSilenceNanos;
     }
 
     /** Returns whether the direct link has worked both ways within the failure timeout. */
@@ -117,9 +103,8 @@ public final class Peer {
     }
 
     /** Returns whether its echoes are on time, give or take a heartbeat. Requests should go to such a peer. */
-    public boolean isPrompt() {
-        return site.getNanosSince(echoedNanos)
-                < estimateRoundTripNanos() + 3 * site.settings.getHeartbeatIntervalNanos();
+    public boolean hasTimelyHeartbeats() {
+        return site.getNanosSince(echoedNanos) < estimateRoundTripNanos() + site.timeouts.timelyEchoNanos;
     }
 
     /**
@@ -128,10 +113,9 @@ public final class Peer {
      */
     public boolean isResponsive() {
         return site.getNanosSince(echoedNanos)
-                < Math.min(estimateRoundTripNanos(), site.failureTimeoutNanos / 2)
-                        + furtherRelayIds.size() * site.failureTimeoutNanos / 2
-                        + site.settings.getHeartbeatIntervalNanos()
-                        + site.failureTimeoutNanos;
+                < Math.min(estimateRoundTripNanos(), site.timeouts.maxRoundTripNanos)
+                        + furtherRelayIds.size() * site.timeouts.maxRoundTripNanos
+                        + site.timeouts.echoNanos;
     }
 
     /** Returns whether its acks can be expected. */
@@ -141,7 +125,7 @@ public final class Peer {
 
     public void recordFrame(boolean isDirect) {
         // A dead process's last frames on other connections may arrive just after the disconnect.
-        if (site.getNanosSince(disconnectedNanos) >= site.settings.getHeartbeatIntervalNanos()) {
+        if (site.getNanosSince(disconnectedNanos) >= site.timeouts.heartbeatIntervalNanos) {
             recordSilence(site.getNanosSince(heardNanos));
             heardNanos = site.getNowNanos();
             heardDirectlyNanos = isDirect ? heardNanos : heardDirectlyNanos;
@@ -165,12 +149,7 @@ public final class Peer {
             long ageNanos = site.getElapsedNanos() - echo.sentNanos();
             echoedNanos = Math.max(echoedNanos, site.getNowNanos() - ageNanos);
             if (isDirect) {
-                long roundTripNanos = ageNanos - echo.heldNanos();
-                if (!site.hasPausedWithin(ageNanos)) {
-                    queue.recordExcess(roundTripNanos
-                            - Math.min(roundTripNanos, Math.min(windowMinimumNanos, previousWindowMinimumNanos)));
-                }
-                recordRoundTrip(roundTripNanos);
+                link.recordRoundTrip(ageNanos - echo.heldNanos(), site.hasPausedWithin(ageNanos));
             }
         }
         if (heartbeat.incarnation() == incarnation && heartbeat.sentNanos() < reportSentNanos) {
@@ -227,45 +206,32 @@ public final class Peer {
 
     /** Returns the recent minimum round trip of the direct link, or 0 if there is none. */
     public long getRoundTripNanos() {
-        long minimumNanos = Math.min(windowMinimumNanos, previousWindowMinimumNanos);
-        return minimumNanos == NO_SAMPLE || !isDirectlyConnected() ? 0 : minimumNanos;
+        return isDirectlyConnected() ? link.getRoundTripNanos() : 0;
     }
 
     /** Returns the round trip, or the failure timeout if there is no direct link. */
     public long estimateRoundTripNanos() {
         long roundTripNanos = getRoundTripNanos();
-        return roundTripNanos == 0 ? site.failureTimeoutNanos : roundTripNanos;
+        return roundTripNanos == 0 ? site.timeouts.failureNanos : roundTripNanos;
     }
 
     /** Returns by how much its longest recent silence exceeded the heartbeat interval. */
     public long getRecentPauseNanos() {
-        return site.getNanosSince(longestPauseEndNanos) < PAUSE_MEMORY_TIMEOUTS * site.failureTimeoutNanos
-                ? longestPauseNanos
-                : 0;
+        return site.getNanosSince(longestPauseEndNanos) < site.timeouts.pauseMemoryNanos ? longestPauseNanos : 0;
     }
 
     private void recordSilence(long silenceNanos) {
-        long heartbeatIntervalNanos = site.settings.getHeartbeatIntervalNanos();
+        long heartbeatIntervalNanos = site.timeouts.heartbeatIntervalNanos;
         // The pauses of a site that starts or catches up predict none of a sequencer.
         long pauseNanos = getStanding().isEligible() ? silenceNanos - heartbeatIntervalNanos : 0;
         // A silence of several failure timeouts was a failure, which no timeout would have hidden.
-        if (pauseNanos >= getRecentPauseNanos() && silenceNanos < 2 * site.failureTimeoutNanos) {
+        if (pauseNanos >= getRecentPauseNanos() && silenceNanos < site.timeouts.maxPauseNanos) {
             longestPauseNanos = pauseNanos;
             longestPauseEndNanos = site.getNowNanos();
-        } else if (pauseNanos > getRecentPauseNanos() / 2 && silenceNanos < site.failureTimeoutNanos) {
+        } else if (pauseNanos > getRecentPauseNanos() / 2 && silenceNanos < site.timeouts.failureNanos) {
             longestPauseEndNanos = site.getNowNanos();
         }
         meanSilenceNanos += (Math.min(silenceNanos, heartbeatIntervalNanos) - meanSilenceNanos) / 16;
         expectedNanos = site.getNowNanos() + Math.min(4 * meanSilenceNanos, heartbeatIntervalNanos);
-    }
-
-    private void recordRoundTrip(long roundTripNanos) {
-        if (site.getNanosSince(windowStartNanos) > ROUND_TRIP_WINDOW_TIMEOUTS * site.failureTimeoutNanos) {
-            windowStartNanos = site.getNowNanos();
-            previousWindowMinimumNanos = windowMinimumNanos;
-            windowMinimumNanos = NO_SAMPLE;
-        }
-        long sampleNanos = Math.max(1000, roundTripNanos);
-        windowMinimumNanos = Math.min(windowMinimumNanos, sampleNanos);
     }
 }

@@ -2,12 +2,12 @@ package dev.ordo.broadcast.link;
 
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.SiteSet;
-import dev.ordo.broadcast.membership.Placement;
 import dev.ordo.broadcast.message.Channel;
 import dev.ordo.broadcast.message.Message;
 import dev.ordo.broadcast.message.Message.Relayed;
 import dev.ordo.broadcast.message.MessageCodec;
 import dev.ordo.broadcast.site.LocalSite;
+import dev.ordo.broadcast.timing.LinkEstimator;
 import dev.ordo.broadcast.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,15 +20,10 @@ import org.jspecify.annotations.Nullable;
  * site, or several if no single one has both links.
  */
 public final class Peers {
-    /** A link that fails twice within this many failure timeouts is avoided for as long. */
-    private static final int FLAPPING_TIMEOUTS = 10;
-
-    /** The frames that a failed link has lost are repaired within this many failure timeouts. */
-    private static final int REROUTING_TIMEOUTS = 2;
 
     private final LocalSite site;
     private final Network network;
-    private final long linkTimeoutNanos;
+
     private final @Nullable Peer[] peersById = new Peer[Configuration.MAX_SITE_ID + 1];
     private final List<Peer> peers = new ArrayList<>();
     private final WireWriter scratchWriter = new WireWriter(4096);
@@ -37,7 +32,6 @@ public final class Peers {
     public Peers(LocalSite site, Network network) {
         this.site = site;
         this.network = network;
-        this.linkTimeoutNanos = site.failureTimeoutNanos * 5 / 8;
     }
 
     public Peer get(int siteId) {
@@ -77,13 +71,21 @@ public final class Peers {
 
     /** Returns whether a silent link without a queue has just failed over to a relay. Delays then stem from lost frames, and not from the load. */
     public boolean isRerouting() {
-        return !site.hasLinkQueues()
+        return !site.congestion.hasLinkQueues()
                 && select(peer -> peer.relaySiteId != 0
                                 && peer.isAlive()
-                                && site.getNanosSince(peer.heardDirectlyNanos) >= linkTimeoutNanos
-                                && site.getNanosSince(peer.linkFailureNanos)
-                                        < REROUTING_TIMEOUTS * site.failureTimeoutNanos)
+                                && site.getNanosSince(peer.heardDirectlyNanos) >= site.timeouts.linkSilenceNanos
+                                && site.getNanosSince(peer.linkFailureNanos) < site.timeouts.reroutingNanos)
                         != SiteSet.EMPTY;
+    }
+
+    /** Returns the direct links to the sites of siteSet, without those that have failed. */
+    public List<LinkEstimator> listLiveLinks(long siteSet) {
+        return peers.stream()
+                .filter(peer -> SiteSet.contains(siteSet, peer.id)
+                        && site.getNanosSince(peer.heardDirectlyNanos) < site.timeouts.measuredLinkSilenceNanos)
+                .map(peer -> peer.link)
+                .toList();
     }
 
     public long getHeardSites() {
@@ -123,10 +125,10 @@ public final class Peers {
     public boolean updateRoutes() {
         for (Peer peer : peers) {
             // The first relayed reports after a failure may still confirm the link.
-            boolean isLinkUp =
-                    isDirectRouteConfirmed(peer) && site.getNanosSince(peer.linkFailureNanos) >= linkTimeoutNanos;
+            boolean isLinkUp = isDirectRouteConfirmed(peer)
+                    && site.getNanosSince(peer.linkFailureNanos) >= site.timeouts.linkSilenceNanos;
             if (peer.isLinkUp && !isLinkUp) {
-                long flappingNanos = FLAPPING_TIMEOUTS * site.failureTimeoutNanos;
+                long flappingNanos = site.timeouts.flappingNanos;
                 if (site.getNanosSince(peer.linkFailureNanos) < flappingNanos) {
                     peer.avoidLinkUntilNanos = site.getNowNanos() + flappingNanos;
                 }
@@ -138,7 +140,7 @@ public final class Peers {
         for (Peer peer : peers) {
             // Heartbeats confirm only their own channel. The others may still be dialing after a partition.
             boolean isDialing = peer.relaySiteId != 0 && !network.isConnected(peer.id);
-            boolean isQueued = site.hasLinkQueues() && mayBeQueued(peer);
+            boolean isQueued = site.congestion.hasLinkQueues() && mayBeQueued(peer);
             int relaySiteId = isQueued || (isLinkReliable(peer) && !isDialing) ? 0 : findRelay(peer);
             List<Integer> furtherRelayIds = List.of();
             if (relaySiteId == 0 && !isQueued && !isDirectRouteConfirmed(peer)) {
@@ -233,32 +235,33 @@ public final class Peers {
     }
 
     private long getLinkTimeoutNanos() {
-        return linkTimeoutNanos + site.getQueueAllowanceNanos();
+        return site.timeouts.linkSilenceNanos + site.congestion.getQueueAllowanceNanos();
     }
 
     private boolean hasFreshReport(Peer peer) {
-        return site.getNanosSince(peer.reportNanos) < linkTimeoutNanos;
+        return site.getNanosSince(peer.reportNanos) < site.timeouts.linkSilenceNanos;
     }
 
     private boolean isDirectRouteConfirmed(Peer peer) {
         // A growing queue spreads the heartbeats out, while other frames keep arriving. A relay would double the load.
         boolean isReportQueued = site.getNanosSince(peer.heardDirectlyNanos) < getLinkTimeoutNanos()
                 && site.getNanosSince(peer.reportNanos)
-                        < 2 * (site.failureTimeoutNanos + site.getQueueAllowanceNanos());
+                        < site.timeouts.queuedReportNanos + 2 * site.congestion.getQueueAllowanceNanos();
         return (hasFreshReport(peer) || isReportQueued) && isHeardBy(peer);
     }
 
     /** On a congested link, one large frame can keep the peer from hearing this site for a moment. */
     private boolean isHeardBy(Peer peer) {
         return peer.report.hears(site.id)
-                || (site.hasLinkQueues() && site.getNanosSince(peer.confirmedNanos) < 2 * getLinkTimeoutNanos());
+                || (site.congestion.hasLinkQueues()
+                        && site.getNanosSince(peer.confirmedNanos) < 2 * getLinkTimeoutNanos());
     }
 
     /** Returns whether a queue could explain the silence of a direct route. Only a relay without a queue then helps. */
     private boolean mayBeQueued(Peer peer) {
         return peer.relaySiteId == 0
                 && site.getNanosSince(peer.confirmedNanos)
-                        < 2 * (site.failureTimeoutNanos + site.getQueueAllowanceNanos());
+                        < site.timeouts.queuedReportNanos + 2 * site.congestion.getQueueAllowanceNanos();
     }
 
     private boolean canRelay(Peer neighbor) {
@@ -266,7 +269,7 @@ public final class Peers {
     }
 
     private boolean isLinkReliable(Peer peer) {
-        return peer.isLinkUp && (site.getNowNanos() >= peer.avoidLinkUntilNanos || site.hasLinkQueues());
+        return peer.isLinkUp && (site.getNowNanos() >= peer.avoidLinkUntilNanos || site.congestion.hasLinkQueues());
     }
 
     /** Returns the neighbor with the shortest path to the destination, or 0. Without its report, assumes symmetry. */
@@ -280,16 +283,17 @@ public final class Peers {
             if (neighbor.id == destination.id || !canRelay(neighbor) || !reachesDestination) {
                 continue;
             }
-            if (destination.isLinkUp && !(isLinkReliable(neighbor) && neighbor.isPrompt())) {
+            if (destination.isLinkUp && !(isLinkReliable(neighbor) && neighbor.hasTimelyHeartbeats())) {
                 continue;
             }
-            if (mayBeQueued(destination) && (!neighbor.isPrompt() || neighbor.queue.getDelayNanos() > 0)) {
+            if (mayBeQueued(destination)
+                    && (!neighbor.hasTimelyHeartbeats() || neighbor.link.getQueueDelayNanos() > 0)) {
                 continue;
             }
             long costNanos = neighbor.estimateRoundTripNanos()
-                    + Placement.estimateRoundTripNanos(
-                            neighbor.report.roundTripMicros(), destination.id, site.failureTimeoutNanos);
-            costNanos += neighbor.isPrompt() ? 0 : site.failureTimeoutNanos;
+                    + PathDelays.estimateRoundTripNanos(
+                            neighbor.report.roundTripMicros(), destination.id, site.timeouts.failureNanos);
+            costNanos += neighbor.hasTimelyHeartbeats() ? 0 : site.timeouts.failureNanos;
             // Changing the relay reorders frames, so the current one is kept unless another is clearly better.
             costNanos -= neighbor.id == destination.relaySiteId ? costNanos / 8 : 0;
             if (costNanos < bestCostNanos) {

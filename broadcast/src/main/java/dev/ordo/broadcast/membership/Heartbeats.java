@@ -15,14 +15,12 @@ import dev.ordo.broadcast.message.SiteReport.Standing;
 import dev.ordo.broadcast.order.Stability;
 import dev.ordo.broadcast.rejoin.ForkDetector;
 import dev.ordo.broadcast.rejoin.Rejoining;
-import dev.ordo.broadcast.site.BroadcastSettings;
 import dev.ordo.broadcast.site.BroadcastStatus.Participation;
 import dev.ordo.broadcast.site.LocalSite;
+import dev.ordo.broadcast.timing.ProtocolTimeouts;
 
 /** Reports this site's state to all others, periodically and when its standing changes, and takes in their reports. */
 public final class Heartbeats {
-    /** The order counts as stalled when no entry has become stable for this many failure timeouts. */
-    private static final int PROGRESS_TIMEOUTS = 3;
 
     private final LocalSite site;
     private final Peers peers;
@@ -162,13 +160,13 @@ public final class Heartbeats {
 
     /** Returns the interval that the site with the shortest failure timeout expects. */
     public long getIntervalNanos() {
-        long failureTimeoutNanos = site.failureTimeoutNanos;
+        long failureTimeoutNanos = site.timeouts.failureNanos;
         for (Peer peer : peers.getAll()) {
             if (peer.isAlive()) {
                 failureTimeoutNanos = Math.min(failureTimeoutNanos, peer.failureTimeoutNanos);
             }
         }
-        return failureTimeoutNanos / BroadcastSettings.HEARTBEATS_PER_TIMEOUT;
+        return failureTimeoutNanos / ProtocolTimeouts.HEARTBEATS_PER_FAILURE_TIMEOUT;
     }
 
     /** A candidate's own vote is durable before it requests others, so this site's vote on disk is evidence too. */
@@ -192,7 +190,7 @@ public final class Heartbeats {
 
     public boolean seesProgress() {
         if (election.getRole() == Role.SEQUENCER) {
-            return site.getNanosSince(progressNanos) < PROGRESS_TIMEOUTS * site.failureTimeoutNanos
+            return site.getNanosSince(progressNanos) < site.timeouts.orderStallNanos
                     && log.isMajority(
                             peers.select(Peer::canAck) | (disk.isStalled() ? SiteSet.EMPTY : SiteSet.of(site.id)));
         }

@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * view are stable. Any majority of it then intersects any majority of a configuration that is still in use.
  */
 public final class Membership {
-    /** How many failure timeouts lie between two views for the payloads of a non-member that keeps sending. */
-    private static final int NON_MEMBER_TIMEOUTS = 12;
 
     private final LocalSite site;
     private final Peers peers;
@@ -127,7 +125,7 @@ public final class Membership {
 
     /** Only a {@link View} entry releases what a non-member's payload has acquired, such as an advisory lock. */
     private boolean hasOrderedNonMemberPayload() {
-        boolean isOverdue = site.getNanosSince(viewEntryNanos) >= NON_MEMBER_TIMEOUTS * site.failureTimeoutNanos;
+        boolean isOverdue = site.getNanosSince(viewEntryNanos) >= site.timeouts.nonMemberViewIntervalNanos;
         return peers.select(peer -> !SiteSet.contains(memberSet, peer.id)
                         && (isOverdue || !peer.isAlive())
                         && log.getLastState().getCounter(peer.id) != viewEntryCounters[peer.id])

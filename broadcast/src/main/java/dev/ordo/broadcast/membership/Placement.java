@@ -17,11 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves the sequencer role to the site that minimizes the worst commit latency, and away from a site that must stop. */
 public final class Placement {
-    /** A better site takes over after it has stayed better for this many failure timeouts. */
-    private static final int HYSTERESIS_TIMEOUTS = 25;
-
-    /** The least gain that justifies a handover, as a fraction of the failure timeout: 4 ms by default. */
-    private static final int MIN_GAIN_DIVISOR = 100;
 
     private static final long NANOS_PER_MILLI = 1_000_000;
 
@@ -55,17 +50,10 @@ public final class Placement {
         this.sequencer = sequencer;
     }
 
-    /** Returns the round trip in a {@link dev.ordo.broadcast.message.SiteReport#roundTripMicros}, or {@code unknownNanos} if it has none. */
-    public static long estimateRoundTripNanos(long[] roundTripMicros, int siteId, long unknownNanos) {
-        return siteId < roundTripMicros.length && roundTripMicros[siteId] != 0
-                ? roundTripMicros[siteId] * 1000
-                : unknownNanos;
-    }
-
     /** Returns the cost by which candidates are ranked. A site whose disk may be about to stall ranks last. */
     public long getAdvertisedCostMillis() {
-        boolean isDiskSlow = disk.getOldestWriteAgeNanos() > site.failureTimeoutNanos / 2;
-        return advertisedCostMillis + (isDiskSlow ? 2 * site.failureTimeoutNanos / NANOS_PER_MILLI : 0);
+        boolean isDiskSlow = disk.getOldestWriteAgeNanos() > site.timeouts.slowWriteNanos;
+        return advertisedCostMillis + (isDiskSlow ? 2 * site.timeouts.failureNanos / NANOS_PER_MILLI : 0);
     }
 
     /** Returns whether the peer acks the current view, and lags by no more than about a failure timeout. */
@@ -97,7 +85,7 @@ public final class Placement {
         if (election.getRole() != Role.SEQUENCER
                 || election.hasSufficientLinks()
                 || !election.hasWellConnectedPeer()
-                || election.isCongested()) {
+                || election.wasMajorityLate()) {
             wellConnectedNanos = site.getNowNanos();
         } else if (!site.isRecent(wellConnectedNanos)) {
             handOver(View.Reason.PLACEMENT);
@@ -115,7 +103,8 @@ public final class Placement {
 
     /** Asks the best other site to take over. Ordering resumes if it fails to. */
     void handOver(View.Reason reason) {
-        long retryNanos = (reason == View.Reason.SHUTDOWN ? 1 : 3) * site.failureTimeoutNanos;
+        long retryNanos =
+                reason == View.Reason.SHUTDOWN ? site.timeouts.handoverNanos : site.timeouts.handoverRetryNanos;
         if (!sequencer.isOrdering() || site.getNanosSince(handoverNanos) < retryNanos) {
             return;
         }
@@ -123,7 +112,7 @@ public final class Placement {
         Peer successor = findSuccessor(reason == View.Reason.PLACEMENT ? 0 : site.id);
         if (successor != null) {
             handoverNanos = site.getNowNanos();
-            sequencer.pause(site.failureTimeoutNanos);
+            sequencer.pause(site.timeouts.handoverNanos);
             peers.send(successor, Channel.CONTROL, new Handover(log.getLastPosition(), reason));
         }
     }
@@ -132,7 +121,7 @@ public final class Placement {
         if (!hearsSequencer()) {
             return; // All sites must rank the candidates by the same costs, so none changes during an election.
         }
-        long minGainNanos = site.failureTimeoutNanos / MIN_GAIN_DIVISOR;
+        long minGainNanos = site.timeouts.minPlacementGainNanos;
         long failoverCostNanos = computeCostNanos(site.id, election.getSequencerId());
         if (Math.abs(failoverCostNanos - advertisedCostMillis * NANOS_PER_MILLI) > minGainNanos / 2) {
             advertisedCostMillis = failoverCostNanos / NANOS_PER_MILLI;
@@ -140,10 +129,10 @@ public final class Placement {
         Peer successor = sequencer.isOrdering() ? findSuccessor(0) : null;
         long costNanos = computeCostNanos(site.id, 0);
         if (successor == null
-                || site.isCongested()
+                || site.congestion.isCongested()
                 || computeCostNanos(successor.id, 0) > costNanos - Math.max(minGainNanos, costNanos / 32)) {
             wellPlacedNanos = site.getNowNanos();
-        } else if (site.getNanosSince(wellPlacedNanos) >= HYSTERESIS_TIMEOUTS * site.failureTimeoutNanos) {
+        } else if (site.getNanosSince(wellPlacedNanos) >= site.timeouts.placementHysteresisNanos) {
             wellPlacedNanos = site.getNowNanos();
             handOver(View.Reason.PLACEMENT);
         }
@@ -153,8 +142,7 @@ public final class Placement {
         int sequencerId = election.getSequencerId();
         return sequencerId == site.id
                 || (sequencerId != 0
-                        && site.getNanosSince(peers.get(sequencerId).heardNanos)
-                                < 2 * site.settings.getHeartbeatIntervalNanos());
+                        && site.getNanosSince(peers.get(sequencerId).heardNanos) < site.timeouts.costFreezeNanos);
     }
 
     private @Nullable Peer findSuccessor(int absentSiteId) {
@@ -184,7 +172,7 @@ public final class Placement {
         long memberSet = peers.selectWithSelf(Peer::canAck) & log.getRecipientSet() & ~SiteSet.of(absentSiteId);
         PathDelays delays = new PathDelays(site, peers, memberSet, log.getVoterSet());
         if (!delays.hasQuorum()) {
-            return site.failureTimeoutNanos;
+            return site.timeouts.failureNanos;
         }
         long worstNanos = 0;
         long totalNanos = 0;

@@ -5,6 +5,7 @@ import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.LogPosition;
 import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.broadcast.entry.View;
+import dev.ordo.broadcast.site.Ordering;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -28,6 +28,7 @@ import dev.ordo.broadcast.message.Message.Submission;
 import dev.ordo.broadcast.message.Message.VoteGrant;
 import dev.ordo.broadcast.message.Message.VoteRequest;
 import dev.ordo.broadcast.site.BroadcastStatus.Participation;
+import dev.ordo.broadcast.site.Ordering;
 import dev.ordo.broadcast.wire.WireFormatException;
 import dev.ordo.broadcast.wire.WireReader;
 import dev.ordo.broadcast.wire.WireWriter;

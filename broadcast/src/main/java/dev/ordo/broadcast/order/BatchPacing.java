@@ -6,6 +6,7 @@ import dev.ordo.broadcast.link.Peers;
 import dev.ordo.broadcast.log.DiskQueue;
 import dev.ordo.broadcast.log.ReplicatedLog;
 import dev.ordo.broadcast.site.LocalSite;
+import dev.ordo.broadcast.timing.ProtocolTimeouts;
 
 /**
  * Lengthens the intervals between batches and between seqno assignments under heavy load. Each interval costs every site
@@ -22,7 +23,6 @@ public final class BatchPacing {
     private static final int LATENCY_DIVISOR = 16;
 
     private static final long MIN_UNIT_NANOS = 1_000_000;
-    private static final long SAMPLE_NANOS = 200_000_000;
 
     private final LocalSite site;
     private final Peers peers;
@@ -41,12 +41,14 @@ public final class BatchPacing {
 
     public int getFactor() {
         return (int) Math.max(
-                factor, site.getCongestedIntervalNanos() / Math.max(MIN_UNIT_NANOS, site.settings.coalescingNanos()));
+                factor,
+                site.congestion.getCongestedIntervalNanos()
+                        / Math.max(MIN_UNIT_NANOS, site.settings.coalescingNanos()));
     }
 
     public void runTimers(int sequencerId) {
         long elapsedNanos = site.getNanosSince(sampledNanos);
-        if (elapsedNanos < SAMPLE_NANOS) {
+        if (elapsedNanos < ProtocolTimeouts.PACING_SAMPLE_NANOS) {
             return;
         }
         long bytesPerSecond = (disk.getAppendedBytes() - sampledBytes) * 1000 / (elapsedNanos / 1_000_000);

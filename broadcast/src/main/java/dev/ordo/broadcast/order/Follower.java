@@ -97,7 +97,7 @@ public final class Follower {
     private long findLateOrigins() {
         long originSet = SiteSet.EMPTY;
         for (BufferedOrder buffered : orders.values()) {
-            if (site.getNanosSince(buffered.receivedNanos()) < site.failureTimeoutNanos / 2) {
+            if (site.getNanosSince(buffered.receivedNanos()) < site.timeouts.lateOriginNanos) {
                 break;
             }
             long seqno = buffered.order().firstSeqno();
@@ -118,7 +118,7 @@ public final class Follower {
     private boolean isSilent(int originSiteId) {
         return originSiteId != site.id
                 && site.getNanosSince(peers.get(originSiteId).heardNanos)
-                        >= 2 * (site.settings.getHeartbeatIntervalNanos() + site.getQueueAllowanceNanos());
+                        >= site.timeouts.originSilenceNanos + 2 * site.congestion.getQueueAllowanceNanos();
     }
 
     /** Buffers an assignment of the current view. */
@@ -246,9 +246,7 @@ public final class Follower {
                 && site.getNowNanos() >= nearRequests.getFirst().deadlineNanos()) {
             NearRequest request = nearRequests.getFirst();
             boolean isAlive = request.peer().heardNanos >= request.deadlineNanos();
-            if (!isAlive
-                    && site.getNanosSince(request.peer().heardNanos)
-                            < site.settings.getHeartbeatIntervalNanos() * 3 / 2) {
+            if (!isAlive && site.getNanosSince(request.peer().heardNanos) < site.timeouts.payloadSourceSilenceNanos) {
                 return;
             }
             nearRequests.removeFirst();

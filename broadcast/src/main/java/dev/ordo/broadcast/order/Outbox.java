@@ -94,7 +94,7 @@ public final class Outbox {
     /** Sends the frames that are due. Returns the nanoseconds until it should be called again. */
     public long flush(List<Stamper> stampers) {
         if (!stampers.equals(estimatedStampers)
-                || site.getNanosSince(estimatedNanos) >= site.settings.getHeartbeatIntervalNanos()) {
+                || site.getNanosSince(estimatedNanos) >= site.timeouts.heartbeatIntervalNanos) {
             estimateIntervals(stampers);
         }
         long delayNanos = Long.MAX_VALUE;
@@ -143,7 +143,7 @@ public final class Outbox {
             if (!stampers.isEmpty() && delays.hasQuorum()) {
                 // The sequencer's own payload leaves with its seqno or its stamp.
                 payloadSlackNanos = stampers.getFirst().siteId() == site.id
-                        ? site.failureTimeoutNanos
+                        ? site.timeouts.failureNanos
                         : delays.estimateStampDelayNanos(stampers, site.id)
                                 + delays.estimateOrderDelayNanos(stampers, peer.id)
                                 - delays.estimateDelayNanos(site.id, peer.id);
@@ -155,7 +155,7 @@ public final class Outbox {
             }
             links[peer.id].payloadIntervalNanos = computeIntervalNanos(payloadSlackNanos);
             links[peer.id].ackIntervalNanos =
-                    Math.max(computeIntervalNanos(ackSlackNanos), site.getCongestedIntervalNanos());
+                    Math.max(computeIntervalNanos(ackSlackNanos), site.congestion.getCongestedIntervalNanos());
         }
     }
 

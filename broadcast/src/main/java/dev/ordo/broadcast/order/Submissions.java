@@ -22,9 +22,6 @@ public final class Submissions {
     /** The timeout grows by this much for each byte of the next payload, which allows for 10 MB/s. */
     private static final long TRANSFER_NANOS_PER_BYTE = 100;
 
-    /** It also allows for 1 Mbit/s, up to this many failure timeouts, since resubmissions worsen a congestion. */
-    private static final int SLOW_TRANSFER_TIMEOUTS = 3;
-
     private static final int MAX_CHEAP_RESUBMISSION_BYTES = 16 << 10;
     private static final int MAX_BACKOFF_FACTOR = 3;
 
@@ -117,7 +114,7 @@ public final class Submissions {
         while (!sentPayloads.isEmpty() && sentPayloads.getFirst().payload().counter() <= stableCounter) {
             SentPayload stable = sentPayloads.removeFirst();
             sentBytes -= Entry.estimateBytes(stable.payload());
-            site.queueDelay.recordStable(stable.sentNanos(), site.getNowNanos());
+            site.congestion.recordStablePayload(stable.sentNanos(), site.getNowNanos());
         }
         while (!unsentPayloads.isEmpty()) {
             int byteCount = Entry.estimateBytes(unsentPayloads.getFirst());
@@ -144,7 +141,7 @@ public final class Submissions {
         boolean isSameView = resubmittedView == election.getView();
         boolean isNewRoute = !isSameView || resubmittedRouteNanos != routeChangedNanos;
         if (!isSameView) {
-            site.queueDelay.resetBase(site.getNowNanos());
+            site.congestion.resetBaseLatency(site.getNowNanos());
         }
         resubmittedRouteNanos = routeChangedNanos;
         resubmittedView = election.getView();
@@ -172,7 +169,7 @@ public final class Submissions {
             boolean mayBeQueued = timeoutCount == 1
                     || (isSameView && timeoutCount == 0 && sentBytes > MAX_CHEAP_RESUBMISSION_BYTES)
                     || (timeoutCount < MAX_BACKOFF_FACTOR
-                            && site.isCongested()
+                            && site.congestion.isCongested()
                             && sentBytes > MAX_CHEAP_RESUBMISSION_BYTES);
             List<Payload> payloads = mayBeQueued && !unorderedPayloads.isEmpty()
                     ? List.of(unorderedPayloads.getLast())
@@ -184,10 +181,10 @@ public final class Submissions {
 
     private long computeTimeoutNanos(Payload payload) {
         long byteCount = payload.data().length;
-        return site.failureTimeoutNanos * Math.min(1 + timeoutCount, MAX_BACKOFF_FACTOR)
-                + site.getQueueAllowanceNanos()
+        return site.timeouts.resubmissionNanos * Math.min(1 + timeoutCount, MAX_BACKOFF_FACTOR)
+                + site.congestion.getQueueAllowanceNanos()
                 + byteCount * TRANSFER_NANOS_PER_BYTE
-                + Math.min(byteCount * SlowTransfers.NANOS_PER_BYTE, SLOW_TRANSFER_TIMEOUTS * site.failureTimeoutNanos);
+                + Math.min(byteCount * SlowTransfers.NANOS_PER_BYTE, site.timeouts.maxSlowTransferNanos);
     }
 
     private void send(Payload payload, long recipientSet) {

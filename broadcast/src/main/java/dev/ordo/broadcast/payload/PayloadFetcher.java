@@ -24,10 +24,10 @@ public final class PayloadFetcher {
 
     /** Returns how long a payload may be late before it is requested. A copy of a queued one would lengthen the queues. */
     public long getTimeoutNanos() {
-        return site.failureTimeoutNanos / 80
-                + (site.awaitsRetransmissions()
-                        ? 5 * site.failureTimeoutNanos
-                        : Math.min(site.failureTimeoutNanos, site.getQueueAllowanceNanos()));
+        return site.timeouts.latePayloadNanos
+                + (site.congestion.awaitsRetransmissions()
+                        ? site.timeouts.retransmittedPayloadNanos
+                        : Math.min(site.timeouts.failureNanos, site.congestion.getQueueAllowanceNanos()));
     }
 
     /** Asks holderId, which has the payloads, unless a nearer peer hears their origins. Returns whom it asked. */
@@ -50,10 +50,10 @@ public final class PayloadFetcher {
             if (peer.canAck()
                     && hearsOrigins
                     && peer.id != slowSiteId
-                    && peer.isPrompt()
-                    && peer.queue.getDelayNanos() == 0
+                    && peer.hasTimelyHeartbeats()
+                    && peer.link.getQueueDelayNanos() == 0
                     && (nearest.id == slowSiteId
-                            || !nearest.isPrompt()
+                            || !nearest.hasTimelyHeartbeats()
                             || peer.estimateRoundTripNanos() < nearest.estimateRoundTripNanos())) {
                 nearest = peer;
             }

@@ -17,13 +17,9 @@ import org.jspecify.annotations.Nullable;
  * sequencer finds what its predecessor left unordered. Losing a payload costs only a retransmission.
  */
 public final class PayloadPool {
-    /** An origin's payloads are dropped once it has sent nothing for this many failure timeouts. */
-    private static final int EXPIRY_TIMEOUTS = 5;
 
     /** After a late payload, its link counts as congested for a failure timeout, and this much for each byte. */
     private static final long BACKLOG_NANOS_PER_BYTE = 80_000;
-
-    private static final int MAX_BACKLOG_TIMEOUTS = 10;
 
     /** The payloads of one incarnation of one origin. */
     public static final class OriginQueue {
@@ -146,8 +142,8 @@ public final class PayloadPool {
         }
         if (isLate) {
             long durationNanos = Math.min(
-                    site.failureTimeoutNanos + payload.data().length * BACKLOG_NANOS_PER_BYTE,
-                    MAX_BACKLOG_TIMEOUTS * site.failureTimeoutNanos);
+                    site.timeouts.minBacklogNanos + payload.data().length * BACKLOG_NANOS_PER_BYTE,
+                    site.timeouts.maxBacklogNanos);
             OriginQueue senderQueue = getQueue(senderSiteId);
             senderQueue.backlogEndNanos = Math.max(senderQueue.backlogEndNanos, site.getNowNanos() + durationNanos);
         }
@@ -214,7 +210,7 @@ public final class PayloadPool {
         OriginQueue queue = getQueue(id.originSiteId());
         return queue.incarnation == id.incarnation()
                 && id.counter() > queue.streamedCounter
-                && (site.hasLinkQueues() || isBacklogged(queue));
+                && (site.congestion.hasLinkQueues() || isBacklogged(queue));
     }
 
     private boolean isBacklogged(OriginQueue queue) {
@@ -229,7 +225,8 @@ public final class PayloadPool {
     /** Lets a gap be requested again if the request or a part of its answer is lost. A queue would explain the delay too. */
     private void expireGapRequests() {
         for (OriginQueue queue : queues) {
-            if (!site.hasLinkQueues() && !site.isRecent(queue.gapRequestNanos + site.getQueueAllowanceNanos())) {
+            if (!site.congestion.hasLinkQueues()
+                    && !site.isRecent(queue.gapRequestNanos + site.congestion.getQueueAllowanceNanos())) {
                 queue.requestedEndCounter = 0;
             }
         }
@@ -242,7 +239,7 @@ public final class PayloadPool {
             queue.overdueCounter = queue.sampledOrderedCounter;
             queue.sampledOrderedCounter = queue.orderedCounter;
             if (site.getNanosSince(queue.lastAddedNanos)
-                    > EXPIRY_TIMEOUTS * (site.failureTimeoutNanos + site.getQueueAllowanceNanos())) {
+                    > site.timeouts.payloadExpiryNanos + 5 * site.congestion.getQueueAllowanceNanos()) {
                 queue.clear();
             } else if (queue.incarnation == stableState.getIncarnation(queue.originSiteId)) {
                 long stableCounter = stableState.getCounter(queue.originSiteId);

@@ -29,7 +29,8 @@ public final class RequestWindow {
 
     /** Records a request to a peer whose round trip without a queue is roundTripNanos, or 0 if that is unknown. */
     public void recordRequest(long seqno, long estimatedBytes, long roundTripNanos) {
-        long timeoutNanos = Math.max(site.failureTimeoutNanos / 4, roundTripNanos + site.failureTimeoutNanos / 8);
+        long timeoutNanos =
+                Math.max(site.timeouts.minTimelyPayloadNanos, roundTripNanos + site.timeouts.timelyPayloadMarginNanos);
         requests.addLast(new Request(seqno, estimatedBytes, site.getNowNanos() + timeoutNanos));
         requestedBytes += estimatedBytes;
     }

@@ -13,16 +13,9 @@ import dev.ordo.broadcast.site.LocalSite;
 
 /**
  * Decides how long a started site waits for absent sites before it votes with the promises on its disk. Their logs may
- * expose a disk that has lost writes. The constants are in failure timeouts.
+ * expose a disk that has lost writes.
  */
 final class AbsentVoterWait {
-    private static final int DEFAULT_TIMEOUTS = 25;
-
-    /** Applies where there is an indication, but no proof, that the disk has lost writes. */
-    private static final int EXTENDED_TIMEOUTS = 150;
-
-    /** Lets sites connect that were added after the disk image of an only voter was taken. */
-    private static final int SOLE_VOTER_TIMEOUTS = 5;
 
     private final LocalSite site;
     private final Peers peers;
@@ -83,7 +76,9 @@ final class AbsentVoterWait {
             if (runRecord == RunRecord.LATER_CONFIGURATION) {
                 return true;
             }
-            return expectsPeers ? isUptimeBelow(DEFAULT_TIMEOUTS) : !isFounding && isUptimeBelow(SOLE_VOTER_TIMEOUTS);
+            return expectsPeers
+                    ? isUptimeBelow(site.timeouts.absentVoterNanos)
+                    : !isFounding && isUptimeBelow(site.timeouts.soleVoterNanos);
         }
         long absentSet = log.getVoterSet() & ~reportedSet;
         if (absentSet == SiteSet.EMPTY) {
@@ -94,9 +89,9 @@ final class AbsentVoterWait {
         }
         // Sites are usually started by ascending id, so an absent first founder has probably run before.
         if (hasUncertainTail || (isFounding && (absentSet & Long.lowestOneBit(log.getVoterSet())) != SiteSet.EMPTY)) {
-            return isUptimeBelow(EXTENDED_TIMEOUTS);
+            return isUptimeBelow(site.timeouts.extendedAbsentVoterNanos);
         }
-        return site.getElapsedNanos() + earlierWaitNanos < DEFAULT_TIMEOUTS * site.failureTimeoutNanos;
+        return site.getElapsedNanos() + earlierWaitNanos < site.timeouts.absentVoterNanos;
     }
 
     /** A peer's later log may hold what this disk has lost. Copying it takes any time, and the peer may fall silent meanwhile. */
@@ -104,11 +99,11 @@ final class AbsentVoterWait {
         return peers.select(peer -> peer.lastPosition.isAfter(log.getLastPosition())
                         && peer.report.serves(site.id)
                         && (peer.report.hears(site.id) || peer.relaySiteId != 0)
-                        && site.getNanosSince(peer.heardNanos) < DEFAULT_TIMEOUTS * site.failureTimeoutNanos)
+                        && site.getNanosSince(peer.heardNanos) < site.timeouts.absentVoterNanos)
                 != SiteSet.EMPTY;
     }
 
-    private boolean isUptimeBelow(int timeoutCount) {
-        return site.getElapsedNanos() < timeoutCount * site.failureTimeoutNanos;
+    private boolean isUptimeBelow(long timeoutNanos) {
+        return site.getElapsedNanos() < timeoutNanos;
     }
 }

@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * has. View numbers cannot decide between two histories, so the other sites drop its messages, and it discards its state.
  */
 public final class ForkDetector {
-    /** For how many failure timeouts a conflict must last. Under timestamp order, acks can precede the sequencer's append. */
-    private static final int PROOF_TIMEOUTS = 2;
 
     /** The end of this site's log, and the time, when a conflict began. */
     private record ConflictStart(LogPosition localPosition, long timeNanos) {}
@@ -107,7 +105,7 @@ public final class ForkDetector {
                 isSoleVoter(),
                 election.getVote().isSuspect(),
                 findForkedIncarnation(peerId),
-                site.failureTimeoutNanos);
+                site.timeouts.failureNanos);
     }
 
     /**
@@ -118,8 +116,7 @@ public final class ForkDetector {
         Conflict conflict = conflictsByPeerId[peerId];
         return conflict != null
                         && election.getRole() == Role.SEQUENCER
-                        && conflict.receivedNanos() - conflict.start().timeNanos()
-                                >= PROOF_TIMEOUTS * site.failureTimeoutNanos
+                        && conflict.receivedNanos() - conflict.start().timeNanos() >= site.timeouts.forkProofNanos
                         && conflict.start().localPosition().view() == election.getView()
                         && log.getStablePosition().isAfter(conflict.start().localPosition())
                 ? conflict.heartbeat().incarnation()

@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * progress without it, as after a total outage, it resumes with the promises on its disk, unless that is suspect.
  */
 public final class Rejoining {
-    /** How many failure timeouts a majority that could work without this site gets to do so. */
-    private static final int ELECTION_TIMEOUTS = 4;
 
     private final LocalSite site;
     private final Peers peers;
@@ -137,7 +135,7 @@ public final class Rejoining {
     /** Returns whether it is time to send {@link #createRequest} to the sequencer, and notes that it is sent. */
     public boolean takeRequestTurn() {
         if (log.getLastState().getIncarnation(site.id) == site.incarnation
-                || site.getNanosSince(requestedNanos) < site.failureTimeoutNanos / 2) {
+                || site.getNanosSince(requestedNanos) < site.timeouts.requestRetryNanos) {
             return false;
         }
         requestedNanos = site.getNowNanos();
@@ -178,7 +176,9 @@ public final class Rejoining {
             dispensableNanos = site.getNowNanos();
             return false;
         }
-        int timeoutCount = log.isMajority(peers.select(Peer::canAck)) ? ELECTION_TIMEOUTS : 1;
-        return site.getNanosSince(dispensableNanos) >= timeoutCount * site.failureTimeoutNanos;
+        long timeoutNanos = log.isMajority(peers.select(Peer::canAck))
+                ? site.timeouts.majorityElectionNanos
+                : site.timeouts.failureNanos;
+        return site.getNanosSince(dispensableNanos) >= timeoutNanos;
     }
 }

@@ -112,12 +112,12 @@ public final class LogRepair {
     /**
      * Starts a repair if the log has lagged for a while, or at once if {@code isUrgent}.
      *
-     * @param isCongested whether the entries are on their way. A repair would send them twice, so it starts only if a
+     * @param areEntriesInTransit whether the entries are on their way. A repair would send them twice, so it starts only if a
      *     majority has left this site behind for longer
      * @param streamedBytes the size of the unstable payloads that have arrived, or 0 if assignments were lost. The rest of a
      *     flowing stream may be queued, so a repair then starts small
      */
-    public void runTimers(boolean isUrgent, boolean isCongested, long streamedBytes) {
+    public void runTimers(boolean isUrgent, boolean areEntriesInTransit, long streamedBytes) {
         if (election.getRole() == Role.CANDIDATE || !log.hasBase() || !disk.hasCapacity()) {
             progressNanos = site.getNowNanos();
             repairableNanos = site.getNowNanos();
@@ -135,21 +135,22 @@ public final class LogRepair {
             avoid(currentSource);
         }
         LogPosition lastPosition = log.getLastPosition();
-        LogPosition bestPosition = findBestPosition(isCongested && !isUrgent);
-        boolean isStreamFlowing = isCongested && site.hasLinkQueues() && lastPosition.isAfter(checkedPosition);
+        LogPosition bestPosition = findBestPosition(areEntriesInTransit && !isUrgent);
+        boolean isStreamFlowing =
+                areEntriesInTransit && site.congestion.hasLinkQueues() && lastPosition.isAfter(checkedPosition);
         checkedPosition = lastPosition;
         if (!target.isAfter(lastPosition) || target.isAfter(bestPosition) || isStreamFlowing) {
             target = bestPosition;
             targetNanos = site.getNowNanos();
         }
-        long maxLagNanos =
-                (isCongested ? site.failureTimeoutNanos : site.failureTimeoutNanos / 4) + site.getQueueAllowanceNanos();
-        if (site.hasLinkQueues() && election.hasWorkingSequencer()) {
-            maxLagNanos = 5 * site.failureTimeoutNanos;
+        long maxLagNanos = (areEntriesInTransit ? site.timeouts.congestedRepairLagNanos : site.timeouts.repairLagNanos)
+                + site.congestion.getQueueAllowanceNanos();
+        if (site.congestion.hasLinkQueues() && election.hasWorkingSequencer()) {
+            maxLagNanos = site.timeouts.queuedRepairLagNanos;
         }
         if (target.isAfter(lastPosition) && (isUrgent || site.getNanosSince(targetNanos) >= maxLagNanos)) {
-            startRepair(isCongested
-                    || site.isCongested()
+            startRepair(areEntriesInTransit
+                    || site.congestion.isCongested()
                     || (!isUrgent && streamedBytes > MIN_WINDOW_BYTES && election.hasWorkingSequencer()));
         } else {
             repairableNanos = site.getNowNanos();
@@ -179,8 +180,8 @@ public final class LogRepair {
         recentBytes = recentBytes * 7 / 8 + byteCount;
         recentEntryCount = recentEntryCount * 7 / 8 + entries.size();
         meanEntryBytes = Math.round(recentBytes / recentEntryCount);
-        boolean isTimely =
-                site.getNanosSince(range.requestedNanos) < peer.estimateRoundTripNanos() + site.failureTimeoutNanos / 2;
+        boolean isTimely = site.getNanosSince(range.requestedNanos)
+                < peer.estimateRoundTripNanos() + site.timeouts.timelyRepairMarginNanos;
         windowBytes += isTimely ? 2 * byteCount : byteCount / 8;
         if (isTimely && windowBytes >= site.settings.getMaxBatchBytes()) {
             silencedSourceSet &= ~SiteSet.of(peer.id);
@@ -221,7 +222,8 @@ public final class LogRepair {
                 return true;
             }
         }
-        boolean isFollowing = isShortOfLiveStream && site.getNanosSince(progressNanos) < site.failureTimeoutNanos / 2;
+        boolean isFollowing =
+                isShortOfLiveStream && site.getNanosSince(progressNanos) < site.timeouts.repairFollowNanos;
         if (isFollowing) {
             goalSeqno = Math.max(goalSeqno, currentSource.lastPosition.seqno());
         } else if (log.getLastView() == currentSource.lastPosition.view() && log.getLastSeqno() >= goalSeqno) {
@@ -260,7 +262,7 @@ public final class LogRepair {
 
     /** A request that is unanswered while a later one is answered was probably lost, and holds up all the others. */
     private void repeatOvertakenRequests(Peer peer) {
-        if (site.getNanosSince(Math.max(progressNanos, repeatedNanos)) < site.failureTimeoutNanos / 2) {
+        if (site.getNanosSince(Math.max(progressNanos, repeatedNanos)) < site.timeouts.overtakenRequestNanos) {
             return;
         }
         repeatedNanos = site.getNowNanos();
@@ -284,18 +286,20 @@ public final class LogRepair {
                 && currentSource.routeChangedNanos <= progressNanos) {
             return false;
         }
-        if (!canServe(currentSource) || idleNanos >= 2 * (site.failureTimeoutNanos + site.getQueueAllowanceNanos())) {
+        if (!canServe(currentSource)
+                || idleNanos >= site.timeouts.repairStallNanos + 2 * site.congestion.getQueueAllowanceNanos()) {
             return true;
         }
-        boolean isDoubtful = currentSource.routeChangedNanos > progressNanos || !currentSource.isPrompt();
+        boolean isDoubtful = currentSource.routeChangedNanos > progressNanos || !currentSource.hasTimelyHeartbeats();
         // A full pipeline itself delays the echoes at a site that has just started, and is costly to request again.
         return isDoubtful
                 && ranges.size() < MAX_PENDING_RANGES
                 && idleNanos
                         >= currentSource.getRoundTripNanos()
-                                + site.settings.getHeartbeatIntervalNanos()
-                                + site.getQueueAllowanceNanos()
-                && peers.select(peer -> canServe(peer) && peer.isPrompt() && !target.isAfter(peer.lastPosition))
+                                + site.timeouts.heartbeatIntervalNanos
+                                + site.congestion.getQueueAllowanceNanos()
+                && peers.select(peer ->
+                                canServe(peer) && peer.hasTimelyHeartbeats() && !target.isAfter(peer.lastPosition))
                         != SiteSet.EMPTY;
     }
 
@@ -318,7 +322,7 @@ public final class LogRepair {
         return bestPosition;
     }
 
-    private void startRepair(boolean isCongested) {
+    private void startRepair(boolean areEntriesInTransit) {
         Peer bestPeer = null;
         long bestCostNanos = Long.MAX_VALUE;
         boolean isRetained = false;
@@ -343,13 +347,13 @@ public final class LogRepair {
         }
         if (isRetained) {
             repairableNanos = site.getNowNanos();
-        } else if (site.getNanosSince(repairableNanos) > 2 * site.failureTimeoutNanos
+        } else if (site.getNanosSince(repairableNanos) > site.timeouts.stateTransferDelayNanos
                 && target.seqno() > log.getStableSeqno()) {
             delivery.requireStateTransfer("no peer's log retains the entries after seqno=" + log.getStableSeqno());
         }
         if (bestPeer != null) {
             source = bestPeer;
-            windowBytes = isCongested || hasTimedOut || SiteSet.contains(silencedSourceSet, bestPeer.id)
+            windowBytes = areEntriesInTransit || hasTimedOut || SiteSet.contains(silencedSourceSet, bestPeer.id)
                     ? MIN_WINDOW_BYTES
                     : Integer.MAX_VALUE;
             hasTimedOut = false;
@@ -361,13 +365,13 @@ public final class LogRepair {
 
     /** Prefers near peers, and spares the sequencer, peers that lag or answer late, and those that failed a request lately. */
     private long estimateCostNanos(Peer peer) {
-        long costNanos = peer.estimateRoundTripNanos() + peer.queue.getDelayNanos();
+        long costNanos = peer.estimateRoundTripNanos() + peer.link.getQueueDelayNanos();
         costNanos += peer.id == election.getSequencerId() ? costNanos / 2 : 0;
         boolean isUnreliable = target.isAfter(peer.lastPosition)
                 || peer.getStanding().isDiskStalled()
-                || site.getNanosSince(peer.avoidRepairUntilNanos) < 5 * site.failureTimeoutNanos;
-        costNanos += peer.isPrompt() ? 0 : 2 * site.failureTimeoutNanos;
-        return costNanos + (isUnreliable ? site.failureTimeoutNanos : 0);
+                || site.getNanosSince(peer.avoidRepairUntilNanos) < site.timeouts.failedSourceMemoryNanos;
+        costNanos += peer.hasTimelyHeartbeats() ? 0 : 2 * site.timeouts.failureNanos;
+        return costNanos + (isUnreliable ? site.timeouts.failureNanos : 0);
     }
 
     private long getFirstNeededSeqno(Peer peer) {
@@ -425,7 +429,7 @@ public final class LogRepair {
     }
 
     private void avoid(Peer peer) {
-        peer.avoidRepairUntilNanos = site.getNowNanos() + site.settings.getHeartbeatIntervalNanos();
+        peer.avoidRepairUntilNanos = site.getNowNanos() + site.timeouts.heartbeatIntervalNanos;
         cancel();
     }
 

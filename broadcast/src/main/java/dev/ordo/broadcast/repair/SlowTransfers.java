@@ -12,8 +12,6 @@ public final class SlowTransfers {
     /** Allows for 1 Mbit/s. */
     public static final long NANOS_PER_BYTE = 8000;
 
-    private static final int MAX_BACKOFF_TIMEOUTS = 8;
-
     private final LocalSite site;
 
     /** Since when the repair has waited in vain, or 0 if no request was given up since the last accepted response. */
@@ -32,7 +30,7 @@ public final class SlowTransfers {
     void recordFailure(long progressNanos, boolean isTimeout) {
         if (isTimeout && waitStartNanos != 0) {
             deadlineNanos = site.getNowNanos()
-                    + Math.min(site.getNanosSince(waitStartNanos), MAX_BACKOFF_TIMEOUTS * site.failureTimeoutNanos);
+                    + Math.min(site.getNanosSince(waitStartNanos), site.timeouts.maxRepairBackoffNanos);
         }
         waitStartNanos = waitStartNanos == 0 ? progressNanos : waitStartNanos;
     }

@@ -1,6 +1,5 @@
 package dev.ordo.broadcast.site;
 
-import dev.ordo.broadcast.message.Ordering;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -24,7 +23,6 @@ public record BroadcastSettings(
         long maxInFlightBytes,
         long maxUnappliedBytes,
         Ordering ordering) {
-    public static final int HEARTBEATS_PER_TIMEOUT = 8;
 
     /** Settings for round trips of up to 160 ms. */
     public static final BroadcastSettings DEFAULT = new BroadcastSettings(
@@ -63,10 +61,6 @@ public record BroadcastSettings(
                 maxInFlightBytes,
                 maxUnappliedBytes,
                 nextOrdering);
-    }
-
-    public long getHeartbeatIntervalNanos() {
-        return failureTimeoutNanos / HEARTBEATS_PER_TIMEOUT;
     }
 
     /** Returns the size at which an order message or a log response is closed. */

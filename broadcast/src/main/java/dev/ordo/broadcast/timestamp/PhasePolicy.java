@@ -8,18 +8,14 @@ import dev.ordo.broadcast.log.ReplicatedLog;
 import dev.ordo.broadcast.membership.Heartbeats;
 import dev.ordo.broadcast.membership.Placement;
 import dev.ordo.broadcast.message.Message.Stamper;
-import dev.ordo.broadcast.message.Ordering;
 import dev.ordo.broadcast.message.SiteReport;
 import dev.ordo.broadcast.site.BroadcastStatus.Participation;
 import dev.ordo.broadcast.site.LocalSite;
+import dev.ordo.broadcast.site.Ordering;
 import java.util.List;
 
 /** Decides at the sequencer when to order by timestamps: while every connected site is healthy. No decision affects safety. */
 public final class PhasePolicy {
-    /** The sites must have been ready for this many failure timeouts. Each phase that lags doubles it. */
-    private static final int MIN_WAIT_TIMEOUTS = 4;
-
-    private static final int MAX_WAIT_TIMEOUTS = 256;
 
     private final LocalSite site;
     private final Peers peers;
@@ -30,10 +26,11 @@ public final class PhasePolicy {
     private long laneSet = SiteSet.EMPTY;
     private long changedNanos;
     private long laggedNanos;
-    private int waitTimeouts = MIN_WAIT_TIMEOUTS;
+    private long phaseDelayNanos;
 
     public PhasePolicy(LocalSite site, Peers peers, ReplicatedLog log, Heartbeats heartbeats, Placement placement) {
         this.site = site;
+        this.phaseDelayNanos = site.timeouts.minPhaseDelayNanos;
         this.peers = peers;
         this.log = log;
         this.heartbeats = heartbeats;
@@ -47,7 +44,7 @@ public final class PhasePolicy {
 
     boolean shouldStartPhase() {
         return laneSet != SiteSet.EMPTY
-                && site.getNanosSince(changedNanos) >= waitTimeouts * site.failureTimeoutNanos
+                && site.getNanosSince(changedNanos) >= phaseDelayNanos
                 && placement.isWellPlaced();
     }
 
@@ -68,8 +65,10 @@ public final class PhasePolicy {
 
     /** Records that a phase ends because a lane lags. */
     void recordLag() {
-        boolean isRepeated = site.getNanosSince(laggedNanos) < 2L * MAX_WAIT_TIMEOUTS * site.failureTimeoutNanos;
-        waitTimeouts = isRepeated ? Math.min(2 * waitTimeouts, MAX_WAIT_TIMEOUTS) : MIN_WAIT_TIMEOUTS;
+        boolean isRepeated = site.getNanosSince(laggedNanos) < 2 * site.timeouts.maxPhaseDelayNanos;
+        phaseDelayNanos = isRepeated
+                ? Math.min(2 * phaseDelayNanos, site.timeouts.maxPhaseDelayNanos)
+                : site.timeouts.minPhaseDelayNanos;
         laggedNanos = site.getNowNanos();
     }
 
@@ -97,7 +96,7 @@ public final class PhasePolicy {
         return peer.ordering == Ordering.TIMESTAMP
                 && peer.getStanding().isEligible()
                 && peer.getStanding().participation() == Participation.ACTIVE
-                && peer.isPrompt()
+                && peer.hasTimelyHeartbeats()
                 && placement.isCurrent(peer)
                 && (connectedSet & ~linkedSet) == SiteSet.EMPTY;
     }

@@ -139,7 +139,7 @@ public final class TimestampOrder {
         PhaseState state = findRunningState();
         if (wasRunning != (state != null)) {
             wasRunning = !wasRunning;
-            site.queueDelay.resetBase(site.getNowNanos());
+            site.congestion.resetBaseLatency(site.getNowNanos());
         }
         if (isSequencer && state != null) {
             supervisePhase(state);
@@ -154,7 +154,8 @@ public final class TimestampOrder {
         if (state == null || election.suspectsSequencer()) {
             return Long.MAX_VALUE;
         }
-        long intervalNanos = Math.max(site.settings.coalescingNanos(), site.failureTimeoutNanos / 400) * intervalFactor;
+        long intervalNanos =
+                Math.max(site.settings.coalescingNanos(), site.timeouts.minBoundIntervalNanos) * intervalFactor;
         // The bound usually leaves with a payload, which a busy site sends at least this often.
         long maxIdleNanos = intervalNanos * 7 / 4;
         StreamWriter writer = findWriter(state);
@@ -193,7 +194,7 @@ public final class TimestampOrder {
         }
         boolean isRunning = election.getRole() == Role.SEQUENCER
                 ? sequencer.isSuspended()
-                : site.getNanosSince(state.heardNanos) < site.failureTimeoutNanos / 2;
+                : site.getNanosSince(state.heardNanos) < site.timeouts.phaseSilenceNanos;
         return isRunning ? state : null;
     }
 
@@ -233,7 +234,7 @@ public final class TimestampOrder {
         boolean isSequencer = election.getRole() == Role.SEQUENCER;
         LaneUpdate update = writer.createUpdate(isSequencer ? 0 : REPEATED_INTERVAL_COUNT * intervalNanos / 1000);
         state.merge.recordUpdate(update);
-        if (site.getNanosSince(repeatedNanos) >= site.settings.getHeartbeatIntervalNanos()) {
+        if (site.getNanosSince(repeatedNanos) >= site.timeouts.heartbeatIntervalNanos) {
             repeatedNanos = site.getNowNanos();
             peers.sendToAll(state.phase.laneSet(), Channel.CONTROL, writer.createUpdate(Long.MAX_VALUE));
         } else if (isSequencer) {
@@ -252,10 +253,10 @@ public final class TimestampOrder {
         }
         boolean hasStarted = mergedMicros != OriginStream.UNKNOWN_MICROS;
         // The first bounds need a round trip.
-        long idleNanos = site.getNanosSince(state.progressNanos) - (hasStarted ? 0 : site.failureTimeoutNanos / 2);
+        long idleNanos = site.getNanosSince(state.progressNanos) - (hasStarted ? 0 : site.timeouts.maxRoundTripNanos);
         long lagNanos = hasStarted ? (state.clock.getMicros() - mergedMicros) * 1000 : 0;
         if (state.closedNanos == 0) {
-            if (idleNanos > site.failureTimeoutNanos / 4 || lagNanos > site.failureTimeoutNanos * 3 / 8) {
+            if (idleNanos > site.timeouts.phaseStallNanos || lagNanos > site.timeouts.phaseLagNanos) {
                 policy.recordLag();
                 closePhase();
             } else if (policy.getLaneSet() != state.phase.laneSet()) {
@@ -264,8 +265,9 @@ public final class TimestampOrder {
             return;
         }
         policy.postponePhase();
-        if (idleNanos > site.failureTimeoutNanos * 3 / 8 + site.getQueueAllowanceNanos()
-                || site.getNanosSince(state.closedNanos) > site.failureTimeoutNanos + site.getQueueAllowanceNanos()) {
+        if (idleNanos > site.timeouts.closedPhaseStallNanos + site.congestion.getQueueAllowanceNanos()
+                || site.getNanosSince(state.closedNanos)
+                        > site.timeouts.closedPhaseNanos + site.congestion.getQueueAllowanceNanos()) {
             election.renewView(policy.canRemainSequencer());
         }
     }

@@ -1,6 +1,5 @@
 package dev.ordo.broadcast.wire;
 
-import dev.ordo.broadcast.entry.Configuration;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +8,9 @@ import java.util.function.Function;
 
 /** Reads the encodings of {@link WireWriter}. Every method throws {@link WireFormatException} on malformed input. */
 public final class WireReader {
+    /** A set of sites is encoded as the bits of a long. */
+    public static final int MAX_SITE_ID = Long.SIZE - 1;
+
     private final byte[] buffer;
     private int offset;
 
@@ -61,7 +63,7 @@ public final class WireReader {
 
     /** Reads a site id, or 0 for none. */
     public int readSiteId() {
-        return readBoundedInt("siteId", Configuration.MAX_SITE_ID);
+        return readBoundedInt("siteId", MAX_SITE_ID);
     }
 
     public <E extends Enum<E>> E readEnum(Class<E> type) {

@@ -14,6 +14,7 @@ import dev.ordo.broadcast.entry.SiteSet;
 import dev.ordo.broadcast.entry.View;
 import dev.ordo.broadcast.log.Vote;
 import dev.ordo.broadcast.site.BroadcastStatus.Participation;
+import dev.ordo.broadcast.site.Ordering;
 import dev.ordo.broadcast.wire.WireFormatException;
 import dev.ordo.broadcast.wire.WireWriter;
 import java.util.Arrays;

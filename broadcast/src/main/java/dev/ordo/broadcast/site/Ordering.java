@@ -1,4 +1,4 @@
-package dev.ordo.broadcast.message;
+package dev.ordo.broadcast.site;
 
 /** How payloads get their seqnos. */
 public enum Ordering {

@@ -1,0 +1,5 @@
+/** One site's identity, settings, clock and status. */
+@NullMarked
+package dev.ordo.broadcast.site;
+
+import org.jspecify.annotations.NullMarked;
