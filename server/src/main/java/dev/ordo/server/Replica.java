@@ -14,6 +14,8 @@ import dev.ordo.log.StateFile;
 import dev.ordo.pgwire.PgServer;
 import dev.ordo.recovery.PasswordReset;
 import dev.ordo.recovery.api.AdminFunction;
+import dev.ordo.recovery.files.StoredOrderState;
+import dev.ordo.recovery.startup.StoreWithLog;
 import dev.ordo.recovery.transfer.ReplicaTransfer;
 import dev.ordo.recovery.verification.ReplicaVerifier;
 import dev.ordo.recovery.verification.VerificationStatus;
@@ -83,11 +85,11 @@ final class Replica implements Node, Follower.Listener {
             throws IOException {
         address = configuration.getLocalSite();
         Duration failureTimeout = configuration.get(Setting.FAILURE_TIMEOUT);
-        store = Site.openStore(configuration, directory);
+        store = new StoreWithLog(directory.getPath()).openStore(configuration);
         closer.register(() -> closeStore(store, directory.getUnflushedMarker()));
         Files.write(directory.getUnflushedMarker(), new byte[0]);
         StateFile.syncPath(directory.getPath());
-        OrderState state = Site.readAppliedState(store);
+        OrderState state = StoredOrderState.findPublishedState(store);
 
         EventLoopGroup laneLoops =
                 new MultiThreadIoEventLoopGroup(1, threads.createFactory("lanes"), NioIoHandler.newFactory());
@@ -108,7 +110,11 @@ final class Replica implements Node, Follower.Listener {
                         ? ClusterInitializer.createMembership(configuration.getSites())
                         : state.getConfiguration());
         transfer = new ReplicaTransfer(
-                configuration, upstreams, upstreams::getDonorIds, () -> Site.readAppliedState(store), restartRequester);
+                configuration,
+                upstreams,
+                upstreams::getDonorIds,
+                () -> StoredOrderState.findPublishedState(store),
+                restartRequester);
         closer.register(transfer::close);
 
         ReportRouter router = new ReportRouter(address.id(), this::handleReport, (_, frame) -> link.sendFrame(frame));

@@ -7,11 +7,7 @@ import dev.ordo.archive.ArchiveStatus;
 import dev.ordo.archive.Archiver;
 import dev.ordo.archive.DroppedEntries;
 import dev.ordo.broadcast.Broadcast;
-import dev.ordo.broadcast.entry.Configuration;
-import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.OrderState;
-import dev.ordo.broadcast.log.RecoveredLog;
-import dev.ordo.broadcast.log.RunRecord;
 import dev.ordo.broadcast.site.BroadcastSettings;
 import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.coordinator.Timeouts;
@@ -19,24 +15,17 @@ import dev.ordo.coordinator.contention.HotRow;
 import dev.ordo.engine.Engine;
 import dev.ordo.engine.EngineConfig;
 import dev.ordo.engine.EngineStatistics;
-import dev.ordo.log.SegmentedLog;
 import dev.ordo.pgwire.PgServer;
 import dev.ordo.pgwire.PgServerConfig;
 import dev.ordo.recovery.Recovery;
-import dev.ordo.recovery.evidence.CleanStopFile;
-import dev.ordo.recovery.evidence.IncarnationFile;
-import dev.ordo.recovery.evidence.LastRunFile;
-import dev.ordo.recovery.evidence.LogWatermark;
-import dev.ordo.recovery.evidence.VolatileWatermark;
-import dev.ordo.recovery.evidence.VoterCountFile;
 import dev.ordo.recovery.files.StoreDirectories;
-import dev.ordo.recovery.startup.LogRecovery;
+import dev.ordo.recovery.files.StoredOrderState;
 import dev.ordo.recovery.startup.QuarantinedLog;
+import dev.ordo.recovery.startup.SiteDisk;
 import dev.ordo.recovery.verification.VerificationStatus;
 import dev.ordo.replica.AppliedLog;
 import dev.ordo.replica.Feed;
 import dev.ordo.replica.ReportRouter;
-import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteConfiguration;
@@ -45,15 +34,10 @@ import dev.ordo.server.status.SiteMetrics;
 import dev.ordo.server.status.SiteStatus;
 import dev.ordo.session.ClientSessionFactory;
 import dev.ordo.statemachine.cluster.ReplicaTable;
-import dev.ordo.statemachine.version.ClusterVersion;
-import dev.ordo.storage.Snapshot;
-import dev.ordo.storage.StoreOptions;
 import dev.ordo.storage.persistent.RocksStore;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -67,9 +51,9 @@ import org.slf4j.LoggerFactory;
 /** The components of a site and their wiring, from opening the data directory's files to closing them. */
 final class Site implements Node, SiteMonitor.Source {
     private static final Logger LOGGER = LoggerFactory.getLogger(Site.class);
-    private static final int MAX_SEGMENT_BYTES = 32 << 20;
+
     static final int HOT_ROW_COUNT = 10;
-    private static final int MIN_RETAINED_SEGMENTS = 4;
+
     private static final Duration SKIP_VOTE_INTERVAL = Duration.ofMillis(500);
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
@@ -109,51 +93,20 @@ final class Site implements Node, SiteMonitor.Source {
             Consumer<String> restartRequester,
             Closer closer)
             throws IOException {
-        new StoreDirectories(directory.getPath()).finishPendingQuarantine();
-        CleanStopFile cleanStop = new CleanStopFile(configuration, directory);
-        cleanStop.adoptCurrentCopy();
-        long retentionBytes = configuration.get(Setting.LOG_RETENTION);
-        SegmentedLog log = SegmentedLog.open(
-                directory.getLogDirectory(), (int) Math.min(MAX_SEGMENT_BYTES, retentionBytes / MIN_RETAINED_SEGMENTS));
-        File dataDirectory = directory.getPath().toFile();
-        if (DiskSpaceMonitor.isCritical(dataDirectory.getUsableSpace(), dataDirectory.getTotalSpace())) {
-            log.adjustSpareFiles(true);
-        }
-        store = openStore(configuration, directory);
-        closer.register(store::close);
-        OrderState appliedState = readAppliedState(store);
-
-        LogRecovery logRecovery = LogRecovery.recoverLog(
-                log, directory, appliedState, ClusterInitializer.createMembership(configuration.getSites()));
-        if (appliedState != null) {
-            VoterCountFile.recordMembership(
-                    configuration, logRecovery.recoveredLog().getStableConfiguration());
-        }
-        RecoveredLog recoveredLog = logRecovery.recoveredLog();
-        List<Long> pastIncarnations = IncarnationFile.readIncarnations(directory.getIncarnationFile());
-        LastRunFile lastRun = new LastRunFile(configuration, pastIncarnations, recoveredLog);
-        VolatileWatermark volatileWatermark = closer.register(new VolatileWatermark(
-                VolatileWatermark.resolveFile(configuration),
-                logRecovery.vote(),
-                new LogWatermark.Position(recoveredLog.getLastView(), recoveredLog.getLastSeqno())));
-        RunRecord runRecord = volatileWatermark.compareDisk(pastIncarnations, Files.getOwner(directory.getVoteFile()));
-        recoveredLog.setRunRecord(
-                runRecord == RunRecord.UNAVAILABLE || lastRun.getRunRecord().provesRollback()
-                        ? lastRun.getRunRecord()
-                        : runRecord);
-
         EntrySkip skip = new EntrySkip(
                 directory.getPath(),
                 configuration.get(Setting.SKIP_SEQNO),
                 configuration.get(Setting.SKIP_ABSENT_SITES),
                 () -> listPeerIds(configuration.getSiteId()));
-        skip.appliedEntry.startRun(
-                Path.of(VolatileWatermark.resolveFile(configuration) + "-applied"),
-                LogWatermark.readMarks(directory.getWatermarkDirectory()),
-                new LogWatermark.Position(recoveredLog.getLastView(), recoveredLog.getLastSeqno()));
-        LogWatermark watermark = new LogWatermark(directory.getWatermarkDirectory(), threads);
-        closer.register(cleanStop::recordStop);
-        closer.register(watermark::close);
+        File dataDirectory = directory.getPath().toFile();
+        SiteDisk disk = new SiteDisk(
+                configuration,
+                directory,
+                skip.appliedEntry,
+                DiskSpaceMonitor.isCritical(dataDirectory.getUsableSpace(), dataDirectory.getTotalSpace()),
+                threads.createFactory("log-watermark"),
+                closer);
+        store = disk.store;
         preloader.awaitOtherLibraries();
         protocolThread = new ProtocolThread(threads);
         closer.register(protocolThread::close);
@@ -161,13 +114,13 @@ final class Site implements Node, SiteMonitor.Source {
         closer.register(network::close);
         DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(configuration.getSiteId());
         logStore = new DurableLogStore(
-                log,
+                disk.log,
                 directory.getVoteFile(),
-                watermark,
-                volatileWatermark,
-                new DroppedEntries(directory.getPath(), configuration.getClusterId(), log, logRecovery.recoveredLog()),
+                disk.watermark,
+                disk.volatileWatermark,
+                new DroppedEntries(directory.getPath(), configuration.getClusterId(), disk.log, disk.recoveredLog),
                 new QuarantinedLog(new StoreDirectories(directory.getPath())),
-                retentionBytes,
+                configuration.get(Setting.LOG_RETENTION),
                 this::getExtraLogBytes,
                 diskSpace,
                 this::getRemovableSeqno,
@@ -209,7 +162,7 @@ final class Site implements Node, SiteMonitor.Source {
                         configuration.getClusterId(),
                         configuration.getSiteId(),
                         appliedLog,
-                        Optional.ofNullable(readAppliedState(store))
+                        Optional.ofNullable(StoredOrderState.findPublishedState(store))
                                 .map(OrderState::getView)
                                 .orElse(0L),
                         threads.createFactory("archive"))));
@@ -229,23 +182,12 @@ final class Site implements Node, SiteMonitor.Source {
                 store,
                 skip,
                 entries -> {
-                    watermark.recordApplied(entries.getLast());
+                    disk.recordApplied(
+                            entries,
+                            engine.getClusterVersion(),
+                            protocolThread.getStatus().participation() == BroadcastStatus.Participation.ACTIVE);
                     cluster.handlePublished(entries);
                     appliedLog.appendEntries(entries);
-                    cleanStop.handleClusterVersion(engine.getClusterVersion());
-                    if (protocolThread.getStatus().participation() == BroadcastStatus.Participation.ACTIVE) {
-                        lastRun.discardEvidence();
-                        // Below that version, a release can run next that would leave the file outdated.
-                        if (engine.getClusterVersion() >= ClusterVersion.CORRECTIONS) {
-                            volatileWatermark.startRecording();
-                        }
-                    }
-                    for (Entry entry : entries) {
-                        if (entry.body() instanceof Configuration membership) {
-                            VoterCountFile.recordMembership(configuration, membership);
-                            lastRun.recordConfiguration(membership);
-                        }
-                    }
                 },
                 recovery::requireStateTransfer,
                 this::findHighestAppliedSeqno,
@@ -258,19 +200,14 @@ final class Site implements Node, SiteMonitor.Source {
         Broadcast broadcast = new Broadcast(
                 configuration.getSiteId(),
                 createBroadcastSettings(configuration),
-                logRecovery.vote(),
-                logRecovery.recoveredLog(),
+                disk.plan.vote(),
+                disk.recoveredLog,
                 network,
                 logStore,
                 pipeline,
                 System::nanoTime,
                 new SplittableRandom(new SecureRandom().nextLong()));
-        IncarnationFile.addIncarnation(directory.getIncarnationFile(), broadcast.getIncarnation());
-        lastRun.recordStart(broadcast.getIncarnation());
-        volatileWatermark.recordStart(broadcast.getIncarnation());
-        if (logRecovery.vote().isSuspect()) {
-            lastRun.discardEvidence();
-        }
+        disk.recordStart(broadcast.getIncarnation());
         cluster.setIncarnation(broadcast.getIncarnation());
         recovery.start(engine);
         protocolThread.start(broadcast, () -> {
@@ -280,7 +217,7 @@ final class Site implements Node, SiteMonitor.Source {
         });
         logStore.start();
         closer.register(new DiskSpaceTasks(
-                diskSpace, dataDirectory, log, store, network, protocolThread::getStatus, threads)::close);
+                diskSpace, dataDirectory, disk.log, store, network, protocolThread::getStatus, threads)::close);
         network.setTopicHandler(PeerNetwork.ENGINE_TOPIC, engine::handlePeerMessage);
         network.setTopicHandler(PeerNetwork.SKIP_TOPIC, skip::handleVote);
         network.start();
@@ -300,19 +237,6 @@ final class Site implements Node, SiteMonitor.Source {
         monitor.start();
         closer.register(protection::close);
         protection.start();
-    }
-
-    static RocksStore openStore(SiteConfiguration configuration, DataDirectory directory) throws IOException {
-        return RocksStore.open(
-                new StoreDirectories(directory.getPath()).prepareStore(),
-                StoreOptions.createDefault(configuration.getBlockCacheBytes()),
-                VoterCountFile.isOnlyCopy(configuration));
-    }
-
-    static @Nullable OrderState readAppliedState(RocksStore store) {
-        try (Snapshot snapshot = store.acquireSnapshot()) {
-            return Engine.readOrderState(snapshot);
-        }
     }
 
     static EngineConfig createEngineConfig(SiteConfiguration configuration, DataDirectory directory) {

@@ -4,15 +4,14 @@ import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.ordo.broadcast.log.Vote;
 import dev.ordo.broadcast.rejoin.ForkException;
 import dev.ordo.broadcast.rejoin.RollbackException;
 import dev.ordo.coordinator.contention.HotRow;
 import dev.ordo.log.StateFile;
+import dev.ordo.recovery.evidence.StoredVote;
 import dev.ordo.recovery.evidence.VoterCountFile;
 import dev.ordo.recovery.files.StoreDirectories;
-import dev.ordo.recovery.startup.LogRecovery;
-import dev.ordo.recovery.startup.QuarantinedLog;
+import dev.ordo.recovery.startup.StoreWithLog;
 import dev.ordo.recovery.startup.UnreadableStore;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.SiteAddress;
@@ -234,16 +233,12 @@ public final class SiteServer implements AutoCloseable {
         try {
             stopSite();
             if (cause instanceof ForkException) {
-                // In this order, so that a site that crashes in between recognizes the fork again.
-                StoreDirectories directories = new StoreDirectories(directory.getPath());
-                QuarantinedLog savedLog = new QuarantinedLog(directories);
-                savedLog.saveEntries();
-                savedLog.saveLogBeforeReset();
-                StateFile.write(directory.getVoteFile(), Vote.LOST.encode());
-                directories.quarantineStoreAndDiscardLog(
-                        "acknowledged commits that only this site holds are lost: " + cause.getMessage());
+                new StoreWithLog(directory.getPath())
+                        .quarantineFork(
+                                directory.getVoteFile(),
+                                "acknowledged commits that only this site holds are lost: " + cause.getMessage());
             } else {
-                LogRecovery.markSuspect(directory.getVoteFile());
+                StoredVote.markSuspect(directory.getVoteFile());
             }
             startSite();
         } catch (IOException | RuntimeException exception) {

@@ -9,7 +9,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 
 /** Creates a site's threads. Any exception that escapes from one is a failure of the site. */
-public final class SiteThreads {
+final class SiteThreads {
     private final Consumer<Throwable> failureHandler;
 
     SiteThreads(Consumer<Throwable> failureHandler) {
@@ -41,7 +41,7 @@ public final class SiteThreads {
         return Executors.newSingleThreadExecutor(createCommitPathFactory(name));
     }
 
-    public ExecutorService createThread(String name) {
+    ExecutorService createThread(String name) {
         return Executors.newSingleThreadExecutor(createFactory(name));
     }
 
@@ -57,7 +57,7 @@ public final class SiteThreads {
     }
 
     /** Stops each executor in turn, after its queued tasks. No thread is interrupted, which would close its files. */
-    public static void stopExecutors(ExecutorService... executors) {
+    static void stopExecutors(ExecutorService... executors) {
         for (ExecutorService executor : executors) {
             executor.shutdown();
             Uninterruptibles.awaitTerminationUninterruptibly(executor);

@@ -4,14 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
-import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.log.Vote;
-import dev.ordo.engine.Engine;
-import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
-import dev.ordo.recovery.startup.LogRecovery;
-import dev.ordo.server.config.DataDirectory;
-import dev.ordo.storage.persistent.StoreFiles;
+import dev.ordo.recovery.startup.TestStarts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,12 +84,7 @@ public class RestoredDiskTest {
     }
 
     private static Vote recoverVote(TestSites sites) throws IOException {
-        try (DataDirectory data = DataDirectory.open(sites.getConfiguration(1));
-                SegmentedLog log = SegmentedLog.open(data.getLogDirectory(), 2 << 20)) {
-            OrderState state = StoreFiles.readStore(data.getPath().resolve("store"), Engine::readOrderState);
-            return LogRecovery.recoverLog(log, data, state, state.getConfiguration())
-                    .vote();
-        }
+        return TestStarts.startAndStop(sites.getConfiguration(1)).vote();
     }
 
     public static void copyFiles(Path source, Path target) throws IOException, InterruptedException {

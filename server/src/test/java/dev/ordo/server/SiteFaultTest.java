@@ -9,16 +9,15 @@ import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.broadcast.entry.Rejoin;
-import dev.ordo.broadcast.log.RecoveredLog;
 import dev.ordo.broadcast.log.Vote;
 import dev.ordo.log.LogReader;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
 import dev.ordo.recovery.backup.Backup;
-import dev.ordo.recovery.evidence.IncarnationFile;
-import dev.ordo.recovery.evidence.LastRunFile;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.recovery.startup.OfflineSite;
+import dev.ordo.recovery.startup.StoreWithLog;
+import dev.ordo.recovery.startup.TestStarts;
 import dev.ordo.recovery.startup.UnreadableStore;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.DataDirectory;
@@ -222,12 +221,8 @@ class SiteFaultTest {
         MoreFiles.deleteRecursively(getDataDirectory(1));
         sites.startSite(1);
         sites.stopSite(1);
-        var emptyLog = RecoveredLog.createEmpty(
-                ClusterInitializer.createMembership(sites.getConfiguration(1).getSites()));
-        List<Long> incarnations =
-                IncarnationFile.readIncarnations(getDataDirectory(1).resolve("incarnations"));
-        assertThat(new LastRunFile(sites.getConfiguration(1), incarnations, emptyLog)
-                        .getRunRecord()
+        assertThat(TestStarts.startAndStop(sites.getConfiguration(1))
+                        .lastRunVerdict()
                         .provesRollback())
                 .isFalse();
     }
@@ -371,7 +366,8 @@ class SiteFaultTest {
         StoreDirectories directories = new StoreDirectories(getDataDirectory(3));
         assertThatStoreIsReplaced(3, () -> {
             Path obstacle = Files.createFile(directories.getDiscarded());
-            assertThatThrownBy(() -> directories.quarantineStoreAndDiscardLog("test"))
+            assertThatThrownBy(() -> new StoreWithLog(directories.dataDirectory())
+                            .quarantineFork(directories.dataDirectory().resolve("vote"), "test"))
                     .isInstanceOf(IOException.class);
             Files.delete(obstacle);
         });

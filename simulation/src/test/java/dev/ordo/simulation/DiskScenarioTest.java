@@ -5,11 +5,11 @@ import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.broadcast.entry.View.Reason;
-import dev.ordo.broadcast.site.Ordering;
 import dev.ordo.broadcast.site.BroadcastSettings;
 import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.broadcast.site.BroadcastStatus.Participation;
 import dev.ordo.broadcast.site.BroadcastStatus.PeerStatus;
+import dev.ordo.broadcast.site.Ordering;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

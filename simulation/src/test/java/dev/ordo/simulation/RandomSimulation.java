@@ -1,13 +1,13 @@
 package dev.ordo.simulation;
 
-import static org.awaitility.Awaitility.await;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
+import static org.awaitility.Awaitility.await;
 
 import dev.ordo.broadcast.entry.Configuration;
-import dev.ordo.broadcast.site.Ordering;
 import dev.ordo.broadcast.site.BroadcastSettings;
 import dev.ordo.broadcast.site.BroadcastStatus.Participation;
+import dev.ordo.broadcast.site.Ordering;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

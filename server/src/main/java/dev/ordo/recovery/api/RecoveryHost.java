@@ -24,7 +24,7 @@ public interface RecoveryHost {
 
     /**
      * Closes the whole site on another thread, and starts it again from its data directory in the same process. The
-     * start calls {@link dev.ordo.recovery.files.StoreDirectories#prepareStore()}, which installs a copied checkpoint or discards a wrong state.
+     * start calls {@link dev.ordo.recovery.startup.StoreWithLog#prepareStore()}, which installs a copied checkpoint or discards a wrong state.
      */
     void requestRestart(String reason);
 }

@@ -2,6 +2,7 @@ package dev.ordo.recovery.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.coordinator.admission.CpuPacer;
@@ -100,6 +101,17 @@ public final class Backup {
             StateFile.syncPath(directory.resolveSibling("."));
         }
         StoreDirectories.moveDurably(store, directory.resolve(STORE_DIRECTORY));
+    }
+
+    /** Deletes what a crash in {@link #moveStoreInto} has left in {@code parent}: directories with nothing but a manifest. */
+    public static void deleteUnfinishedMoves(Path parent) throws IOException {
+        for (Path directory : Files.isDirectory(parent) ? MoreFiles.listFiles(parent) : List.<Path>of()) {
+            if (Files.isDirectory(directory)
+                    && Files.isWritable(directory)
+                    && MoreFiles.listFiles(directory).stream().allMatch(file -> file.endsWith(MANIFEST_FILE))) {
+                StoreDirectories.deleteRecursively(directory);
+            }
+        }
     }
 
     private static Manifest describeStore(Path store) throws IOException {

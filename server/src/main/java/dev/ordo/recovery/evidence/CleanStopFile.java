@@ -7,7 +7,6 @@ import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.SiteConfiguration;
-import dev.ordo.statemachine.version.ClusterVersion;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -53,9 +52,9 @@ public final class CleanStopFile {
         }
     }
 
-    /** Below the corrected cluster version, a release can run next that would leave the file in place. */
-    public void handleClusterVersion(int clusterVersion) {
-        if (!isEnabled && clusterVersion >= ClusterVersion.CORRECTIONS) {
+    /** Call it once no release can run next that would leave the file in place. */
+    public void enableRecording() {
+        if (!isEnabled) {
             isEnabled = true;
         }
     }

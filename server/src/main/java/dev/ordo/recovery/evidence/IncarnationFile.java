@@ -10,7 +10,7 @@ import java.util.List;
 
 /** The latest incarnations that ran on a data directory, oldest first, as 64-bit numbers in a {@link StateFile}. */
 public final class IncarnationFile {
-    static final int MAX_INCARNATION_COUNT = 500;
+    public static final int MAX_INCARNATION_COUNT = 500;
 
     private IncarnationFile() {}
 

@@ -1,15 +1,13 @@
 package dev.ordo.recovery.evidence;
 
 import dev.ordo.broadcast.entry.Configuration;
-import dev.ordo.broadcast.log.RecoveredLog;
-import dev.ordo.broadcast.log.RunRecord;
 import dev.ordo.log.StateFile;
 import dev.ordo.server.config.SiteConfiguration;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,25 +18,24 @@ import org.slf4j.LoggerFactory;
 public final class LastRunFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(LastRunFile.class);
 
+    private static final String FILE_PREFIX = "last-run";
+
     private final Path file;
-    private final RunRecord runRecord;
+
     private long incarnation;
     private long configurationVersion;
 
     /** Evidence of a rollback stays until {@link #discardEvidence}. */
     private boolean keepsEvidence;
 
-    /** {@code pastIncarnations} are those that the data directory records. */
-    public LastRunFile(SiteConfiguration configuration, List<Long> pastIncarnations, RecoveredLog recoveredLog) {
-        file = resolveFile(configuration, "last-run");
-        configurationVersion = recoveredLog.getStableConfiguration().version();
-        runRecord = compareFile(file, pastIncarnations, recoveredLog.getLastConfigurationVersion());
-        keepsEvidence = runRecord.provesRollback();
-        if (keepsEvidence) {
-            LOGGER.warn(
-                    "The data directory is older than the run in file={}, so this site waits for the other sites. If they are lost, run `ordo site recover-majority`",
-                    file);
-        }
+    /** The content of {@code file}. */
+    public record LastRun(Path file, long incarnation, long configurationVersion) {}
+
+    /** @param provesRollback whether the existing file proves that the data directory is old */
+    public LastRunFile(SiteConfiguration configuration, Configuration stableConfiguration, boolean provesRollback) {
+        file = resolveFile(configuration, FILE_PREFIX);
+        configurationVersion = stableConfiguration.version();
+        keepsEvidence = provesRollback;
     }
 
     /** Returns a hidden file of this site beside its configuration file. */
@@ -48,26 +45,15 @@ public final class LastRunFile {
                 .resolveSibling(".%s-%s-%d".formatted(prefix, configuration.getClusterId(), configuration.getSiteId()));
     }
 
-    private static RunRecord compareFile(Path file, List<Long> incarnations, long lastConfigurationVersion) {
+    /** Returns null if the file is missing or unreadable. */
+    public static @Nullable LastRun readLastRun(SiteConfiguration configuration) {
+        Path file = resolveFile(configuration, FILE_PREFIX);
         try {
             ByteBuffer content = ByteBuffer.wrap(StateFile.read(file).bytes());
-            boolean isKnownRun = incarnations.contains(content.getLong());
-            if (content.getLong() > lastConfigurationVersion) {
-                return RunRecord.LATER_CONFIGURATION;
-            }
-            if (isKnownRun) {
-                return RunRecord.MATCHING;
-            }
-            return incarnations.size() < IncarnationFile.MAX_INCARNATION_COUNT
-                    ? RunRecord.LATER_RUN
-                    : RunRecord.UNAVAILABLE;
+            return new LastRun(file, content.getLong(), content.getLong());
         } catch (IOException | BufferUnderflowException _) {
-            return RunRecord.UNAVAILABLE;
+            return null;
         }
-    }
-
-    public RunRecord getRunRecord() {
-        return runRecord;
     }
 
     /** Records this run, which the data directory must already record. */

@@ -5,7 +5,6 @@ import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.log.Vote;
 import dev.ordo.log.CorruptionException;
 import dev.ordo.log.StateFile;
-import dev.ordo.server.SiteThreads;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -14,8 +13,8 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -33,7 +32,7 @@ public final class LogWatermark implements AutoCloseable {
     private static final Pattern FILE_NAME = Pattern.compile("v1-durable-(\\d+)-(\\d+)-applied-(\\d+)-(\\d+)");
 
     public record Position(long view, long seqno) {
-        static final Position NONE = new Position(0, 0);
+        public static final Position NONE = new Position(0, 0);
 
         public static Position of(Entry entry) {
             return new Position(entry.view(), entry.seqno());
@@ -44,7 +43,7 @@ public final class LogWatermark implements AutoCloseable {
             return vote.view() <= view && isAfter(lastPosition);
         }
 
-        boolean isAfter(Position other) {
+        public boolean isAfter(Position other) {
             return view != other.view ? view > other.view : seqno > other.seqno;
         }
     }
@@ -53,21 +52,25 @@ public final class LogWatermark implements AutoCloseable {
     public record Mark(Position durable, Position applied, boolean isCopy) {}
 
     private final Semaphore changes = new Semaphore(0);
-    private final ExecutorService thread;
+    private final Thread thread;
     private Path file;
     private volatile Position durable = Position.NONE;
     private volatile Position applied = Position.NONE;
     private volatile boolean isClosed;
 
-    /** Replaces the marks in {@code directory}. Any suspicion that they caused must be durable. */
-    public LogWatermark(Path directory, SiteThreads threads) throws IOException {
-        for (Path oldFile : listFiles(directory)) {
-            Files.delete(oldFile);
-        }
-        file = directory.resolve(formatFileName());
+    /** Replaces the marks in {@code directory}. The new one starts at {@code durablePosition}. Any suspicion that they caused must be durable. */
+    public LogWatermark(Path directory, Position durablePosition, ThreadFactory threadFactory) throws IOException {
+        durable = durablePosition;
+        file = Files.createDirectories(directory).resolve(formatFileName());
         StateFile.write(file, new byte[0]);
-        thread = threads.createThread("log-watermark");
-        thread.execute(this::renameOnChanges);
+        for (Path oldFile : listFiles(directory)) {
+            if (!oldFile.equals(file)) {
+                Files.delete(oldFile);
+            }
+        }
+        StateFile.syncPath(directory);
+        thread = threadFactory.newThread(this::renameOnChanges);
+        thread.start();
     }
 
     public static List<Mark> readMarks(Path directory) throws IOException {
@@ -141,6 +144,6 @@ public final class LogWatermark implements AutoCloseable {
     public void close() {
         isClosed = true;
         changes.release();
-        SiteThreads.stopExecutors(thread);
+        Uninterruptibles.joinUninterruptibly(thread);
     }
 }

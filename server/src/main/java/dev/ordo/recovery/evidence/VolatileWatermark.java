@@ -15,9 +15,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,13 +45,17 @@ public final class VolatileWatermark implements Closeable {
     private long incarnation;
     private Vote vote;
     private Position position;
-    private RunRecord runRecord = RunRecord.UNAVAILABLE;
+    private final RunRecord runRecord;
     private @Nullable FileChannel channel;
     private volatile boolean hasStartedRecording;
 
-    /** {@code vote} and {@code position} are those of the recovered disk. */
-    public VolatileWatermark(Path file, Vote vote, Position position) {
+    /** What an earlier run has recorded. Only a recent record vouches for the disk. */
+    public record LastWrite(long incarnation, Vote vote, Position position, boolean isLossRecorded, boolean isRecent) {}
+
+    /** {@code vote} and {@code position} are those of the recovered disk, and {@code runRecord} is what the existing file says about it. */
+    public VolatileWatermark(Path file, Vote vote, Position position, RunRecord runRecord) {
         this.file = file;
+        this.runRecord = runRecord;
         this.vote = vote;
         this.position = position;
     }
@@ -62,36 +64,23 @@ public final class VolatileWatermark implements Closeable {
         return DIRECTORY.resolve(FILE_PREFIX + configuration.getClusterId() + "-" + configuration.getSiteId());
     }
 
-    /** Compares the recovered disk with the earlier run's file, which counts only if it belongs to {@code owner}. */
-    public synchronized RunRecord compareDisk(List<Long> pastIncarnations, UserPrincipal owner) {
+    /** Returns null unless {@code file} is readable and has the owner of {@code voteFile}, since any user can write to its directory. */
+    public static @Nullable LastWrite readLastWrite(Path file, Path voteFile) {
         try {
-            if (vote.isSuspect()
-                    || !Files.getOwner(file, LinkOption.NOFOLLOW_LINKS).equals(owner)) {
-                return runRecord;
+            if (!Files.getOwner(file, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(voteFile))) {
+                return null;
             }
             ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
-            long recordedIncarnation = content.getLong();
-            Vote recordedVote = new Vote(content.getLong(), (int) content.getLong(), false);
-            Position recordedPosition = new Position(content.getLong(), content.getLong());
-            boolean isLossRecorded = content.hasRemaining();
-            if (isLossRecorded || vote.precedes(recordedVote) || recordedPosition.isMissingFrom(vote, position)) {
-                LOGGER.warn(
-                        "The disk has lost writes, so this site waits for all voters. If they are lost, run `ordo site recover-majority`: the log ends at {}, and has held {}",
-                        position,
-                        recordedPosition);
-                runRecord = RunRecord.LATER_WRITE;
-                if (!isLossRecorded) {
-                    Files.write(file, new byte[] {1}, StandardOpenOption.APPEND);
-                }
-            } else if (!pastIncarnations.isEmpty()
-                    && pastIncarnations.getLast() == recordedIncarnation
-                    && isYoungerThan(file, MAX_TRUSTED_AGE)) {
-                runRecord = RunRecord.COMPLETE;
-            }
+            return new LastWrite(
+                    content.getLong(),
+                    new Vote(content.getLong(), (int) content.getLong(), false),
+                    new Position(content.getLong(), content.getLong()),
+                    content.hasRemaining(),
+                    isYoungerThan(file, MAX_TRUSTED_AGE));
         } catch (IOException | BufferUnderflowException exception) {
             LOGGER.debug("Cannot read file={}: {}", file, exception.toString());
+            return null;
         }
-        return runRecord;
     }
 
     /** Continues the record of a complete disk. Evidence of lost writes stays until {@link #startRecording}. */
@@ -101,6 +90,18 @@ public final class VolatileWatermark implements Closeable {
             startRecording();
         } else if (runRecord == RunRecord.UNAVAILABLE) {
             var _ = file.toFile().delete();
+        } else {
+            recordLoss();
+        }
+    }
+
+    private void recordLoss() {
+        try {
+            if (Files.size(file) == buffer.capacity()) {
+                Files.write(file, new byte[] {1}, StandardOpenOption.APPEND);
+            }
+        } catch (IOException exception) {
+            LOGGER.debug("Cannot write file={}: {}", file, exception.toString());
         }
     }
 

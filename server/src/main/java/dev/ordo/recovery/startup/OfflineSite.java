@@ -20,16 +20,9 @@ public final class OfflineSite {
 
     /** Ends the store's quarantine, so that the site starts on its own rows. */
     public static void keepStore(SiteConfiguration configuration) throws IOException {
-        StoreDirectories directories = findStore(configuration);
+        findStore(configuration);
         try (DataDirectory directory = DataDirectory.open(configuration)) {
-            directories.finishPendingQuarantine();
-            RocksStore.acceptForeignWrites(directories.getStore());
-            directories.discardLogOfLaterCheckpoint(directory.getLogDirectory());
-            new QuarantinedLog(directories).restoreEntries();
-            if (Files.exists(directories.getReceived())) {
-                StoreDirectories.moveDurably(directories.getReceived(), directories.getIncoming());
-            }
-            directories.releaseQuarantine();
+            new StoreWithLog(directory.getPath()).keepStore();
         }
     }
 

@@ -35,7 +35,7 @@ public final class QuarantinedLog {
 
     public QuarantinedLog(StoreDirectories directories) {
         this.directories = directories;
-        this.directory = directories.dataDirectory().resolve("quarantined-log");
+        this.directory = directories.getQuarantinedLog();
     }
 
     boolean hasSavedEntries() {
@@ -67,7 +67,7 @@ public final class QuarantinedLog {
      * Copies a trimmed log, unless entries are saved. A site cannot read such a log without its quarantined store, and resets it
      * to any donor's checkpoint, even an older one. Call it before the log is opened. It only logs a failure to copy.
      */
-    public void saveTrimmedLog() throws IOException {
+    void saveTrimmedLog() throws IOException {
         saveLog(false);
     }
 
@@ -145,7 +145,7 @@ public final class QuarantinedLog {
      * Applies the saved entries to the closed store. After a failure or a crash they stay, for the next attempt,
      * {@link #restoreEntries} or {@link #discardEntries}.
      */
-    public void applyEntries() throws IOException {
+    void applyEntries() throws IOException {
         if (!Files.exists(directory)) {
             return;
         }
@@ -229,7 +229,7 @@ public final class QuarantinedLog {
     }
 
     /** Moves the saved entries, if there are any, to {@link StoreDirectories#getDiscarded}. */
-    public void discardEntries() throws IOException {
+    void discardEntries() throws IOException {
         if (Files.exists(directory)) {
             LOG.warn(
                     "The saved entries are not applied, and are kept in directory={}",

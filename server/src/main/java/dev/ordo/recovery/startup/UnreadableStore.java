@@ -78,7 +78,7 @@ public final class UnreadableStore {
         } else if (Files.exists(getSavedFile(voteFile)) && isManifestUnchanged() && isLogTrimmed()) {
             StoreDirectories.moveDurably(getSavedFile(voteFile), voteFile);
         }
-        directories.releaseQuarantine();
+        directories.deleteMarker(directories.getQuarantineMarker());
     }
 
     /**
@@ -99,8 +99,7 @@ public final class UnreadableStore {
 
     private void restoreSavedEntries() throws IOException {
         try {
-            directories.discardLogOfLaterCheckpoint(directories.getLog());
-            savedLog.restoreEntries();
+            new StoreWithLog(directories.dataDirectory()).restoreSavedEntries();
         } catch (IOException | UncheckedIOException | StorageException e) {
             hasRestoreFailed = true;
             throw new IOException(

@@ -105,7 +105,7 @@ class OfflineSiteTest {
         new QuarantinedLog(directories).saveEntries();
         Files.createDirectory(directories.getReceived());
 
-        directories.prepareStore();
+        new StoreWithLog(directories.dataDirectory()).prepareStore();
 
         assertThat(CheckpointFile.listDirectory(directories.getDiscarded()))
                 .singleElement()
@@ -121,7 +121,7 @@ class OfflineSiteTest {
         Files.delete(store.resolve("CURRENT"));
         Files.createDirectory(directories.getReceived());
 
-        assertThat(directories.prepareStore()).isEqualTo(store);
+        assertThat(new StoreWithLog(directories.dataDirectory()).prepareStore()).isEqualTo(store);
 
         assertThat(directories.getDiscarded()).isDirectoryRecursivelyContaining("glob:**-log/segment-*");
     }
@@ -141,7 +141,7 @@ class OfflineSiteTest {
 
         OfflineSite.keepStore(configuration);
 
-        assertThat(directories.prepareStore()).isEqualTo(store);
+        assertThat(new StoreWithLog(directories.dataDirectory()).prepareStore()).isEqualTo(store);
         assertThat(readCatalog(directories.dataDirectory()).findRole("bob")).isNotNull();
     }
 
@@ -172,7 +172,7 @@ class OfflineSiteTest {
         failToApplyEntries(directories, attemptCount);
         Files.createDirectory(directories.getReceived());
 
-        directories.prepareStore();
+        new StoreWithLog(directories.dataDirectory()).prepareStore();
 
         assertThat(CheckpointFile.listDirectory(directories.getDiscarded()))
                 .hasSize(discardedCount)
@@ -206,7 +206,7 @@ class OfflineSiteTest {
         }
         Path removedFile = Files.move(store.resolve("CURRENT"), directory.resolve("CURRENT"));
         directories.quarantineStore("test");
-        directories.prepareStore();
+        new StoreWithLog(directories.dataDirectory()).prepareStore();
         StoreDirectories.deleteRecursively(directories.getLog());
         Files.move(removedFile, store.resolve("CURRENT"));
 
@@ -223,7 +223,7 @@ class OfflineSiteTest {
         assertThat(unreadableStore.canEndQuarantine()).isTrue();
         unreadableStore.endQuarantine();
 
-        assertThat(directories.prepareStore()).isEqualTo(store);
+        assertThat(new StoreWithLog(directories.dataDirectory()).prepareStore()).isEqualTo(store);
         assertThat(readCatalog(directories.dataDirectory()).findRole("bob")).isNotNull();
     }
 
@@ -235,7 +235,7 @@ class OfflineSiteTest {
         assertThat(unreadableStore.canEndQuarantine()).isFalse();
         unreadableStore.endQuarantine();
 
-        assertThat(directories.prepareStore()).isNotEqualTo(store);
+        assertThat(new StoreWithLog(directories.dataDirectory()).prepareStore()).isNotEqualTo(store);
         assertThat(directories.getDiscarded()).doesNotExist();
     }
 
@@ -246,7 +246,7 @@ class OfflineSiteTest {
         Files.createDirectory(directories.getReceived());
 
         unreadableStore.endQuarantine();
-        directories.prepareStore();
+        new StoreWithLog(directories.dataDirectory()).prepareStore();
 
         assertThat(CheckpointFile.listDirectory(directories.getDiscarded()))
                 .singleElement()
@@ -285,7 +285,7 @@ class OfflineSiteTest {
     void keptStoreHasTheCommitsOfAnUntrimmedLogThatACopyHasReset() throws IOException {
         StoreDirectories directories = new StoreDirectories(configuration.getDataDirectory());
         directories.quarantineStore("test");
-        directories.prepareStore();
+        new StoreWithLog(directories.dataDirectory()).prepareStore();
         new QuarantinedLog(directories).saveLogBeforeReset();
         StoreDirectories.deleteRecursively(directories.getLog());
 
@@ -298,9 +298,9 @@ class OfflineSiteTest {
     void discardedStoreHasTheSavedEntriesAfterACrashBeforeItsQuarantine() throws IOException {
         StoreDirectories directories = interruptQuarantine();
 
-        directories.finishPendingQuarantine();
+        new StoreWithLog(directories.dataDirectory()).finishPendingQuarantine();
         Files.createDirectory(directories.getReceived());
-        directories.prepareStore();
+        new StoreWithLog(directories.dataDirectory()).prepareStore();
 
         assertThat(CheckpointFile.listDirectory(directories.getDiscarded()))
                 .singleElement()
@@ -313,9 +313,9 @@ class OfflineSiteTest {
         StoreDirectories directories = interruptQuarantine();
 
         OfflineSite.keepStore(configuration);
-        directories.finishPendingQuarantine();
+        new StoreWithLog(directories.dataDirectory()).finishPendingQuarantine();
 
-        assertThat(directories.prepareStore()).isEqualTo(store);
+        assertThat(new StoreWithLog(directories.dataDirectory()).prepareStore()).isEqualTo(store);
         assertThat(readCatalog(directories.dataDirectory()).findRole("bob")).isNotNull();
     }
 
@@ -324,7 +324,8 @@ class OfflineSiteTest {
         StoreDirectories directories = new StoreDirectories(configuration.getDataDirectory());
         new QuarantinedLog(directories).saveEntries();
         Path obstacle = Files.createFile(directories.getDiscarded());
-        assertThatThrownBy(() -> directories.quarantineStoreAndDiscardLog("test"))
+        assertThatThrownBy(() -> new StoreWithLog(directories.dataDirectory())
+                        .quarantineFork(directories.dataDirectory().resolve("vote"), "test"))
                 .isInstanceOf(IOException.class);
         Files.delete(obstacle);
         StoreDirectories.deleteRecursively(directories.getLog());
@@ -364,7 +365,7 @@ class OfflineSiteTest {
         new QuarantinedLog(directories).saveEntries();
         directories.quarantineStore("test");
         StoreDirectories.deleteRecursively(directories.getLog());
-        assertThat(directories.prepareStore()).isNotEqualTo(store);
+        assertThat(new StoreWithLog(directories.dataDirectory()).prepareStore()).isNotEqualTo(store);
         return directories;
     }
 

@@ -14,6 +14,7 @@ import dev.ordo.recovery.TestStores;
 import dev.ordo.recovery.api.RecoveryHost;
 import dev.ordo.recovery.files.CheckpointFile;
 import dev.ordo.recovery.files.StoreDirectories;
+import dev.ordo.recovery.startup.StoreWithLog;
 import dev.ordo.recovery.verification.StateChecksum;
 import dev.ordo.storage.persistent.RocksStore;
 import dev.ordo.transport.BulkTransport;
@@ -260,7 +261,8 @@ class StateTransferTest {
         StoreDirectories.deleteRecursively(backup);
 
         await().atMost(TEST_TIMEOUT).until(() -> joiner.isRestartRequested);
-        assertThat(getDirectories(4).prepareStore()).doesNotExist();
+        assertThat(new StoreWithLog(getDirectories(4).dataDirectory()).prepareStore())
+                .doesNotExist();
     }
 
     @Test
@@ -295,7 +297,8 @@ class StateTransferTest {
     }
 
     private TestJoiner createJoiner(int siteId) throws IOException {
-        TestStores.openStore(getDirectories(siteId).prepareStore()).close();
+        TestStores.openStore(new StoreWithLog(getDirectories(siteId).dataDirectory()).prepareStore())
+                .close();
         joiners.add(new TestJoiner(siteId));
         return joiners.getLast();
     }
@@ -321,7 +324,8 @@ class StateTransferTest {
 
         void checkInstalled() throws IOException {
             await().atMost(TEST_TIMEOUT).until(() -> isRestartRequested);
-            try (RocksStore store = TestStores.openStore(getDirectories(siteId).prepareStore())) {
+            try (RocksStore store =
+                    TestStores.openStore(new StoreWithLog(getDirectories(siteId).dataDirectory()).prepareStore())) {
                 assertThat(store.getPublishedSeqno()).isEqualTo(TestStores.ENTRY_COUNT);
                 assertThat(TestStores.computeChecksum(store)).isEqualTo(expectedChecksum);
             }

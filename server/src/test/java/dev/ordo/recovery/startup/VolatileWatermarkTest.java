@@ -1,4 +1,4 @@
-package dev.ordo.recovery.evidence;
+package dev.ordo.recovery.startup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import dev.ordo.broadcast.log.RunRecord;
 import dev.ordo.broadcast.log.Vote;
 import dev.ordo.recovery.evidence.LogWatermark.Position;
+import dev.ordo.recovery.evidence.VolatileWatermark;
 import dev.ordo.server.RestoredDiskTest;
 import dev.ordo.server.TestSites;
 import dev.ordo.server.status.SiteState;
@@ -39,7 +40,8 @@ class VolatileWatermarkTest {
     @BeforeEach
     void recordEarlierRun() throws IOException {
         file = Files.createTempFile(Path.of("/dev/shm"), "ordo-test", "");
-        try (VolatileWatermark watermark = new VolatileWatermark(file, Vote.FOUNDING, Position.NONE)) {
+        try (VolatileWatermark watermark =
+                new VolatileWatermark(file, Vote.FOUNDING, Position.NONE, RunRecord.UNAVAILABLE)) {
             watermark.recordStart(INCARNATION);
             watermark.startRecording();
             watermark.recordVote(VOTE);
@@ -142,8 +144,17 @@ class VolatileWatermarkTest {
     }
 
     private RunRecord startRun(Vote vote, Position position, long lastIncarnation) throws IOException {
-        try (VolatileWatermark watermark = new VolatileWatermark(file, vote, position)) {
-            RunRecord runRecord = watermark.compareDisk(List.of(lastIncarnation), Files.getOwner(directory));
+        var log = new DiskEvidence.Log(DiskEvidence.Continuity.CONTINUES_STORE, position, 0, null);
+        RunRecord runRecord = StartupPlanner.planStart(new DiskEvidence(
+                        vote,
+                        null,
+                        log,
+                        List.of(),
+                        List.of(lastIncarnation),
+                        null,
+                        VolatileWatermark.readLastWrite(file, directory)))
+                .getRunRecord();
+        try (VolatileWatermark watermark = new VolatileWatermark(file, vote, position, runRecord)) {
             watermark.recordStart(lastIncarnation + 2);
             return runRecord;
         }
