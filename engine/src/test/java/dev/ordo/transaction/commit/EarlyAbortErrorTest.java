@@ -51,9 +51,10 @@ class EarlyAbortErrorTest {
     void pendingDeletionLeavesNoIndexEntryWithoutItsRow(String constraint, String conflictClause) {
         client.run("CREATE TABLE holds (id int PRIMARY KEY, seat int %s)".formatted(constraint));
         otherClient.execute("SELECT id FROM tickets WHERE id = 1");
-        otherClient.execute("INSERT INTO holds VALUES (2, 12) " + conflictClause);
-        client.run("INSERT INTO holds VALUES (1, 12)");
-        client.execute("DELETE FROM holds WHERE id = 1 RETURNING seat");
+        otherClient.execute("INSERT INTO holds SELECT 2, seat::int FROM tickets WHERE id = 1 " + conflictClause);
+        client.run("INSERT INTO holds VALUES (3, 12)");
+        client.run("UPDATE tickets SET passenger = 'Bo'");
+        client.execute("DELETE FROM holds WHERE id = 3 RETURNING seat");
         var _ = client.startCommit();
 
         PrintStream standardError = System.err;
