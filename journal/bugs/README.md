@@ -9,7 +9,6 @@
 - [A dropped table sends an enum label under its former name](dropped-table-mixes-labels.md)
 - [A forced recovery beside a live majority splits the cluster](forced-recovery-splits-cluster.md)
 - [A generated key column stops a subscriber](generated-key-stops-subscriber.md)
-- [A login misses a role's latest settings](login-misses-own-role-default.md)
 - [A migration can need an intermediate schema at a subscriber](migration-needs-intermediate-schema.md)
 - [A name in a parameter escapes certification before the first write](name-parameter-escapes-certification.md)
 - [A range reservation in two statements repeats values](two-statement-reservation-repeats-values.md)
@@ -48,6 +47,7 @@
 
 - [%ROWTYPE kept the old columns](rows-rowtype-after-alter-table-in-block.md)
 - [(alias).column ignored column aliases](aliased-field-is-not-found.md)
+- [A login missed a role's latest settings](login-misses-own-role-default.md)
 - [A %ROWTYPE variable lost fields after DDL](rowtype-variable-loses-fields.md)
 - [A BEGIN ATOMIC body assigned the wrong column after a rename](body-assigns-wrong-column-after-rename.md)
 - [A CALL that wrote nothing committed the request id](request-id-taken-by-read-only-call.md)

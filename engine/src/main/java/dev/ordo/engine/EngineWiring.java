@@ -10,8 +10,10 @@ import dev.ordo.coordinator.admission.AdmissionControl;
 import dev.ordo.coordinator.commit.SequenceBlocks;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.Attachments;
+import dev.ordo.coordinator.consistency.ClientSites;
 import dev.ordo.coordinator.consistency.DigestMonitor;
 import dev.ordo.coordinator.consistency.LeaseKeeper;
+import dev.ordo.coordinator.consistency.LoginVisibility;
 import dev.ordo.coordinator.consistency.PeerProgress;
 import dev.ordo.coordinator.consistency.ReplicaRuns;
 import dev.ordo.coordinator.consistency.SeqnoWaiters;
@@ -30,6 +32,7 @@ import dev.ordo.engine.system.SystemHandlers;
 import dev.ordo.memory.SiteMemory;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.statemachine.StateMachine;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.Store;
 import dev.ordo.transaction.TransactionServices;
 import dev.ordo.transaction.activity.SessionRegistry;
@@ -38,6 +41,7 @@ import dev.ordo.transaction.commit.CommitPath;
 import dev.ordo.transaction.commit.Committer;
 import dev.ordo.transaction.commit.HeapLimit;
 import dev.ordo.transaction.lock.LockManager;
+import dev.ordo.transaction.request.AdministrativeChanges;
 import dev.ordo.transaction.request.OrphanedRequests;
 import dev.ordo.transaction.request.RequestFilterBackfill;
 import dev.ordo.transaction.sequence.SiteSequences;
@@ -124,7 +128,9 @@ final class EngineWiring {
         digests = new DigestMonitor(config.siteId(), cluster);
         lease = new LeaseKeeper(store, cluster, stateMachine, scheduler, timeouts, submitter, digests, rowIds);
         progress = new PeerProgress(config.siteId(), store, cluster, scheduler, lease::isCurrent);
-        attachments = new Attachments(config.siteId(), store, progress, scheduler, submitter, counters);
+        ClientSites clientSites = new ClientSites(
+                config.siteId(), () -> stateMachine.getClusterVersion() >= ClusterVersion.IDENTITY_WITHOUT_ADDRESS);
+        attachments = new Attachments(clientSites, store, progress, scheduler, submitter, counters);
         admission = new AdmissionControl(
                 config.siteId(),
                 store,
@@ -144,13 +150,14 @@ final class EngineWiring {
         int siteId = config.siteId();
         confirmation = new StateConfirmation(siteId, store, scheduler, timeouts, submitter, lease);
         heapLimit = new HeapLimit(database, lease, submitter);
-        slots = new SlotServices(database, confirmation, scheduler, submitter, lease, random);
+        AdministrativeChanges changes = new AdministrativeChanges(siteId, database, scheduler, submitter);
+        slots = new SlotServices(database, confirmation, scheduler, submitter, changes, lease, random);
         SystemHandlers handlers = new SystemHandlers(
-                new SiteRelations(siteId, database, cluster, progress, hotRows, counters, admission),
+                new SiteRelations(siteId, database, cluster, progress, hotRows, counters, admission, clientSites),
                 new ActivityRelations(database, scheduler, sessions, statements),
                 new RelationSizes(database),
-                new ClusterAdministration(database, scheduler, submitter, lease, orphanedRequests),
-                new ReplicaAdministration(siteId, database, submitter, replicas, progress),
+                new ClusterAdministration(database, scheduler, changes, lease, orphanedRequests),
+                new ReplicaAdministration(siteId, database, changes, replicas, progress),
                 new SlotAdministration(slots));
         StatementEnvironment environment = new StatementEnvironment(
                 database,
@@ -177,6 +184,7 @@ final class EngineWiring {
                 intents,
                 submitter,
                 attachments,
+                new LoginVisibility(siteId, cluster, replicas, attachments),
                 hotRows,
                 counters);
         transactions = new TransactionServices(

@@ -71,6 +71,7 @@ public final class ClientSessionFactory {
                             SqlState.INVALID_CATALOG_NAME, "database \"%s\" does not exist".formatted(databaseName))
                     .withHint("The only database is \"%s\".".formatted(Catalog.DATABASE_NAME));
         }
+        boolean isCurrent = engine.isCurrent();
         Role user = engine.getCatalog().getRole(parameters.getOrDefault("user", ""));
         SessionActivity activity = new SessionActivity(
                 new SessionActivity.Identity(
@@ -81,9 +82,7 @@ public final class ClientSessionFactory {
                         clientAddress.getPort()),
                 control);
         SessionContext context = new SessionContext(engine, writer, activity, slowLog, outcomes);
-        user.settings().forEach((name, value) -> context.settings.set(name, value, false));
-        StartupOptions.extractSettings(parameters).forEach((name, value) -> context.set(name, value, false));
-        context.settings.completeStartup();
+        context.initializeSettings(user, isCurrent, StartupOptions.extractSettings(parameters));
         boolean isReplication = StartupOptions.isReplication(parameters);
         if (isReplication) {
             engine.openSlots(context).checkPrivilege(engine.getCatalog());

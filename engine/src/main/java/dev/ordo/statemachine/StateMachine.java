@@ -11,6 +11,7 @@ import dev.ordo.changestream.capture.ChangeCapture;
 import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.chunk.ChunkTable;
@@ -25,9 +26,11 @@ import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.message.DecodedEntry;
+import dev.ordo.statemachine.message.GeneratedRequestId;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.message.ReplicaHeader;
+import dev.ordo.statemachine.request.GeneratedRequestTable;
 import dev.ordo.statemachine.request.RequestTable;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
@@ -64,6 +67,9 @@ public final class StateMachine {
     private final ChangeCapture changes;
     private final HeapShortageDetector heapShortages;
     private final TransactionProcessor transactions;
+    private final Store store;
+    private final RowVerifier rows;
+    private final GeneratedRequestTable generatedRequests;
     private boolean hasUnpublishedEntries;
 
     // Copies for other threads.
@@ -87,8 +93,11 @@ public final class StateMachine {
         this.changes = new ChangeCapture(writer, record, catalogStore);
         this.heapShortages = new HeapShortageDetector(writer, chunks, changes);
         this.prefetcher = new Prefetcher(store, changes);
+        this.store = store;
+        this.rows = new RowVerifier(writer);
+        this.generatedRequests = new GeneratedRequestTable(writer);
         this.transactions = new TransactionProcessor(
-                writer, record, locks, chunks, watches, changes, sqlEngine, replayer, isOracleEnabled);
+                writer, rows, record, locks, chunks, watches, changes, sqlEngine, replayer, isOracleEnabled);
         this.isReplayEnabled = record.isReplayEnabled;
         this.clusterVersion = record.getClusterVersion();
         this.requestGeneration = record.requestGeneration;
@@ -179,7 +188,9 @@ public final class StateMachine {
     /** Returns whether {@link #prefetch} would load anything. Thread-safe, and reads no row. */
     public boolean needsPrefetch(DecodedEntry entry) {
         for (Message message : entry.getMessages()) {
-            if (message instanceof Message.Commit commit && prefetcher.needsPrefetch(commit, entry.getSeqno())) {
+            if (RowVerifier.hasChecksum(message)
+                    || (message instanceof Message.Commit commit
+                            && prefetcher.needsPrefetch(commit, entry.getSeqno()))) {
                 return true;
             }
         }
@@ -189,6 +200,7 @@ public final class StateMachine {
     /** Loads the rows that applying entry is likely to read from the store. Thread-safe, and may read the disk. */
     public void prefetch(DecodedEntry entry) {
         for (Message message : entry.getMessages()) {
+            RowVerifier.verifyAhead(message, store);
             if (message instanceof Message.Commit commit) {
                 prefetcher.prefetch(commit, entry.getSeqno(), requestGeneration);
             }
@@ -224,13 +236,7 @@ public final class StateMachine {
         record.digest = Hashes.chain(Hashes.chain(record.digest, entry.getSeqno()), entry.getPayloadHash());
         switch (entry.getEntry().body()) {
             case Payload _ when !admitPayload(entry) -> entry.markIgnored();
-            case Payload _ -> {
-                List<Message> messages = entry.getMessages();
-                transactions.beginEntry(messages.size());
-                for (int index = 0; index < messages.size(); index++) {
-                    entry.setOutcome(index, applyMessage(entry.getOriginId(), messages.get(index)));
-                }
-            }
+            case Payload _ -> applyPayload(entry);
             case Rejoin rejoin -> forgetSessions(rejoin.siteId());
             case View view -> {
                 if (view.reason() == View.Reason.FORCED) {
@@ -257,6 +263,9 @@ public final class StateMachine {
         hasUnpublishedEntries = false;
         writer.put(SystemKeys.ORDER_STATE, getOrderState().encode());
         writer.put(SystemKeys.CLUSTER_RECORD, record.encode());
+        if (hasGeneratedRequestIds()) {
+            generatedRequests.writeSummary(writer);
+        }
         writer.publish();
         dictionary.publish();
         pendingCommitBytes = chunks.estimatePendingBytes();
@@ -279,16 +288,54 @@ public final class StateMachine {
         locks.releaseSites(getOrderState().getSeqno(), siteId -> siteId == lostSiteId);
     }
 
-    private Outcome applyMessage(int originSiteId, Message message) {
-        if (message instanceof Message.Commit commit) {
-            Outcome outcome = transactions.process(originSiteId, commit);
-            locks.release(getOrderState().getSeqno(), commit.guards().releasedLockTickets());
-            if (outcome instanceof Outcome.Replayed replayed) {
-                prefetcher.recordConflict(replayed.conflictKey());
-            }
-            return outcome;
+    private boolean hasGeneratedRequestIds() {
+        return record.getClusterVersion() >= ClusterVersion.GENERATED_REQUEST_IDS;
+    }
+
+    private void applyPayload(DecodedEntry entry) {
+        List<Message> messages = entry.getMessages();
+        long mismatchCount = rows.getMismatchCount();
+        boolean hasIds = hasGeneratedRequestIds();
+        if (hasIds) {
+            generatedRequests.recordBatch(writer, entry.getSeqno(), entry.getOriginId(), entry.getBatchId());
         }
+        transactions.beginEntry(messages.size());
+        for (int index = 0; index < messages.size(); index++) {
+            Message message = messages.get(index);
+            GeneratedRequestId id =
+                    hasIds ? GeneratedRequestId.findFor(message, entry.getOriginId(), entry.getBatchId(), index) : null;
+            SqlException refusal = id == null ? null : generatedRequests.findRefusal(writer, id);
+            Outcome outcome = message instanceof Message.Commit commit
+                    ? applyCommit(entry.getOriginId(), commit, refusal)
+                    : refusal != null ? new Outcome.Failed(refusal) : applyMessage(entry.getOriginId(), message);
+            if (id != null && outcome.isFailure()) {
+                generatedRequests.recordFailure(writer, id);
+            }
+            entry.setOutcome(index, outcome);
+        }
+        if (rows.getMismatchCount() != mismatchCount) {
+            // The comparison of digests then stops the minority, even if the outcomes are equal.
+            record.digest = Hashes.chain(record.digest, rows.getMismatchCount() - mismatchCount);
+            entry.markRowMismatch();
+        }
+    }
+
+    private Outcome applyCommit(int originSiteId, Message.Commit commit, @Nullable SqlException refusal) {
+        Outcome outcome = transactions.process(originSiteId, commit, refusal);
+        locks.release(getOrderState().getSeqno(), commit.guards().releasedLockTickets());
+        if (outcome instanceof Outcome.Replayed replayed) {
+            prefetcher.recordConflict(replayed.conflictKey());
+        }
+        return outcome;
+    }
+
+    private Outcome applyMessage(int originSiteId, Message message) {
         switch (message) {
+            case Message.IdentifiedChange identified -> {
+                return applyMessage(originSiteId, identified.change());
+            }
+            case Message.BarGeneratedRequest bar ->
+                generatedRequests.barRequest(writer, getOrderState().getSeqno(), bar.id());
             case Message.Lease lease -> {
                 return applyLease(originSiteId, lease);
             }
@@ -327,8 +374,12 @@ public final class StateMachine {
             }
             case Message.WatchTable watch -> watches.watchTable(watch.storageId(), record.getOrderedTimeMillis());
             case Message.Attach attach -> AttachmentTable.attach(writer, originSiteId, attach);
-            case Message.Chunk chunk ->
-                chunks.store(originSiteId, chunk, changes.getTables(), record.getOrderedTimeMillis());
+            case Message.Chunk chunk -> {
+                // The commit fails without one of its chunks.
+                if (!rows.hasMismatch(chunk)) {
+                    chunks.store(originSiteId, chunk, changes.getTables(), record.getOrderedTimeMillis());
+                }
+            }
             case Message.DiscardChunks discard -> chunks.discardGroup(originSiteId, discard.groupId());
             case Message.Define define -> dictionary.define(define.definition(), writer);
             case Message.FinalizeUpgrade upgrade -> {
@@ -370,6 +421,9 @@ public final class StateMachine {
                             .formatted(record.getClusterVersion(), ClusterVersion.SUPPORTED));
         }
         RequestTable.expire(writer, record);
+        if (hasGeneratedRequestIds()) {
+            generatedRequests.expireOutcomes(writer, getOrderState().getSeqno(), record.getOrderedTimeMillis());
+        }
         changes.expireSlots();
         chunks.releaseIdleGroups(record.getOrderedTimeMillis());
         watches.expireWatches(record.getOrderedTimeMillis());

@@ -24,6 +24,7 @@ import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.message.PredicateRead;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.statemachine.request.RequestTable;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreWriter;
 import java.util.List;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides a delivered transaction and applies its writes: certify, else replay, else abort. */
 final class TransactionProcessor {
     private final StoreWriter writer;
+    private final RowVerifier rows;
     private final ClusterRecord record;
     private final LockTable locks;
     private final ChunkTable chunks;
@@ -47,11 +49,15 @@ final class TransactionProcessor {
     private final boolean isOracleEnabled;
     private EntryBudget budget = new EntryBudget(1);
 
+    /** Whether the current transaction, as sent or as replayed, writes. */
+    private boolean hasWrites;
+
     /** Null unless the current transaction builds indexes. */
     private @Nullable IndexCatchUp indexCatchUp;
 
     TransactionProcessor(
             StoreWriter writer,
+            RowVerifier rows,
             ClusterRecord record,
             LockTable locks,
             ChunkTable chunks,
@@ -61,6 +67,7 @@ final class TransactionProcessor {
             Replayer replayer,
             boolean isOracleEnabled) {
         this.writer = writer;
+        this.rows = rows;
         this.record = record;
         this.locks = locks;
         this.chunks = chunks;
@@ -76,11 +83,14 @@ final class TransactionProcessor {
         budget = new EntryBudget(messageCount);
     }
 
-    Outcome process(int originSiteId, Message.Commit commit) {
+    /** Unless earlierRefusal is null, the transaction fails with it. */
+    Outcome process(int originSiteId, Message.Commit commit, @Nullable SqlException earlierRefusal) {
+        hasWrites = false;
         certifier.beginTransaction();
         changes.beginTransaction(commit.timestamp());
 
-        SqlException refusal = RequestTable.findRefusal(writer, record, commit);
+        SqlException refusal =
+                earlierRefusal != null ? earlierRefusal : RequestTable.findRefusal(writer, record, commit);
         if (refusal == null) {
             refusal = locks.findRefusal(commit.guards().lockTickets());
         }
@@ -104,7 +114,9 @@ final class TransactionProcessor {
         }
         boolean isCommitted = outcome.isCommitted();
         if (isCommitted) {
-            if (!(outcome instanceof Outcome.Replayed replayed && replayed.leavesRequestId())) {
+            if (!hasWrites && record.getClusterVersion() >= ClusterVersion.TRANSACTION_REQUEST_IDS) {
+                RequestTable.recordFence(writer, record, commit);
+            } else if (!(outcome instanceof Outcome.Replayed replayed && replayed.leavesRequestId())) {
                 RequestTable.recordCommit(writer, record, commit);
             }
             if (indexCatchUp != null) {
@@ -162,6 +174,7 @@ final class TransactionProcessor {
         for (int index = 0; index < steps.size(); index++) {
             Step step = steps.get(index);
             Read changedRead = certifier.findChangedRead(step.reads(), commit.snapshotSeqno());
+            changedRead = changedRead != null ? changedRead : rows.findMismatch(step, commit.snapshotSeqno());
             if (changedRead == null) {
                 continue;
             }
@@ -239,6 +252,7 @@ final class TransactionProcessor {
         staged.steps.forEach(step -> watches.recordWrites(step.writes()));
         changes.captureStaged(staged.capture);
         staged.writes.applyWrites();
+        hasWrites = staged.steps.stream().anyMatch(step -> !step.writes().isEmpty());
         return Outcome.Applied.INSTANCE;
     }
 
@@ -252,6 +266,7 @@ final class TransactionProcessor {
                 : sentWrites.stream()
                         .filter(Predicate.not(indexCatchUp::isOutdated))
                         .toList();
+        hasWrites |= !writes.isEmpty();
         watches.recordWrites(writes);
         chunks.recordWrites(writes);
         for (int i = 0; i < writes.size(); i++) {

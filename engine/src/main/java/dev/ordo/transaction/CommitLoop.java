@@ -3,6 +3,7 @@ package dev.ordo.transaction;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -89,9 +90,9 @@ public final class CommitLoop {
         return outcome != null || attemptCount > 1;
     }
 
-    /** Returns whether an update has been submitted, and has not been seen to fail. */
-    public boolean mayHaveCommitted() {
-        return isUpdate && outcome != null && !(result instanceof CommitResult.Failure);
+    /** Returns the receipt of an update that has been submitted and has not been seen to fail, or null. */
+    public @Nullable RequestReceipt findPossibleCommit() {
+        return isUpdate && outcome != null && !(result instanceof CommitResult.Failure) ? attempt.findReceipt() : null;
     }
 
     /** Ends the transaction without waiting for a submitted commit, unless it has ended. */

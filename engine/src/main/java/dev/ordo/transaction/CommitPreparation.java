@@ -3,6 +3,7 @@ package dev.ordo.transaction;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.BlockingMode;
@@ -32,6 +33,10 @@ final class CommitPreparation {
     private boolean hasRequestedWatches;
     private boolean isReexecutable;
 
+    /** Null until the commit is built. */
+    @Nullable
+    RequestReceipt receipt;
+
     /** The first error, which becomes that of the commit. */
     private @Nullable SqlException failure;
 
@@ -48,7 +53,7 @@ final class CommitPreparation {
     CompletableFuture<Void> requestWatches(BlockingMode mode) {
         finishExecution(mode);
         RecordingTransaction current = requireNonNull(state.recording);
-        if (failure != null || !state.needsOrder() || !RangeValidation.isNeeded(current)) {
+        if (failure != null || !state.needsOrder() || state.isFence() || !RangeValidation.isNeeded(current)) {
             return Futures.DONE;
         }
         requireWorker(mode);
@@ -104,12 +109,16 @@ final class CommitPreparation {
         }
         String requestId = state.getUsedRequestId();
         if (requestId != null) {
-            state.getRequestIdParticipant().markUsed(requestId);
+            state.getRequestIdParticipant().markUsed(requestId, current.getSnapshot(), mode);
         }
         state.enlistSessionLocks();
         CommitBuilder commit =
                 new CommitBuilder(context.getTransactionTimestamp(), context.getClusterVersion(), isReexecutable);
         context.participants.prepareCommit(commit);
+        if (state.isFence()) {
+            commit.markFence();
+        }
+        receipt = commit.getReceipt();
         CompletableFuture<CommitResult> result = committer.commit(
                 current, commit, new CommitClient(context.client, state.gate, context, state.hasSavepoints));
         state.markSubmitted();
@@ -132,7 +141,7 @@ final class CommitPreparation {
             current.closeCursors(0);
             if (state.hasWrites()) {
                 current.setGrantSnapshot(null); // Certification covers the remaining reads.
-            } else if (state.options.requestId() != null && !state.hasRunUpdate()) {
+            } else if (state.options.requestId() != null && state.getUsedRequestId() == null) {
                 current.disableReplay("it has not used its request id, without which replay must not write");
             }
             if (state.context.hasDeferredChecks()) {

@@ -3,6 +3,7 @@ package dev.ordo.transaction;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.catalog.Catalog;
@@ -21,6 +22,8 @@ import dev.ordo.transaction.participant.RollbackCause;
 import dev.ordo.transaction.readset.NameLookups;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.request.RequestIdParticipant;
+import dev.ordo.transaction.retry.StatementAbort;
 import dev.ordo.transaction.sequence.SequenceParticipant;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import dev.ordo.transaction.snapshot.SharedSnapshot;
@@ -163,6 +166,23 @@ public final class Transaction {
     /** Makes reads refuse a request id that has an outcome too, before they show a retry its own earlier effects. */
     public void expectUpdate() {
         state.expectsUpdate = true;
+    }
+
+    /** Returns whether a statement has begun that may write. */
+    public boolean hasAdmittedUpdate() {
+        return state.hasAdmittedUpdate;
+    }
+
+    /** Takes the request id that the running statement has set. No exception handler of that statement can catch a refusal. */
+    public void setRequestIdInStatement(@Nullable String requestId) {
+        TransactionOptions options = state.options;
+        try {
+            setOptions(
+                    new TransactionOptions(options.consistency(), options.minSeqno(), requestId, options.isReadOnly()));
+            state.checkNewRequestId();
+        } catch (SqlException e) {
+            throw new StatementAbort(e);
+        }
     }
 
     /** Returns the value of {@code now()}. */
@@ -547,6 +567,16 @@ public final class Transaction {
         if (lookups != null) {
             successor.state.context.participants.add(lookups); // It reuses the parameters.
         }
+        RequestIdParticipant requestId = state.context.participants.find(RequestIdParticipant.class);
+        if (requestId != null) {
+            successor.state.getRequestIdParticipant().continueAttempt(requestId);
+        }
         return successor;
+    }
+
+    /** Returns null unless its commit has been built. */
+    @Nullable
+    RequestReceipt findReceipt() {
+        return preparation == null ? null : preparation.receipt;
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.SnapshotExpiredException;
@@ -58,6 +59,9 @@ final class TransactionState {
     /** Whether DML has run, even on no row. Other statements count only by their writes. */
     private boolean hasRunModification;
 
+    /** Whether a statement has begun that may write. */
+    boolean hasAdmittedUpdate;
+
     /** The time of the first statement. */
     long snapshotNanos;
 
@@ -103,9 +107,28 @@ final class TransactionState {
         }
     }
 
+    /** Returns the id that the commit carries, or null. An attempt that could have written carries it, so that its answer is final. */
     @Nullable
     String getUsedRequestId() {
-        return hasRunUpdate() ? options.requestId() : null;
+        String requestId = options.requestId();
+        return requestId != null && (hasRunUpdate() || (mayBeUpdate() && !options.isReadOnly() && hasFences()))
+                ? requestId
+                : null;
+    }
+
+    private boolean mayBeUpdate() {
+        return hasAdmittedUpdate || expectsUpdate || hasRunUpdate();
+    }
+
+    private boolean hasFences() {
+        return services.getDatabase().getClusterVersion() >= ClusterVersion.TRANSACTION_REQUEST_IDS;
+    }
+
+    /** Refuses the request id in the middle of the statement that has set it. */
+    void checkNewRequestId() {
+        if (recording != null && mayBeUpdate()) {
+            checkRequestUnused(recording, BlockingMode.BLOCKING);
+        }
     }
 
     RequestIdParticipant getRequestIdParticipant() {
@@ -123,15 +146,23 @@ final class TransactionState {
         }
     }
 
-    /** Returns whether the commit goes through the order. A lock's holder that read an older snapshot does, even without writes. */
+    /** Returns whether the commit goes through the order. */
     boolean needsOrder() {
+        return needsCertification() || (recording != null && getUsedRequestId() != null);
+    }
+
+    /** Returns whether a commit that {@link #needsOrder} needs nothing but its request id. */
+    boolean isFence() {
+        return !needsCertification() && hasFences();
+    }
+
+    /** A lock's holder that read an older snapshot is certified even without writes. */
+    private boolean needsCertification() {
         if (recording == null) {
             return false;
         }
         LockParticipant locks = context.participants.find(LockParticipant.class);
-        return hasWrites()
-                || getUsedRequestId() != null
-                || (locks != null && !options.isReadOnly() && locks.needsCertification(recording));
+        return hasWrites() || (locks != null && !options.isReadOnly() && locks.needsCertification(recording));
     }
 
     /** Adds the participant for the locks that the session has taken outside this transaction. */
@@ -190,7 +221,8 @@ final class TransactionState {
         if ((isUpdate || hasWrites()) && nowNanos - lastAdvanceNanos >= ADVANCE_INTERVAL_NANOS) {
             advanceSnapshot(current, mode);
         }
-        if (isUpdate || expectsUpdate || hasRunUpdate()) {
+        hasAdmittedUpdate |= isUpdate;
+        if (mayBeUpdate()) {
             checkRequestUnused(current, mode);
         }
         if (isStale || isSnapshotStale) {

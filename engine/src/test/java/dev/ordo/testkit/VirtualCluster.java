@@ -141,6 +141,16 @@ public final class VirtualCluster {
         settle();
     }
 
+    /** Raises the cluster version to the supported one, which the site that never starts now reports too. */
+    public void finalizeUpgrade() {
+        int absentSiteId = sites.size() + 1;
+        Message lease = new Message.Lease(0, ClusterVersion.SUPPORTED, 0, 0, false, false, 0);
+        orderEntry(new Rejoin(absentSiteId, INCARNATION));
+        orderEntry(new Payload(
+                absentSiteId, INCARNATION, 1, false, MessageCodec.encodeBatch(0, MessageCodec.encodeMessage(lease))));
+        apply(new Message.FinalizeUpgrade(ClusterVersion.SUPPORTED));
+    }
+
     public void orderEntry(Entry.Body body) {
         order.add(new OrderedEntry(nowNanos, new Entry(order.size() + 2L, view, 0, body)));
     }

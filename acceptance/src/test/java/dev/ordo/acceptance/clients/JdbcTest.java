@@ -2,6 +2,7 @@ package dev.ordo.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
 import java.math.BigDecimal;
@@ -28,6 +29,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.util.PGobject;
 
 /** pgjdbc, alone and in a HikariCP pool. */
 class JdbcTest extends SingleSiteFixture {
@@ -148,14 +150,42 @@ class JdbcTest extends SingleSiteFixture {
     void serverPreparedStatementSurvivesASchemaChange() throws SQLException {
         try (Connection connection = connect("prepareThreshold=1");
                 Connection migration = connect("");
-                PreparedStatement update = connection.prepareStatement("UPDATE fares SET id = id + 1 RETURNING *")) {
+                PreparedStatement update = connection.prepareStatement(
+                        "SELECT set_config('ordo.request_id', ?, true); UPDATE fares SET id = id + 1 RETURNING *")) {
             execute(connection, "CREATE TABLE fares (id int); INSERT INTO fares VALUES (1)");
-            assertThat(readColumn(update.executeQuery(), "id")).containsExactly("2");
+            assertThat(readColumn(executeRequest(update, "first-fare"), "id")).containsExactly("2");
             execute(migration, "ALTER TABLE fares ADD price int DEFAULT 5");
-            execute(connection, "SET ordo.request_id = 'fare'");
-            assertThat(readColumn(update.executeQuery(), "price")).containsExactly("5");
+            assertThat(readColumn(executeRequest(update, "fare"), "price")).containsExactly("5");
             assertThat(query(migration, "SELECT ordo_resolve_request('fare') AS value"))
                     .containsExactly("committed");
+        }
+    }
+
+    /** Runs request, whose first statement sets the request id, and returns the result of its second. */
+    private static ResultSet executeRequest(PreparedStatement request, String requestId) throws SQLException {
+        request.setString(1, requestId);
+        request.execute();
+        request.getMoreResults();
+        return request.getResultSet();
+    }
+
+    @Test
+    void typeLookupOfTheDriverDoesNotUseTheRequestId() throws SQLException {
+        try (Connection connection = connect("");
+                PreparedStatement sale = connection.prepareStatement(
+                        "SELECT set_config('ordo.request_id', ?, true); INSERT INTO vouchers VALUES (?, ?) RETURNING amount")) {
+            execute(
+                    connection,
+                    "CREATE TYPE voucher_kind AS ENUM ('gift'); CREATE TABLE vouchers (kind voucher_kind, amount int CHECK (amount > 0))");
+            PGobject kind = new PGobject();
+            kind.setType("voucher_kind");
+            kind.setValue("gift");
+            sale.setObject(2, kind);
+            sale.setInt(3, 0);
+            assertThatThrownBy(() -> executeRequest(sale, "voucher")).hasFieldOrPropertyWithValue("SQLState", "23514");
+            sale.setInt(3, 5);
+            assertThat(readColumn(executeRequest(sale, "voucher"), "amount")).containsExactly("5");
+            assertThatThrownBy(() -> executeRequest(sale, "voucher")).hasFieldOrPropertyWithValue("SQLState", "OD001");
         }
     }
 

@@ -4,7 +4,6 @@ import dev.ordo.changestream.capture.CapturedTables;
 import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.changestream.log.StreamLog;
 import dev.ordo.coordinator.commit.Futures;
-import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
@@ -231,11 +230,10 @@ public final class ReplicationSlots {
             throw SqlException.unsupported(
                     "a replication slot below cluster version " + ClusterVersion.REPLICATION_SLOTS);
         }
-        Submitter.Delivery delivery = site.submitter().submit(message).join();
         if (isSafeToRepeat(message)) {
-            Futures.getOutcome(delivery);
+            Futures.getOutcome(site.submitter().submit(message).join());
         } else {
-            Futures.getChangeOutcome(delivery);
+            site.changes().applyChange(message);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.ordo.changestream.slot;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.LeaseKeeper;
+import dev.ordo.transaction.request.AdministrativeChanges;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import dev.ordo.transaction.snapshot.StateConfirmation;
 import java.util.random.RandomGenerator;
@@ -17,5 +18,6 @@ public record SlotServices(
         StateConfirmation confirmation,
         Scheduler scheduler,
         Submitter submitter,
+        AdministrativeChanges changes,
         LeaseKeeper lease,
         RandomGenerator random) {}

@@ -68,17 +68,6 @@ public final class Futures {
         }
     }
 
-    /** As {@link #getOutcome}, for a change that the client has requested. It throws 40003 if that may still be applied. */
-    public static Outcome getChangeOutcome(Submitter.Delivery delivery) {
-        if (delivery instanceof Submitter.TimedOut) {
-            throw new SqlException(
-                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                            "the outcome of the change is unknown: this site could not reach a majority in time")
-                    .withHint("Check its effect at another site.");
-        }
-        return getOutcome(delivery);
-    }
-
     /** Returns the outcome of a message that is safe to send again, or throws if it failed or was not applied. */
     public static Outcome getOutcome(Submitter.Delivery delivery) {
         if (!(delivery instanceof Submitter.Applied applied)) {

@@ -43,8 +43,15 @@ public final class Submitter {
     /** What became of a message. */
     public sealed interface Delivery {}
 
+    /** The message has left this site, at index of the batch with batchId. */
+    public sealed interface Sent extends Delivery {
+        long batchId();
+
+        int index();
+    }
+
     /** The message was applied at seqno, and readers see its effect. */
-    public record Applied(long seqno, Outcome outcome) implements Delivery {}
+    public record Applied(long seqno, Outcome outcome, long batchId, int index) implements Sent {}
 
     /** The message is not in the order, and never will be. */
     public record Dropped() implements Delivery {}
@@ -53,7 +60,7 @@ public final class Submitter {
     public record Rejected() implements Delivery {}
 
     /** The message may or may not be, or become, part of the order. */
-    public record TimedOut() implements Delivery {}
+    public record TimedOut(long batchId, int index) implements Sent {}
 
     /**
      * The payloads that were applied since the previous sample.
@@ -226,7 +233,10 @@ public final class Submitter {
         updateInFlightLimit(scheduler.getNanoTime());
         List<Submission> submissions = batch.submissions();
         for (int index = 0; index < submissions.size(); index++) {
-            submissions.get(index).future.complete(new Applied(entry.getSeqno(), entry.getOutcome(index)));
+            submissions
+                    .get(index)
+                    .future
+                    .complete(new Applied(entry.getSeqno(), entry.getOutcome(index), batch.id(), index));
         }
     }
 
@@ -249,8 +259,10 @@ public final class Submitter {
             if (nowNanos - batch.sentNanos() < minNanos / 2) {
                 break;
             }
-            for (Submission submission : batch.submissions()) {
-                if (nowNanos - submission.deadlineNanos >= 0 && submission.future.complete(new TimedOut())) {
+            for (int index = 0; index < batch.submissions().size(); index++) {
+                Submission submission = batch.submissions().get(index);
+                if (nowNanos - submission.deadlineNanos >= 0
+                        && submission.future.complete(new TimedOut(batch.id(), index))) {
                     endsEpoch |= batch.epoch() == epoch;
                 }
             }
@@ -279,7 +291,10 @@ public final class Submitter {
             isClosed = true;
         }
         while (!pendingBatches.isEmpty()) {
-            completeAll(removeOldestBatch().submissions(), new TimedOut());
+            Batch batch = removeOldestBatch();
+            for (int index = 0; index < batch.submissions().size(); index++) {
+                batch.submissions().get(index).future.complete(new TimedOut(batch.id(), index));
+            }
         }
         dropQueuedMessages();
     }

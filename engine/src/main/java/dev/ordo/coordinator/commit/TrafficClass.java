@@ -19,6 +19,7 @@ public enum TrafficClass {
                 CONTROL;
             case Message.Chunk _, Message.DiscardChunks _ -> BULK;
             case Message.Commit commit when commit.chunkCount() > 0 || byteCount >= MIN_BULK_BYTES -> BULK;
+            case Message.IdentifiedChange identified -> classifyMessage(identified.change(), byteCount);
             default -> TRANSACTION;
         };
     }

@@ -1,7 +1,5 @@
 package dev.ordo.coordinator.consistency;
 
-import com.google.common.collect.ImmutableSortedSet;
-import com.google.common.collect.Sets;
 import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.commit.Futures;
@@ -17,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -72,18 +69,6 @@ public final class Attachments {
         }
     }
 
-    /** The replicated attachments of one client. */
-    private static final class AttachedSites {
-        /** Immutable. */
-        volatile Set<Integer> sites = Set.of();
-
-        /** The same without this site. */
-        volatile Set<Integer> otherSites = Set.of();
-
-        /** The seqno of its attach at this site. */
-        long localAttachSeqno;
-    }
-
     /** A commit that waits for one site. */
     private record Waiter(long seqno, long deadlineNanos, Runnable release) {}
 
@@ -116,17 +101,14 @@ public final class Attachments {
     }
 
     private final int siteId;
+    private final ClientSites clientSites;
     private final PeerProgress progress;
     private final Scheduler scheduler;
     private final Submitter submitter;
     private final Counters counters;
     private final ConcurrentHashMap<String, LocalClient> localClients = new ConcurrentHashMap<>();
-    private final Map<String, AttachedSites> attachedSitesByClient = new ConcurrentHashMap<>();
 
     private final List<PeerLease> leasesBySite = new ArrayList<>();
-
-    /** By site: the number of clients that are attached both there and here. */
-    private final int[] sharedClientCountBySite = new int[ReplicaTable.MAX_REPLICA_ID + 1];
 
     /** By site, in seqno order. */
     private final List<ArrayDeque<Waiter>> waitersBySite = new ArrayList<>();
@@ -134,13 +116,14 @@ public final class Attachments {
     private long nextIdleCheckNanos;
 
     public Attachments(
-            int siteId,
+            ClientSites clientSites,
             Store store,
             PeerProgress progress,
             Scheduler scheduler,
             Submitter submitter,
             Counters counters) {
-        this.siteId = siteId;
+        this.siteId = clientSites.getLocalSiteId();
+        this.clientSites = clientSites;
         this.progress = progress;
         this.scheduler = scheduler;
         this.submitter = submitter;
@@ -190,21 +173,11 @@ public final class Attachments {
     }
 
     public void handleAttach(String identity, int originSiteId, long seqno) {
-        AttachedSites attached = attachedSitesByClient.computeIfAbsent(identity, _ -> new AttachedSites());
-        setSites(attached, Sets.union(attached.sites, Set.of(originSiteId)));
-        if (originSiteId == siteId) {
-            attached.localAttachSeqno = seqno;
-        }
+        clientSites.addAttachment(identity, originSiteId, seqno);
     }
 
     public void handleDetach(String identity, int originSiteId) {
-        AttachedSites attached = attachedSitesByClient.get(identity);
-        if (attached != null) {
-            setSites(attached, Sets.difference(attached.sites, Set.of(originSiteId)));
-            if (attached.sites.isEmpty()) {
-                attachedSitesByClient.remove(identity);
-            }
-        }
+        clientSites.removeAttachment(identity, originSiteId);
     }
 
     /** Notes that a replica's run ended at seqno. It reads again only on a later lease, and after new attaches. */
@@ -221,7 +194,7 @@ public final class Attachments {
     }
 
     private void detachAllAt(int originSiteId) {
-        List.copyOf(attachedSitesByClient.keySet()).forEach(identity -> handleDetach(identity, originSiteId));
+        clientSites.listAttachments(originSiteId).keySet().forEach(identity -> handleDetach(identity, originSiteId));
     }
 
     /** Returns a time after which none of the peer's leases that were applied so far is valid. */
@@ -247,13 +220,26 @@ public final class Attachments {
      * delivery runs on the submitting thread.
      */
     public void awaitVisibility(LocalClient client, long seqno, long deadlineNanos, Consumer<Boolean> listener) {
-        Set<Integer> otherSites = getOtherSites(client);
+        Set<Integer> otherSites = clientSites.getOtherSites(client.identity);
+        if (otherSites.isEmpty()) {
+            listener.accept(true);
+            return;
+        }
+        long startNanos = scheduler.getNanoTime();
+        awaitVisibilityAt(otherSites, seqno, deadlineNanos, isVisible -> {
+            clientSites.recordWait(client.identity, scheduler.getNanoTime() - startNanos);
+            listener.accept(isVisible);
+        });
+    }
+
+    /** As {@link #awaitVisibility}, at the given sites and replicas. */
+    void awaitVisibilityAt(Set<Integer> otherSites, long seqno, long deadlineNanos, Consumer<Boolean> listener) {
         if (otherSites.isEmpty()) {
             listener.accept(true);
             return;
         }
         if (!scheduler.isInTask()) {
-            scheduler.schedule(() -> awaitVisibility(client, seqno, deadlineNanos, listener), 0);
+            scheduler.schedule(() -> awaitVisibilityAt(otherSites, seqno, deadlineNanos, listener), 0);
             return;
         }
         VisibilityWait wait = new VisibilityWait(otherSites.size(), listener);
@@ -271,12 +257,7 @@ public final class Attachments {
 
     /** Returns whether the client's commits wait for another site. Thread-safe. */
     public boolean isAttachedElsewhere(LocalClient client) {
-        return !getOtherSites(client).isEmpty();
-    }
-
-    private Set<Integer> getOtherSites(LocalClient client) {
-        AttachedSites attached = attachedSitesByClient.get(client.identity);
-        return attached == null ? Set.of() : attached.otherSites;
+        return !clientSites.getOtherSites(client.identity).isEmpty();
     }
 
     /** Reports this site's progress at once to those of originSites whose commits may wait for this site. */
@@ -284,7 +265,7 @@ public final class Attachments {
         for (int peerSiteId = originSites.nextSetBit(0);
                 peerSiteId >= 0;
                 peerSiteId = originSites.nextSetBit(peerSiteId + 1)) {
-            if (peerSiteId != siteId && sharedClientCountBySite[peerSiteId] > 0) {
+            if (clientSites.sharesClientWith(peerSiteId)) {
                 progress.sendReport(peerSiteId);
             }
         }
@@ -317,9 +298,9 @@ public final class Attachments {
         }
         // This also covers detach messages that were lost. If the client attaches
         // again meanwhile, its row gets a new seqno and the detach has no effect.
-        attachedSitesByClient.forEach((identity, attached) -> {
-            if (attached.sites.contains(siteId) && !localClients.containsKey(identity)) {
-                submitter.send(new Message.Detach(identity, attached.localAttachSeqno));
+        clientSites.listAttachments(siteId).forEach((identity, attachSeqno) -> {
+            if (!localClients.containsKey(identity)) {
+                submitter.send(new Message.Detach(identity, attachSeqno));
             }
         });
     }
@@ -332,20 +313,6 @@ public final class Attachments {
                 return;
             }
             waiters.remove().release().run();
-        }
-    }
-
-    private void setSites(AttachedSites attached, Set<Integer> sites) {
-        addToSharedCounts(attached.sites, -1);
-        attached.sites = Set.copyOf(sites);
-        // Sorted, so that a simulation is reproducible.
-        attached.otherSites = ImmutableSortedSet.copyOf(Sets.difference(attached.sites, Set.of(siteId)));
-        addToSharedCounts(attached.sites, 1);
-    }
-
-    private void addToSharedCounts(Set<Integer> sites, int delta) {
-        if (sites.contains(siteId)) {
-            sites.forEach(id -> sharedClientCountBySite[id] += delta);
         }
     }
 }

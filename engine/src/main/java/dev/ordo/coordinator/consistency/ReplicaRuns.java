@@ -7,7 +7,8 @@ import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
@@ -24,7 +25,7 @@ public final class ReplicaRuns {
     private final boolean isSite;
     private final Attachments attachments;
     private final Submitter submitter;
-    private final Map<Integer, Run> runsByReplica = new TreeMap<>();
+    private final Map<Integer, Run> runsByReplica = new ConcurrentSkipListMap<>();
     private final AtomicIntegerArray siteIdByReplica = new AtomicIntegerArray(ReplicaTable.MAX_REPLICA_ID + 1);
     private long currentSinceNanos;
 
@@ -45,6 +46,11 @@ public final class ReplicaRuns {
     /** Returns the site that ordered the running replica's last payload, or 0. Thread-safe. */
     public int getSiteId(int replicaId) {
         return siteIdByReplica.get(replicaId);
+    }
+
+    /** Thread-safe. */
+    Set<Integer> getRunningIds() {
+        return runsByReplica.keySet();
     }
 
     /** Notes a published entry that was not ignored. */

@@ -2,14 +2,15 @@ package dev.ordo.engine.system;
 
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.commit.Futures;
-import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.LeaseKeeper;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.message.GeneratedRequestId;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.request.AdministrativeChanges;
 import dev.ordo.transaction.request.OrphanedRequests;
 import dev.ordo.transaction.request.RequestResolver;
 import dev.ordo.transaction.snapshot.LocalDatabase;
@@ -21,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 public record ClusterAdministration(
         LocalDatabase database,
         Scheduler scheduler,
-        Submitter submitter,
+        AdministrativeChanges changes,
         LeaseKeeper lease,
         OrphanedRequests orphanedRequests) {
     private static final long SLEEP_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -58,12 +59,15 @@ public record ClusterAdministration(
         RequestResolver resolver =
                 new RequestResolver(database, orphanedRequests, session.client, session.visibility.startWait());
         Futures.getResult(resolver.awaitLease());
+        if (GeneratedRequestId.hasPrefix(requestId)) {
+            return resolver.resolveGenerated(GeneratedRequestId.parse(requestId));
+        }
         return Futures.getResult(resolver.resolve(requestId, maxAgeSeconds))
                 || (resolver.haveRolesChanged() && resolveRequest(requestId, maxAgeSeconds, session));
     }
 
     Outcome applyMessage(Message message) {
-        return Futures.getChangeOutcome(submitter.submit(message).join());
+        return changes.applyChange(message);
     }
 
     void sleep(double seconds, ClientContext client) {

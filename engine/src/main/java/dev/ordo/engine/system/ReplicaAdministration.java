@@ -1,7 +1,5 @@
 package dev.ordo.engine.system;
 
-import dev.ordo.coordinator.commit.Futures;
-import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.PeerProgress;
 import dev.ordo.coordinator.consistency.ReplicaRuns;
 import dev.ordo.sql.ResultColumn;
@@ -14,6 +12,7 @@ import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.request.AdministrativeChanges;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions {@code ordo_add_replica} and {@code ordo_remove_replica}, and the view {@code ordo_replicas}. */
 public record ReplicaAdministration(
-        int localSiteId, LocalDatabase database, Submitter submitter, ReplicaRuns replicas, PeerProgress progress) {
+        int localSiteId,
+        LocalDatabase database,
+        AdministrativeChanges changes,
+        ReplicaRuns replicas,
+        PeerProgress progress) {
     static final String RELATION_NAME = "ordo_replicas";
     static final SiteObjects.Relation RELATION = new SiteObjects.Relation(
             RELATION_NAME,
@@ -45,9 +48,7 @@ public record ReplicaAdministration(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "replicas need clusterVersion=%d; upgrade all sites".formatted(ClusterVersion.REPLICAS));
         }
-        Outcome outcome = Futures.getChangeOutcome(submitter
-                .submit(new Message.SetReplicaMembership(replicaId, isMember))
-                .join());
+        Outcome outcome = changes.applyChange(new Message.SetReplicaMembership(replicaId, isMember));
         if (!((Outcome.Answer) outcome).value()) {
             throw isMember
                     ? new SqlException(

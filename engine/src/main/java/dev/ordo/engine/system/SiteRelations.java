@@ -3,6 +3,7 @@ package dev.ordo.engine.system;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.admission.AdmissionControl;
+import dev.ordo.coordinator.consistency.ClientSites;
 import dev.ordo.coordinator.consistency.PeerProgress;
 import dev.ordo.coordinator.contention.HotRow;
 import dev.ordo.coordinator.contention.HotRows;
@@ -32,7 +33,8 @@ public record SiteRelations(
         PeerProgress progress,
         HotRows hotRows,
         Counters counters,
-        AdmissionControl admission) {
+        AdmissionControl admission,
+        ClientSites clientSites) {
     private static final String SITES = "ordo_sites";
     private static final String PREPARED_STATEMENTS = "pg_prepared_statements";
     private static final String HOT_ROWS = "ordo_hot_rows";
@@ -72,7 +74,8 @@ public record SiteRelations(
             new SiteObjects.Relation(
                     STATISTICS, List.of(new ResultColumn("name", Types.TEXT), new ResultColumn("value", Types.INT8))),
             SlotAdministration.RELATION,
-            ReplicaAdministration.RELATION);
+            ReplicaAdministration.RELATION,
+            ClientRelation.SIGNATURE);
 
     List<@Nullable Object[]> readRows(String name, SiteCall call) {
         call.context().getAttempt().hasReadSlots |= name.equals(SlotAdministration.RELATION_NAME);
@@ -83,6 +86,11 @@ public record SiteRelations(
             case ReplicaAdministration.RELATION_NAME ->
                 call.handlers().replicas().readRows();
             case SlotAdministration.RELATION_NAME -> call.handlers().slots().readRows();
+            case ClientRelation.NAME ->
+                ClientRelation.readRows(
+                        clientSites,
+                        database.loadLatestCatalog(BlockingMode.BLOCKING)
+                                .getRole(call.context().getRoleName()));
             case SITES -> readSites();
             case HOT_ROWS -> readHotRows(call.context());
             case STATISTICS -> readStatistics();

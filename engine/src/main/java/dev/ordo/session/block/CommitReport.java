@@ -1,7 +1,11 @@
 package dev.ordo.session.block;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a client from getting an error that means "aborted" for a transaction that has, or may have, committed. */
 public final class CommitReport {
@@ -18,7 +22,11 @@ public final class CommitReport {
 
     private State state = State.NONE;
 
-    void recordSubmission() {
+    /** That of the last submitted commit. */
+    private @Nullable RequestReceipt receipt;
+
+    void recordSubmission(RequestReceipt submitted) {
+        receipt = submitted;
         state = State.SUBMITTED;
     }
 
@@ -53,10 +61,11 @@ public final class CommitReport {
                 || !(isFatal ? isUnacknowledged() : state == State.SUBMITTED)) {
             return cause;
         }
-        return new SqlException(
-                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                        "the transaction may have committed, but its outcome cannot be reported",
-                        cause)
-                .withDetail("SQLSTATE %s: %s".formatted(cause.code(), cause.getMessage()));
+        return requireNonNull(receipt)
+                .addRequestId(new SqlException(
+                                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                "the transaction may have committed, but its outcome cannot be reported",
+                                cause)
+                        .withDetail("SQLSTATE %s: %s".formatted(cause.code(), cause.getMessage())));
     }
 }

@@ -1,5 +1,6 @@
 package dev.ordo.session.block;
 
+import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.memory.MemoryAccount;
 import dev.ordo.session.context.SessionContext;
@@ -68,12 +69,12 @@ public final class TransactionBlock {
     private @Nullable Transaction transaction;
 
     /** The values from which the options of {@link #transaction} were derived. */
-    private SettingValues appliedValues = SettingValues.DEFAULTS;
+    private @Nullable SettingValues appliedValues;
 
     /** The values with which the last statement started. */
     private SettingValues statementValues = SettingValues.DEFAULTS;
 
-    /** Whether the transaction has updated or failed, which uses up the request id. */
+    /** Whether the transaction has updated or failed, which uses up a request id that was set for the session, below cluster version 5. */
     private boolean consumesRequestId;
 
     /** The access mode that AND CHAIN has passed to the block, or null. */
@@ -102,6 +103,14 @@ public final class TransactionBlock {
         this.connection = context.engine.openConnection(context);
         this.heldResults = new HeldResults(context.writer, objects, context.settings);
         this.valueContext = new SessionValueContext(context, this);
+        context.requestIdListener = this::handleRequestIdChange;
+    }
+
+    private void handleRequestIdChange() {
+        if (transaction != null && commitLoop == null) {
+            transaction.setRequestIdInStatement(createOptions().requestId());
+            appliedValues = null; // An exception handler may undo the setting.
+        }
     }
 
     public State getState() {
@@ -198,6 +207,7 @@ public final class TransactionBlock {
     public Transaction getTransaction() {
         Transaction current = transaction;
         if (current == null) {
+            context.refreshIdentity();
             current = connection.beginTransaction(createOptions());
             transaction = current;
         } else if (!context.settings.getValues().equals(appliedValues)) {
@@ -209,6 +219,7 @@ public final class TransactionBlock {
 
     /** As {@link #getTransaction}, to run a statement. */
     public Transaction beginStatement() {
+        context.requestIdScope.beginStatement();
         statementValues = context.settings.getValues();
         truncatedTable = null;
         setRepeatableWork(null, 0);
@@ -247,7 +258,15 @@ public final class TransactionBlock {
 
     /** Returns null if the next statement can run, or fail, now. */
     public @Nullable Suspension awaitSite() {
+        refreshDefaults();
         return awaitSite(getTransaction());
+    }
+
+    /** As {@link SessionContext#refreshDefaults}, unless the transaction has used the present ones. */
+    public void refreshDefaults() {
+        if (context.hasProvisionalDefaults() && !isReadingSnapshot() && savepoints.isEmpty()) {
+            context.refreshDefaults();
+        }
     }
 
     /** Returns null if the schema change with ticket may begin an attempt now, and the site is ready. The transaction's end takes it out of the queue. */
@@ -345,6 +364,7 @@ public final class TransactionBlock {
 
     private @Nullable Suspension commit(BlockingMode mode, boolean repeatsStatements) {
         if (commitLoop == null) {
+            checkRequestIdScope();
             objects.closeTransactionPortals();
             if (transaction == null || (!transaction.hasRunUpdate() && transaction.tryCommitLocally() != null)) {
                 endTransaction(true);
@@ -362,8 +382,9 @@ public final class TransactionBlock {
                 return new Suspension.Completion(wait);
             }
         } finally {
-            if (loop.mayHaveCommitted()) {
-                commitReport.recordSubmission();
+            RequestReceipt receipt = loop.findPossibleCommit();
+            if (receipt != null) {
+                commitReport.recordSubmission(receipt);
             } else if (loop.isUpdate()) {
                 commitReport.reset();
             }
@@ -371,6 +392,18 @@ public final class TransactionBlock {
         consumesRequestId |= loop.isUpdate();
         reportResult(loop.getResult());
         return null;
+    }
+
+    private void checkRequestIdScope() {
+        try {
+            context.requestIdScope.checkCommit(state != State.IMPLICIT, transaction);
+        } catch (SqlException e) {
+            if (state == State.IMPLICIT) {
+                heldResults.retractLastResponse();
+            }
+            discardTransaction();
+            throw e;
+        }
     }
 
     private CommitLoop createCommitLoop(Transaction committing, boolean repeatsStatements) {
@@ -495,6 +528,7 @@ public final class TransactionBlock {
                 ? transaction.getOptions().requestId()
                 : context.settings.getValues().get(Setting.REQUEST_ID);
         context.settings.endTransaction(isCommit);
+        context.requestIdScope.endTransaction();
         context.tracker.endTransaction();
 
         if (consumesRequestId && requestId != null) {

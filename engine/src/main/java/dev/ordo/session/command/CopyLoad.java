@@ -3,6 +3,7 @@ package dev.ordo.session.command;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.changestream.log.SlotTable;
+import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.session.block.RepeatableOperation;
 import dev.ordo.session.block.SessionValueContext;
 import dev.ordo.session.block.TransactionBlock;
@@ -419,7 +420,8 @@ public final class CopyLoad {
             } else if (e.state() != SqlState.SERIALIZATION_FAILURE
                     || !(isInBlock ? RetryPolicy.COPY_IN_BLOCK : RetryPolicy.COPY_PART)
                             .allowsRetry(++partAttemptCount)) {
-                throw e;
+                boolean showsRows = strategy == Strategy.VISIBLE_PARTS || (hasInsertedAllRows && !isInBlock);
+                throw showsRows ? e : RequestReceipt.markStatementAborted(e);
             }
             hasInsertedAllRows = false;
             if (isInBlock && !hasCommittedPart && rowCount > 0) {

@@ -1,5 +1,6 @@
 package dev.ordo.session.command;
 
+import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.session.block.TransactionBlock;
 import dev.ordo.session.context.SessionContext;
 import dev.ordo.session.output.Suspension;
@@ -60,6 +61,11 @@ public final class OnlineSchemaChange {
             } catch (SqlException e) {
                 if (isCommitting && e.state() == SqlState.SERIALIZATION_FAILURE) {
                     currentStep.findTicket().recordConflict();
+                }
+                if (isCommitting
+                        && e.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN
+                        && !SchemaChangeDriver.isFinalTag(currentStep.getCommandTag())) {
+                    RequestReceipt.markStatementAborted(e);
                 }
                 isCommitting = false;
                 block.rollbackPart();

@@ -83,7 +83,10 @@ public final class SessionCommands {
      * Call it again after each suspension.
      */
     public @Nullable Suspension execute(SessionStatement command, Portal portal, BlockingMode mode) {
-        Suspension suspension = readsData(command) ? block.awaitSite() : null;
+        block.refreshDefaults();
+        Suspension suspension = readsData(command) || (context.hasProvisionalDefaults() && usesDefaults(command))
+                ? block.awaitSite()
+                : null;
         if (suspension != null) {
             return suspension;
         }
@@ -139,6 +142,15 @@ public final class SessionCommands {
                 || (command instanceof SetVariable set && dependsOnRoles(set))
                 || (command instanceof ShowVariable(String name)
                         && (name == null || Setting.find(name) == Setting.SEQNO));
+    }
+
+    /** A client that selects a site asks whether it is read-only or a standby, which must not wait. */
+    private static boolean usesDefaults(SessionStatement command) {
+        return command instanceof Savepoint
+                || (command instanceof ShowVariable(String name)
+                        && name != null
+                        && Setting.find(name) != Setting.TRANSACTION_READ_ONLY
+                        && Setting.find(name) != Setting.IN_HOT_STANDBY);
     }
 
     private static boolean dependsOnRoles(SetVariable set) {

@@ -1,9 +1,11 @@
 package dev.ordo.session.context;
 
+import dev.ordo.coordinator.consistency.ClientIdentities;
 import dev.ordo.engine.Engine;
 import dev.ordo.session.output.ResponseWriter;
 import dev.ordo.session.portal.SessionMemory;
 import dev.ordo.session.portal.SessionObjects;
+import dev.ordo.session.settings.RoleDefaults;
 import dev.ordo.session.settings.SessionSettings;
 import dev.ordo.session.settings.Setting;
 import dev.ordo.session.settings.SettingValues;
@@ -19,6 +21,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.client.ClientContext;
 import java.util.EnumMap;
@@ -41,14 +44,25 @@ public final class SessionContext implements ClientContext {
     public final SessionMemory memory;
     public boolean isReplication;
 
+    public final RequestIdScope requestIdScope = new RequestIdScope(this);
+
+    /** Runs when a statement has set {@code ordo.request_id} with {@code set_config}. */
+    public Runnable requestIdListener = () -> {};
+
     private final String userName;
     private final SessionRoles roles;
 
     /** Set during {@link #runAsOwner}. */
     private @Nullable String ownerName;
 
-    private SettingValues identityValues = SettingValues.DEFAULTS;
+    private @Nullable SettingValues identityValues;
     private String clientIdentity = "";
+
+    /** True until the session's first transaction at cluster version 5. */
+    private boolean hasAddressInIdentity = true;
+
+    /** Null once the session has read its role's defaults under a lease. */
+    private @Nullable RoleDefaults provisionalDefaults;
 
     private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
     private SettingValues lastReportedValues = SettingValues.DEFAULTS;
@@ -116,13 +130,49 @@ public final class SessionContext implements ClientContext {
         if (!values.equals(identityValues)) {
             identityValues = values;
             String clientId = values.get(Setting.CLIENT_ID);
-            String identity = clientId.isEmpty()
-                    ? String.join(
-                            "\0", userName, values.get(Setting.APPLICATION_NAME), activity.identity.clientAddress())
-                    : clientId;
+            String identity = clientId.isEmpty() ? createDefaultIdentity(values) : clientId;
             clientIdentity = identity.equals(clientIdentity) ? clientIdentity : identity;
         }
         return clientIdentity;
+    }
+
+    private String createDefaultIdentity(SettingValues values) {
+        String identity = ClientIdentities.createDefault(userName, values.get(Setting.APPLICATION_NAME));
+        return hasAddressInIdentity
+                ? ClientIdentities.appendAddress(identity, activity.identity.clientAddress())
+                : identity;
+    }
+
+    /** Follows an upgrade of the cluster. Call it only between transactions, because a new identity must attach before it reads. */
+    public void refreshIdentity() {
+        if (hasAddressInIdentity && engine.getClusterVersion() >= ClusterVersion.IDENTITY_WITHOUT_ADDRESS) {
+            hasAddressInIdentity = false;
+            identityValues = null;
+        }
+    }
+
+    /** Applies the defaults of user, and then startupSettings. isCurrent tells whether user was read under a lease. */
+    public void initializeSettings(Role user, boolean isCurrent, Map<String, String> startupSettings) {
+        user.settings().forEach((name, value) -> settings.set(name, value, false));
+        startupSettings.forEach((name, value) -> set(name, value, false));
+        requestIdScope.checkCommit(false, null);
+        settings.completeStartup();
+        provisionalDefaults = isCurrent ? null : new RoleDefaults(settings, user.settings(), startupSettings.keySet());
+    }
+
+    public boolean hasProvisionalDefaults() {
+        return provisionalDefaults != null;
+    }
+
+    /** Replaces provisional defaults by those of the latest catalog. */
+    public void refreshDefaults() {
+        RoleDefaults defaults = provisionalDefaults;
+        if (defaults != null) {
+            provisionalDefaults = engine.isCurrent() ? null : defaults;
+            if (engine.getCatalog().findObject(activity.identity.userOid()) instanceof Role user) {
+                defaults.applyDefaults(user.settings());
+            }
+        }
     }
 
     @Override
@@ -209,12 +259,19 @@ public final class SessionContext implements ClientContext {
     @Override
     public String changeSetting(String name, @Nullable String value, boolean isLocal) {
         set(name, value, isLocal);
+        if (Setting.find(name) == Setting.REQUEST_ID) {
+            requestIdListener.run();
+        }
         return getSetting(name);
     }
 
     /** Sets a setting after checking the user's right to; a null {@code value} resets it. */
     public void set(String name, @Nullable String value, boolean isLocal) {
         Setting setting = Setting.find(name);
+        if (setting == Setting.REQUEST_ID) {
+            requestIdScope.setRequestId(value, isLocal);
+            return;
+        }
         if (ownerName != null && (setting == Setting.ROLE || setting == Setting.SESSION_AUTHORIZATION)) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
@@ -232,6 +289,9 @@ public final class SessionContext implements ClientContext {
             settings.set(Setting.ROLE.getDisplayName(), NO_ROLE, isLocal);
         }
         settings.set(name, value, isLocal);
+        if (provisionalDefaults != null && setting != null && !isLocal) {
+            provisionalDefaults.recordChange(setting, value == null);
+        }
     }
 
     private void checkPrivilege(String settingName) {

@@ -5,6 +5,8 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.DateOrder;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +116,25 @@ public final class SessionSettings {
         sessionValues = sessionValues.intern();
         endTransaction(true);
         resetValues = currentValues;
+    }
+
+    /** Makes value, or the built-in default if it is null, what RESET restores. Unless isAssigned, it also replaces the former default where that is in effect. */
+    void replaceDefault(String name, @Nullable String value, boolean isAssigned) {
+        Setting setting = Setting.find(name);
+        String newValue = setting == null
+                ? Objects.requireNonNullElse(value, "")
+                : value == null ? setting.getDefaultValue() : setting.parseValue(value);
+        Function<SettingValues, String> getter = values ->
+                setting != null ? values.get(setting) : Objects.requireNonNullElse(values.findCustom(name), "");
+        String oldValue = getter.apply(resetValues);
+        UnaryOperator<SettingValues> change = values -> !getter.apply(values).equals(oldValue)
+                ? values
+                : setting != null ? values.with(setting, newValue) : values.withCustom(name, newValue);
+        resetValues = change.apply(resetValues);
+        if (!isAssigned) {
+            committedValues = change.apply(committedValues);
+            update(change, false);
+        }
     }
 
     public Checkpoint createCheckpoint() {

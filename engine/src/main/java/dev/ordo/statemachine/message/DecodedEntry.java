@@ -22,6 +22,7 @@ public final class DecodedEntry {
     private final List<Message.Commit> exposingCommits = new ArrayList<>();
     private long stateDigest;
     private boolean isIgnored;
+    private boolean hasRowMismatch;
 
     /** Decodes entry. This needs no state, so it runs off the apply thread. */
     public DecodedEntry(Entry entry) {
@@ -96,6 +97,15 @@ public final class DecodedEntry {
     /** Returns whether the {@link dev.ordo.statemachine.cluster.ReplicaTable} rejected the applied entry, so that its messages have no outcomes. */
     public boolean isIgnored() {
         return isIgnored;
+    }
+
+    /** Returns whether this site holds other rows than a {@link RowChecksum} of the applied entry says. */
+    public boolean hasRowMismatch() {
+        return hasRowMismatch;
+    }
+
+    public void markRowMismatch() {
+        hasRowMismatch = true;
     }
 
     public long getBatchId() {

@@ -110,6 +110,12 @@ public sealed interface Message {
     /** Makes the outcome of a request id final: it is barred unless it has committed. */
     record ResolveRequest(byte[] requestKey) implements Message {}
 
+    /** Makes the outcome of id final: its message fails unless it has been applied. */
+    record BarGeneratedRequest(GeneratedRequestId id) implements Message {}
+
+    /** An administrative change, with the fields that a {@link GeneratedRequestId} needs. */
+    record IdentifiedChange(long timestamp, long snapshotSeqno, Message change) implements Message {}
+
     /** Reserves up to valueCount values of a sequence for the origin. */
     record ReserveSequence(int sequenceOid, int generation, int valueCount) implements Message {}
 

@@ -60,6 +60,9 @@ public final class MessageCodec {
     private static final int SKIP_SEQUENCE_VALUES = 60;
     private static final int RECALL_SEQUENCE_VALUES = 61;
     private static final int RETURN_SEQUENCE_VALUES = 62;
+    // From cluster version 5.
+    private static final int BAR_GENERATED_REQUEST = 80;
+    private static final int IDENTIFIED_CHANGE = 81;
 
     private static final int NEEDS_ROW_IDS = 1;
     private static final int IS_STARTING = 2;
@@ -133,6 +136,13 @@ public final class MessageCodec {
                 out.writeByte(DETACH).writeString(detach.clientIdentity()).writeVarLong(detach.attachSeqno());
             case Message.ResolveRequest resolve ->
                 out.writeByte(RESOLVE_REQUEST).writeSizedBytes(resolve.requestKey());
+            case Message.BarGeneratedRequest bar ->
+                out.writeByte(BAR_GENERATED_REQUEST).writeString(bar.id().toString());
+            case Message.IdentifiedChange identified ->
+                out.writeByte(IDENTIFIED_CHANGE)
+                        .writeLong(identified.timestamp())
+                        .writeVarLong(identified.snapshotSeqno())
+                        .writeBytes(encodeMessage(identified.change()).toByteArray());
             case Message.ReserveSequence reserve ->
                 out.writeByte(RESERVE_SEQUENCE)
                         .writeVarInt(reserve.sequenceOid())
@@ -204,6 +214,8 @@ public final class MessageCodec {
             case ATTACH -> new Message.Attach(in.readString());
             case DETACH -> new Message.Detach(in.readString(), in.readVarLong());
             case RESOLVE_REQUEST -> new Message.ResolveRequest(in.readSizedBytes());
+            case BAR_GENERATED_REQUEST -> new Message.BarGeneratedRequest(GeneratedRequestId.parse(in.readString()));
+            case IDENTIFIED_CHANGE -> new Message.IdentifiedChange(in.readLong(), in.readVarLong(), decodeMessage(in));
             case RESERVE_SEQUENCE -> new Message.ReserveSequence(in.readVarInt(), in.readVarInt(), in.readVarInt());
             case SKIP_SEQUENCE_VALUES ->
                 new Message.SkipSequenceValues(in.readVarInt(), in.readVarInt(), in.readLong());

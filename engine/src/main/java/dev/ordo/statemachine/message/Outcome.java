@@ -11,6 +11,11 @@ public sealed interface Outcome {
         return this instanceof Applied || this instanceof Replayed;
     }
 
+    /** Returns whether a transaction or an administrative change with this outcome has had no effect. */
+    default boolean isFailure() {
+        return this instanceof Conflict || this instanceof Failed || (this instanceof Answer answer && !answer.value());
+    }
+
     /** The message took effect as it was sent: a certified transaction, or a message without a result. */
     record Applied() implements Outcome {
         public static final Applied INSTANCE = new Applied();

@@ -13,13 +13,33 @@ import org.jspecify.annotations.Nullable;
  *
  * @param invocation null if the step cannot be executed again, so that a change of its reads aborts the transaction
  * @param usesRequestId whether it ran DML, even of no row, under a request id. Always false below cluster version 4
+ * @param checksum that of the rows that it has read, or null
  */
-public record Step(@Nullable Invocation invocation, List<Read> reads, List<Write> writes, boolean usesRequestId) {
+public record Step(
+        @Nullable Invocation invocation,
+        List<Read> reads,
+        List<Write> writes,
+        boolean usesRequestId,
+        @Nullable RowChecksum checksum) {
     private static final int HAS_INVOCATION = 1;
     private static final int USES_REQUEST_ID = 2;
+    private static final int HAS_CHECKSUM = 4;
+
+    public Step(@Nullable Invocation invocation, List<Read> reads, List<Write> writes, boolean usesRequestId) {
+        this(invocation, reads, writes, usesRequestId, null);
+    }
 
     public Step(@Nullable Invocation invocation, List<Read> reads, List<Write> writes) {
         this(invocation, reads, writes, false);
+    }
+
+    public Step withChecksum(@Nullable RowChecksum newChecksum) {
+        return new Step(invocation, reads, writes, usesRequestId, newChecksum);
+    }
+
+    /** Returns whether the encoded step has a checksum. */
+    public static boolean hasChecksum(byte[] encoding) {
+        return (encoding[0] & HAS_CHECKSUM) != 0;
     }
 
     /** Returns the watched range of which replay need read only the candidates and the changed rows, or null. */
@@ -34,7 +54,12 @@ public record Step(@Nullable Invocation invocation, List<Read> reads, List<Write
     }
 
     void encode(ByteWriter out) {
-        out.writeByte((invocation != null ? HAS_INVOCATION : 0) | (usesRequestId ? USES_REQUEST_ID : 0));
+        out.writeByte((invocation != null ? HAS_INVOCATION : 0)
+                | (usesRequestId ? USES_REQUEST_ID : 0)
+                | (checksum != null ? HAS_CHECKSUM : 0));
+        if (checksum != null) {
+            checksum.encode(out);
+        }
         if (invocation != null) {
             invocation.encode(out);
         }
@@ -58,11 +83,14 @@ public record Step(@Nullable Invocation invocation, List<Read> reads, List<Write
     /** Returns the number of writes in chunk, the encoding of a step with either reads or writes and no invocation. */
     public static int countChunkWrites(byte[] chunk) {
         ByteReader in = new ByteReader(chunk);
-        return in.readBoolean() || in.readVarInt() > 0 ? 0 : in.readVarInt();
+        int flags = in.readByte();
+        var _ = decodeChecksum(flags, in);
+        return (flags & HAS_INVOCATION) != 0 || in.readVarInt() > 0 ? 0 : in.readVarInt();
     }
 
     public static Step decode(ByteReader in) {
         int flags = in.readByte();
+        RowChecksum checksum = decodeChecksum(flags, in);
         Invocation invocation = (flags & HAS_INVOCATION) != 0 ? Invocation.decode(in) : null;
         Read[] reads = new Read[in.readVarInt()];
         for (int i = 0; i < reads.length; i++) {
@@ -72,6 +100,11 @@ public record Step(@Nullable Invocation invocation, List<Read> reads, List<Write
         for (int i = 0; i < writes.length; i++) {
             writes[i] = Write.decode(in);
         }
-        return new Step(invocation, Arrays.asList(reads), Arrays.asList(writes), (flags & USES_REQUEST_ID) != 0);
+        return new Step(
+                invocation, Arrays.asList(reads), Arrays.asList(writes), (flags & USES_REQUEST_ID) != 0, checksum);
+    }
+
+    private static @Nullable RowChecksum decodeChecksum(int flags, ByteReader in) {
+        return (flags & HAS_CHECKSUM) != 0 ? RowChecksum.decode(in) : null;
     }
 }

@@ -33,6 +33,9 @@ public final class RequestTable {
     private static final byte[] COMMITTED = {1};
     private static final byte[] ABORTED = {0};
 
+    /** An attempt has ended without a write. The id is still unused, but the attempts with an earlier snapshot must not commit. */
+    private static final byte[] FENCE = {2};
+
     private RequestTable() {}
 
     /** Returns the identity of a user's request id. */
@@ -46,15 +49,16 @@ public final class RequestTable {
         return new ByteWriter().writeString(userName).writeBytes(id).toByteArray();
     }
 
-    /** Returns the error for a transaction with requestKey if that id got a final outcome by lastSeqno, else null. */
+    /** Returns the error for an attempt that began at snapshotSeqno, if requestKey got a final outcome or a later fence by lastSeqno; else null. */
     public static @Nullable SqlException findRefusal(
-            StoreReader state, byte[] requestKey, long lastSeqno, BlockingMode mode) {
-        return findRefusal(state, ClusterRecord.read(state, mode), requestKey, lastSeqno, mode);
+            StoreReader state, byte[] requestKey, long snapshotSeqno, long lastSeqno, BlockingMode mode) {
+        return findRefusal(state, ClusterRecord.read(state, mode), requestKey, snapshotSeqno, lastSeqno, mode);
     }
 
     public static @Nullable SqlException findRefusal(StoreReader state, ClusterRecord record, Message.Commit commit) {
         for (byte[] requestKey : getRequestKeys(commit)) {
-            SqlException refusal = findRefusal(state, record, requestKey, Long.MAX_VALUE, BlockingMode.BLOCKING);
+            SqlException refusal = findRefusal(
+                    state, record, requestKey, commit.snapshotSeqno(), Long.MAX_VALUE, BlockingMode.BLOCKING);
             if (refusal != null) {
                 return refusal;
             }
@@ -63,10 +67,23 @@ public final class RequestTable {
     }
 
     private static @Nullable SqlException findRefusal(
-            StoreReader state, ClusterRecord record, byte[] requestKey, long lastSeqno, BlockingMode mode) {
+            StoreReader state,
+            ClusterRecord record,
+            byte[] requestKey,
+            long snapshotSeqno,
+            long lastSeqno,
+            BlockingMode mode) {
         VersionedValue row = findRow(state, record, requestKey, mode);
         if (row == null || row.seqno() > lastSeqno) {
             return null;
+        }
+        if (!isFinal(row)) {
+            return row.seqno() <= snapshotSeqno
+                    ? null
+                    : new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "transaction aborted: another attempt with this ordo.request_id has ended without a write, at seqno="
+                                    + row.seqno());
         }
         return row.value()[0] == COMMITTED[0]
                 ? new SqlException(
@@ -87,7 +104,7 @@ public final class RequestTable {
     /** Returns whether requestKey may have committed so long ago that its row is gone. */
     public static boolean mayHaveExpired(StoreReader state, ClusterRecord record, byte[] requestKey) {
         return record.requestGeneration >= 2
-                && findRow(state, record, requestKey, BlockingMode.BLOCKING) == null
+                && !isFinal(findRow(state, record, requestKey, BlockingMode.BLOCKING))
                 && RequestFilter.mayContain(state, requestKey);
     }
 
@@ -113,6 +130,17 @@ public final class RequestTable {
         }
     }
 
+    /** Records that commit has ended without a write. */
+    public static void recordFence(StoreWriter writer, ClusterRecord record, Message.Commit commit) {
+        for (byte[] requestKey : getRequestKeys(commit)) {
+            writer.put(getKey(record.requestGeneration, requestKey), FENCE);
+        }
+    }
+
+    private static boolean isFinal(@Nullable VersionedValue row) {
+        return row != null && row.value()[0] != FENCE[0];
+    }
+
     private static List<byte[]> getRequestKeys(Message.Commit commit) {
         byte[] userKey = commit.requestKey();
         byte[] roleKey = commit.guards().roleRequestKey();
@@ -122,7 +150,7 @@ public final class RequestTable {
     /** Returns whether the request has committed, and bars it otherwise. */
     public static boolean resolve(StoreWriter writer, ClusterRecord record, byte[] requestKey) {
         VersionedValue row = findRow(writer, record, requestKey, BlockingMode.BLOCKING);
-        if (row == null) {
+        if (!isFinal(row)) {
             writer.put(getKey(record.requestGeneration, requestKey), ABORTED);
         }
         return row != null && row.value()[0] == COMMITTED[0];

@@ -44,6 +44,12 @@ public final class ClusterVersion {
 
     /** An origin records the change stream of its DDL, and marks the updates that move a row. */
     public static final int RECORDED_COMMITS = 5;
+    /** A request id ends with its transaction, and only a write uses it up. */
+    public static final int TRANSACTION_REQUEST_IDS = 5;
+
+    public static final int GENERATED_REQUEST_IDS = 5;
+    public static final int IDENTITY_WITHOUT_ADDRESS = 5;
+    public static final int ROW_CHECKSUMS = 5;
 
     private ClusterVersion() {}
 }

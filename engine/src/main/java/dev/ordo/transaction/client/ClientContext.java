@@ -35,7 +35,7 @@ public interface ClientContext extends MemoryOwner {
 
     /**
      * Returns the name under which the client sees its own commits at every site: {@code ordo.client_id}, or else the
-     * user, {@code application_name} and source address. Return the same instance while it is unchanged.
+     * user and {@code application_name}. Return the same instance while it is unchanged.
      */
     String getClientIdentity();
 

@@ -130,22 +130,22 @@ public final class CommitEncoder {
     }
 
     /** Encodes reads and then writes as steps of bounded size. It empties both, so that the heap never holds a row twice. */
-    static List<byte[]> encodeChunks(Queue<Read> allReads, Queue<Write> allWrites) {
+    static List<byte[]> encodeChunks(Queue<Read> allReads, Queue<Write> allWrites, Function<Step, byte[]> encoder) {
         List<byte[]> chunks = new ArrayList<>();
-        addChunks(allReads, Read::getByteCount, reads -> new Step(null, reads, List.of()), chunks);
-        addChunks(allWrites, Write::getByteCount, writes -> new Step(null, List.of(), writes), chunks);
+        addChunks(allReads, Read::getByteCount, reads -> encoder.apply(new Step(null, reads, List.of())), chunks);
+        addChunks(allWrites, Write::getByteCount, writes -> encoder.apply(new Step(null, List.of(), writes)), chunks);
         return chunks;
     }
 
     private static <T> void addChunks(
-            Queue<T> elements, ToIntFunction<T> sizer, Function<List<T>, Step> stepFactory, List<byte[]> chunks) {
+            Queue<T> elements, ToIntFunction<T> sizer, Function<List<T>, byte[]> encoder, List<byte[]> chunks) {
         while (!elements.isEmpty()) {
             List<T> chunkElements = new ArrayList<>();
             for (long byteCount = 0; byteCount < CHUNK_BYTES && !elements.isEmpty(); ) {
                 chunkElements.add(elements.remove());
                 byteCount += sizer.applyAsInt(chunkElements.getLast()) + 2L;
             }
-            chunks.add(stepFactory.apply(chunkElements).encode());
+            chunks.add(encoder.apply(chunkElements));
         }
     }
 

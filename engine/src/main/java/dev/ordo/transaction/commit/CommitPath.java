@@ -8,6 +8,7 @@ import dev.ordo.coordinator.admission.AdmissionControl;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.Attachments;
 import dev.ordo.coordinator.consistency.LeaseKeeper;
+import dev.ordo.coordinator.consistency.LoginVisibility;
 import dev.ordo.coordinator.contention.HotRows;
 import dev.ordo.coordinator.contention.RowIntents;
 import dev.ordo.memory.SiteMemory;
@@ -35,5 +36,6 @@ public record CommitPath(
         RowIntents intents,
         Submitter submitter,
         Attachments attachments,
+        LoginVisibility logins,
         HotRows hotRows,
         Counters counters) {}

@@ -1,6 +1,7 @@
 package dev.ordo.transaction.commit;
 
 import dev.ordo.changestream.recording.ChangeRecorder;
+import dev.ordo.coordinator.consistency.LoginVisibility;
 import dev.ordo.coordinator.contention.ConflictPredictor;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
@@ -66,24 +67,30 @@ public final class Committer {
         if (leaseWait.isDone() && !path.lease().isCurrent()) {
             throw client.gate().createRefusal(true);
         }
-        List<Step> steps = createSteps(transaction, commit, client);
+        List<Step> steps = commit.isFence() ? List.of() : createSteps(transaction, commit, client);
         List<byte[]> chunks = List.of();
-        if (transaction.isLarge()) {
+        StepChecksums checksums = new StepChecksums(
+                path.database(), transaction.getSnapshotSeqno(), RangeValidation.isNeeded(transaction));
+        if (transaction.isLarge() && !commit.isFence()) {
             Queue<Read> reads = new ArrayDeque<>(steps.getFirst().reads());
             Queue<Write> writes = new ArrayDeque<>(steps.getFirst().writes());
             steps = List.of();
             transaction.discardReadsAndWrites();
-            chunks = CommitEncoder.encodeChunks(reads, writes);
+            chunks = CommitEncoder.encodeChunks(reads, writes, checksums::encodeChunk);
         }
+        steps = checksums.addChecksums(steps);
         Message.Commit message = commit.buildMessage(
                 transaction.getSnapshotSeqno(), steps, chunks.isEmpty() ? 0 : random.nextLong(), chunks.size());
-        return new PendingCommit(path, transaction, client, message, chunks).start(predictor, leaseWait);
+        return new PendingCommit(path, transaction, client, commit, message, chunks).start(predictor, leaseWait);
     }
 
     /** Lets the participants of transaction add to commit, and returns the steps that certify the rest. */
     private List<Step> createSteps(RecordingTransaction transaction, CommitBuilder commit, CommitClient client) {
         CatalogReads catalogReads = new CatalogReads(transaction);
         if (transaction.hasStructuralWrites()) {
+            if (LoginVisibility.affectsLogins(transaction.loadCommittedCatalog(), transaction.loadCurrentCatalog())) {
+                commit.markAffectsLogins();
+            }
             catalogReads.invalidateDependents();
             ChangeRecorder.of(transaction).addStreamWrites();
         }

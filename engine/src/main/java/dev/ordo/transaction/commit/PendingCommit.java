@@ -1,6 +1,7 @@
 package dev.ordo.transaction.commit;
 
 import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.Attachments;
 import dev.ordo.coordinator.contention.CommitIntents;
@@ -11,6 +12,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.version.ClusterVersion;
+import dev.ordo.transaction.participant.CommitBuilder;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.snapshot.ReadGate;
@@ -56,6 +58,8 @@ final class PendingCommit {
     private final Message.Commit message;
     private final List<byte[]> chunks;
     private final long chunkBytes;
+    private final boolean affectsLogins;
+    private final RequestReceipt receipt;
 
     /** Null unless the commit may be aborted early. */
     private final @Nullable CommitIntents intents;
@@ -67,6 +71,7 @@ final class PendingCommit {
             CommitPath path,
             RecordingTransaction transaction,
             CommitClient committer,
+            CommitBuilder commit,
             Message.Commit message,
             List<byte[]> chunks) {
         this.path = path;
@@ -84,6 +89,8 @@ final class PendingCommit {
         this.clientIdentity = committer.context().getClientIdentity();
 
         this.message = message;
+        this.receipt = commit.getReceipt();
+        this.affectsLogins = commit.affectsLogins();
         this.intents =
                 path.isEarlyAbortEnabled() && CommitIntents.hasExposedRows(message) ? CommitIntents.of(message) : null;
         this.deadlineNanos = gate.getAnswerStartNanos() + path.timeouts().getAnswerNanos();
@@ -197,6 +204,7 @@ final class PendingCommit {
     }
 
     private void handleDelivery(Submitter.Delivery delivery) {
+        receipt.recordDelivery(message, path.siteId(), delivery);
         switch (delivery) {
             case Submitter.Applied applied -> {
                 enterState(State.ANSWERING);
@@ -214,6 +222,10 @@ final class PendingCommit {
     }
 
     private void awaitVisibility(long seqno, Consumer<Boolean> listener) {
+        if (affectsLogins) {
+            path.logins().awaitVisibility(seqno, deadlineNanos, listener);
+            return;
+        }
         path.attachments().awaitVisibility(client, seqno, deadlineNanos, isVisible -> {
             if (isVisible && !firstClient.getIdentity().equals(clientIdentity)) {
                 path.attachments().awaitVisibility(firstClient, seqno, deadlineNanos, listener);
@@ -255,7 +267,8 @@ final class PendingCommit {
     }
 
     private void fail(SqlException error) {
-        future.complete(CommitResult.ofError(error));
+        future.complete(CommitResult.ofError(
+                error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN ? receipt.addRequestId(error) : error));
     }
 
     private void abandon(SqlException error) {
@@ -280,12 +293,8 @@ final class PendingCommit {
     private SqlException createUnknownOutcomeError(String reason) {
         path.counters().unknownOutcomes.increment();
         return new SqlException(
-                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                        "the outcome of the transaction is unknown: site %d %s".formatted(path.siteId(), reason))
-                .withHint(
-                        message.requestKey() != null
-                                ? "Call ordo_resolve_request with its request id at another site."
-                                : "Check its effect at another site. Set ordo.request_id to make that easy.");
+                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                "the outcome of the transaction is unknown: site %d %s".formatted(path.siteId(), reason));
     }
 
     private void discardChunks(long groupId) {

@@ -1,5 +1,6 @@
 package dev.ordo.transaction.participant;
 
+import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.statemachine.message.CommitGuards;
 import dev.ordo.statemachine.message.CommitSections;
 import dev.ordo.statemachine.message.IndexBuild;
@@ -15,6 +16,9 @@ public final class CommitBuilder {
     private final long transactionTimestamp;
     private final int clusterVersion;
     private final boolean keepsLocks;
+    private boolean affectsLogins;
+    private boolean isFence;
+    private RequestReceipt receipt;
     private byte @Nullable [] requestKey;
     private byte @Nullable [] roleRequestKey;
     private List<Long> lockTickets = List.of();
@@ -28,14 +32,16 @@ public final class CommitBuilder {
         this.transactionTimestamp = transactionTimestamp;
         this.clusterVersion = clusterVersion;
         this.keepsLocks = keepsLocks;
+        this.receipt = new RequestReceipt(null, clusterVersion);
     }
 
     public long getTransactionTimestamp() {
         return transactionTimestamp;
     }
 
-    /** Sets the keys of the request id, under the session's user and under the role of SET ROLE. */
-    public void setRequestKeys(byte[] userKey, byte @Nullable [] roleKey) {
+    /** Sets the client's request id, with its keys under the session's user and under the role of SET ROLE. */
+    public void setRequestId(String requestId, byte[] userKey, byte @Nullable [] roleKey) {
+        receipt = new RequestReceipt(requestId, clusterVersion);
         requestKey = userKey;
         roleRequestKey = roleKey;
     }
@@ -44,6 +50,28 @@ public final class CommitBuilder {
     public void setLockTickets(List<Long> heldTickets, List<Long> transactionTickets) {
         lockTickets = heldTickets;
         releasedLockTickets = keepsLocks ? List.of() : transactionTickets;
+    }
+
+    public RequestReceipt getReceipt() {
+        return receipt;
+    }
+
+    /** Omits the steps of a transaction that has only read. Its commit then only fences the earlier attempts with its request id. */
+    public void markFence() {
+        isFence = true;
+    }
+
+    public boolean isFence() {
+        return isFence;
+    }
+
+    /** Makes the acknowledgement wait until no site admits a login on the state before the commit. */
+    public void markAffectsLogins() {
+        affectsLogins = true;
+    }
+
+    public boolean affectsLogins() {
+        return affectsLogins;
     }
 
     public void setIndexBuilds(List<IndexBuild> builds) {

@@ -3,6 +3,7 @@ package dev.ordo.transaction.request;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.request.FormerRoleNames;
 import dev.ordo.statemachine.request.RequestTable;
 import dev.ordo.storage.BlockingMode;
@@ -15,13 +16,19 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses a transaction's request id in each state that shows its outcome, before a retry can read its own earlier effects. */
+/**
+ * A transaction's request id. It refuses the id in each state that shows its outcome, before a retry can read its own earlier effects,
+ * and puts it into the commit.
+ */
 public final class RequestIdParticipant implements TransactionParticipant {
     private record Subject(String requestId, String roleName, long snapshotSeqno) {}
 
     private final LocalDatabase database;
     private final OrphanedRequests orphanedRequests;
     private final ClientContext client;
+    /** The seqno of the first snapshot that was checked. A later fence also refuses the site's own retries of this attempt. */
+    private long firstSeqno = Long.MAX_VALUE;
+
     private @Nullable String usedRequestId;
     private @Nullable Subject checked;
 
@@ -31,15 +38,27 @@ public final class RequestIdParticipant implements TransactionParticipant {
         this.client = client;
     }
 
-    /** Makes the commit record requestId. */
-    public void markUsed(String requestId) {
+    /** Continues the attempt of the client that predecessor has begun. */
+    public void continueAttempt(RequestIdParticipant predecessor) {
+        firstSeqno = predecessor.firstSeqno;
+    }
+
+    /** Makes the commit carry requestId. The order refuses only a fence after snapshot, so this throws for an earlier one. */
+    public void markUsed(String requestId, Snapshot snapshot, BlockingMode mode) {
         usedRequestId = requestId;
+        SqlException refusal = checked == null || checked.snapshotSeqno() == snapshot.getSeqno()
+                ? null
+                : findRefusal(checked, snapshot, mode);
+        if (refusal != null && refusal.state() == SqlState.SERIALIZATION_FAILURE) {
+            throw refusal;
+        }
     }
 
     @Override
     public void prepareCommit(CommitBuilder commit) {
         if (usedRequestId != null) {
-            commit.setRequestKeys(
+            commit.setRequestId(
+                    usedRequestId,
                     RequestTable.createRequestKey(client.getUserName(), usedRequestId),
                     client.getRoleName().equals(client.getUserName())
                             ? null
@@ -47,7 +66,7 @@ public final class RequestIdParticipant implements TransactionParticipant {
         }
     }
 
-    /** Throws OD001 or OD002 if requestId has an outcome in snapshot. */
+    /** Throws OD001 or OD002 if requestId has an outcome in snapshot, and 40001 if another attempt has fenced this one. */
     public void checkUnused(@Nullable String requestId, Snapshot snapshot, BlockingMode mode) {
         Subject subject = requestId == null ? null : new Subject(requestId, client.getRoleName(), snapshot.getSeqno());
         SqlException refusal = subject == null || subject.equals(checked) ? null : findRefusal(subject, snapshot, mode);
@@ -63,6 +82,7 @@ public final class RequestIdParticipant implements TransactionParticipant {
     }
 
     private @Nullable SqlException findRefusal(Subject subject, Snapshot snapshot, BlockingMode mode) {
+        firstSeqno = Math.min(firstSeqno, snapshot.getSeqno());
         Catalog catalog = database.loadCatalog(snapshot, mode);
         String userName = client.getUserName();
         List<Role> roles = new ArrayList<>();
@@ -78,7 +98,11 @@ public final class RequestIdParticipant implements TransactionParticipant {
         }
         for (FormerRoleNames.FormerName name : names) {
             SqlException refusal = RequestTable.findRefusal(
-                    snapshot, RequestTable.createRequestKey(name.name(), subject.requestId()), name.lastSeqno(), mode);
+                    snapshot,
+                    RequestTable.createRequestKey(name.name(), subject.requestId()),
+                    firstSeqno,
+                    name.lastSeqno(),
+                    mode);
             if (refusal != null) {
                 return refusal;
             }

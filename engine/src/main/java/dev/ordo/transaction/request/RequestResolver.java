@@ -8,10 +8,13 @@ import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.cluster.ClusterRecord;
+import dev.ordo.statemachine.message.GeneratedRequestId;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.request.FormerRoleNames;
+import dev.ordo.statemachine.request.GeneratedRequestTable;
 import dev.ordo.statemachine.request.RequestTable;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.client.ClientContext;
@@ -110,6 +113,30 @@ public final class RequestResolver {
                     }
                     return CompletableFuture.completedFuture(false);
                 });
+    }
+
+    /** Returns whether the message with id has taken effect, and bars it otherwise. Knowing id authorizes that. It blocks. */
+    public boolean resolveGenerated(GeneratedRequestId id) {
+        if (!hasGeneratedIds()) {
+            Futures.getResult(
+                    wait.awaitAppliedState()); // Its origin may have applied the finalization before this site.
+            if (!hasGeneratedIds()) {
+                return false;
+            }
+        }
+        Submitter.Delivery bar =
+                wait.submitMessage(new Message.BarGeneratedRequest(id)).join();
+        Futures.getOutcome(bar);
+        try (Snapshot latest = database.store.acquireSnapshot()) {
+            if (!new GeneratedRequestTable(latest).isCommitted(latest, id)) {
+                return false;
+            }
+        }
+        return Futures.getResult(wait.awaitDelivery(bar));
+    }
+
+    private boolean hasGeneratedIds() {
+        return database.getClusterVersion() >= ClusterVersion.GENERATED_REQUEST_IDS;
     }
 
     /** Returns whether a resolution must be repeated, because roles have changed while it was in flight. It may block. */

@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
- * Withholds the state after an internal error in replay. The error may be local, so that the other sites have committed what this
+ * Withholds the state after an internal error in replay, or a mismatch of a row checksum. The error may be local, so that the other sites have committed what this
  * one has aborted. Reads and outcomes from that entry on wait until a majority has reported an equal digest.
  */
 public final class StateConfirmation {
@@ -60,8 +60,9 @@ public final class StateConfirmation {
     /** Call it on the apply thread, before entry is published. */
     public void recordApplied(DecodedEntry entry) {
         for (int index = 0; index < entry.getMessages().size(); index++) {
-            if (entry.getOutcome(index) instanceof Outcome.Failed failed
-                    && failed.error().state() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+            if (entry.hasRowMismatch()
+                    || (entry.getOutcome(index) instanceof Outcome.Failed failed
+                            && failed.error().state() == SqlState.STATEMENT_COMPLETION_UNKNOWN)) {
                 confirmationsBySeqno.putIfAbsent(entry.getSeqno(), new CompletableFuture<>());
             }
         }

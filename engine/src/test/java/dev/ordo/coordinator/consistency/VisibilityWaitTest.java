@@ -24,7 +24,7 @@ class VisibilityWaitTest {
     private final MemoryStore store = new MemoryStore();
     private final PeerProgress progress = new PeerProgress(1, store, network, network, () -> true);
     private final Attachments attachments = new Attachments(
-            1,
+            new ClientSites(1, () -> true),
             store,
             progress,
             network,
@@ -86,7 +86,7 @@ class VisibilityWaitTest {
             default -> 0L;
         });
         Attachments shared = new Attachments(
-                1,
+                new ClientSites(1, () -> true),
                 store,
                 progress,
                 scheduler,

@@ -57,6 +57,8 @@ class MessageCodecTest {
                 new Message.ReturnSequenceValues(16384, 2, -6, -32),
                 new Message.Define(new StatementDefinition(KEY)),
                 new Message.SetReplay(true),
+                new Message.BarGeneratedRequest(new GeneratedRequestId(-1, 2, 254, Long.MIN_VALUE, 5)),
+                new Message.IdentifiedChange(1, 2, new Message.SetReplay(false)),
                 new Message.SetRequestRetention(60),
                 new Message.AcquireLock(-7, 8, 9, true, false),
                 new Message.ReleaseLocks(List.of(8L, -1L)),

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** The ids under a name that an earlier release has taken from its role, without recording that. */
 class OrphanedRequestsTest {
-    private final VirtualCluster cluster = new VirtualCluster(1);
+    private final VirtualCluster cluster = new VirtualCluster(1, 4);
     private final TestClient client = cluster.connect(1);
 
     @BeforeEach
@@ -22,6 +22,7 @@ class OrphanedRequestsTest {
         for (String name : List.of("old_admin", "old_shop")) {
             cluster.apply(new Message.Commit(1, 0, RequestTable.createRequestKey(name, name + "-1"), List.of(), 0, 0));
         }
+        cluster.finalizeUpgrade();
         client.run("CREATE TABLE orders (id int)");
     }
 

@@ -26,6 +26,9 @@ class CommitReportTest extends ServerFixture {
         assertThat(client.readUntil(WireClient.END_OF_STREAM))
                 .endsWith("C:COMMIT", "E:40003", WireClient.END_OF_STREAM);
         assertThat(client.lastReport.get('D')).contains("57P01");
+        String requestId = client.lastReport.get('D').replaceFirst("(?s).*request_id=", "");
+        assertThat(otherClient.queryRows("SELECT ordo_resolve_request('" + requestId + "')"))
+                .containsExactly("committed");
     }
 
     @Test

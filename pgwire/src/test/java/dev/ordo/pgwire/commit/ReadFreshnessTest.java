@@ -4,12 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.ordo.pgwire.testkit.ServerFixture;
-import dev.ordo.pgwire.testkit.TestServer;
-import dev.ordo.pgwire.testkit.WireClient;
-import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.storage.SnapshotExpiredException;
 import java.io.IOException;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,20 +92,6 @@ class ReadFreshnessTest extends ServerFixture {
         server.engine.failTrackedSnapshots(new SnapshotExpiredException(1));
 
         assertThat(client.query("FETCH 1 names")).contains("E:40001");
-    }
-
-    @Test
-    void strictLoginPassesABarrierBeforeItReadsTheRolesSettings() throws IOException {
-        int barrierCount = server.engine.getBarrierCount();
-        try (WireClient strictClient = new WireClient(server.server.getAddress())) {
-            assertThat(strictClient.logIn("ordo", TestServer.PASSWORD, Map.of("options", "-c ordo.read_mode=strict")))
-                    .endsWith("Z:I");
-        }
-        ExpectedFailure.assertStillFails(
-                "barrier count",
-                () -> assertThat(server.engine.getBarrierCount())
-                        .as("barrier count")
-                        .isGreaterThan(barrierCount));
     }
 
     @Test

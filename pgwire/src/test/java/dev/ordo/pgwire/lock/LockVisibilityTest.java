@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a transaction reads after it gets an advisory lock that its snapshot precedes. */
 class LockVisibilityTest extends ServerFixture {
+    private static final String SET_REQUEST_ID = "SET LOCAL ordo.request_id = 'sale'; ";
     private static final String SALE =
             "BEGIN; SELECT pg_advisory_xact_lock_shared(1); UPDATE seats SET sold = 5 WHERE id = 1";
 
@@ -218,10 +219,9 @@ class LockVisibilityTest extends ServerFixture {
     @ValueSource(strings = {"BEGIN; SELECT pg_advisory_xact_lock(1); SELECT sold FROM seats", "SELECT get_sold(1)"})
     void retryDoesNotSeeItsFirstAttempt(String retry) throws IOException {
         createFunction("PERFORM pg_advisory_lock(key)");
-        client.queryRows("SET ordo.request_id = 'sale'; " + SALE);
-        otherClient.queryRows("SET ordo.request_id = 'sale'");
+        client.queryRows(SET_REQUEST_ID + SALE);
 
-        assertThat(queryAfterWait(retry)).contains("E:OD001").doesNotContain("D:5");
+        assertThat(queryAfterWait(SET_REQUEST_ID + retry)).contains("E:OD001").doesNotContain("D:5");
         assertThat(client.queryRows("SELECT pg_advisory_lock(1)")).hasSize(1);
     }
 
@@ -230,9 +230,8 @@ class LockVisibilityTest extends ServerFixture {
         createFunction(
                 "PERFORM id FROM seats; PERFORM pg_advisory_xact_lock(key); UPDATE seats SET sold = 6 WHERE sold = 5");
         client.queryRows(SALE);
-        otherClient.queryRows("SET ordo.request_id = 'sale'");
 
-        assertThat(queryAfterWait("SELECT get_sold(1)")).contains("D:6");
+        assertThat(queryAfterWait(SET_REQUEST_ID + "SELECT get_sold(1)")).contains("D:6");
         assertThat(client.queryRows("SELECT ordo_resolve_request('sale')")).containsExactly("committed");
     }
 
@@ -240,8 +239,9 @@ class LockVisibilityTest extends ServerFixture {
     void replayDoesNotWriteWithoutTheRequestId() throws IOException {
         createFunction("UPDATE seats SET sold = 6 WHERE sold = 5; PERFORM pg_advisory_xact_lock(key); RETURN 0");
         client.queryRows(SALE);
-        otherClient.queryRows("SET ordo.request_id = 'sale'");
 
-        assertThat(queryAfterWait("SELECT get_sold(1)")).contains("E:40001");
+        assertThat(queryAfterWait(SET_REQUEST_ID + "SELECT get_sold(1)")).contains("D:0");
+        assertThat(client.queryRows("SELECT sold, ordo_resolve_request('sale') FROM seats"))
+                .containsExactly("6|committed");
     }
 }

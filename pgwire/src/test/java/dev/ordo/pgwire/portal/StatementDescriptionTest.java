@@ -96,14 +96,15 @@ class StatementDescriptionTest extends ServerFixture {
     }
 
     @Test
-    void requestIdSurvivesAResultTypeChangeAtTheCommit() throws IOException {
-        client.queryRows("SET ordo.request_id = 'order-1'");
-        client.parse("raise", "UPDATE fares SET fee = fee + 1 RETURNING *")
+    void resultTypeChangeAtTheCommitLeavesTheRequestIdUnused() throws IOException {
+        client.pipeline("SET LOCAL ordo.request_id = 'order-1'")
+                .parse("raise", "UPDATE fares SET fee = fee + 1 RETURNING *")
                 .bind("", "raise")
                 .execute("", 0);
-        migrateAfterStatements(1, "ALTER TABLE fares ADD zone int");
+        migrateAfterStatements(2, "ALTER TABLE fares ADD zone int");
         assertThat(client.sync()).contains("E:0A000");
-        assertThat(client.queryRows("SHOW ordo.request_id")).containsExactly("order-1");
+        assertThat(client.query("SET LOCAL ordo.request_id = 'order-1'; UPDATE fares SET fee = fee + 1"))
+                .contains("C:UPDATE 1");
     }
 
     @Test
@@ -124,7 +125,7 @@ class StatementDescriptionTest extends ServerFixture {
         client.queryRows(
                 "CREATE OR REPLACE FUNCTION add_seat() RETURNS int LANGUAGE sql AS 'INSERT INTO seats VALUES (2, 0) RETURNING id'");
         client.queryRows("SET ordo.request_id = 'seat-2'; INSERT INTO seats VALUES (2, 0)");
-        client.queryRows("SET ordo.request_id = 'seat-2'");
+        client.pipeline("SET LOCAL ordo.request_id = 'seat-2'");
         assertThat(client.bind("", "add").execute("", 0).sync()).contains("E:OD001");
     }
 

@@ -107,20 +107,6 @@ class SettingsTest extends ServerFixture {
     }
 
     @Test
-    void requestIdAppliesToTheNextTransactionOnly() throws IOException {
-        String sell = "UPDATE seats SET sold = sold + 1";
-        client.queryRows("SET ordo.request_id = 'sale-1'");
-        client.parse("sell", sell).sync();
-        assertThat(client.bind("", "sell").execute("", 0).sync()).contains("C:UPDATE 1");
-        assertThat(client.queryRows("SHOW ordo.request_id")).containsExactly("");
-        assertThat(otherClient.query("BEGIN; SET ordo.request_id = 'sale-1'; " + sell))
-                .contains("E:OD001");
-        client.queryRows("SELECT set_config('ordo.request_id', 'sale-1', false)");
-        assertThat(client.query(sell)).contains("E:OD001");
-        assertThat(client.queryRows(sell + " RETURNING sold")).containsExactly("2");
-    }
-
-    @Test
     void requestIdAfterTheFirstWriteIsRefused() throws IOException {
         assertThat(client.query("DELETE FROM seats; SET ordo.request_id = 'late'"))
                 .endsWith("E:25001", "Z:I");

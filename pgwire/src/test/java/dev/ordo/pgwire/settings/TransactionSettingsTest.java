@@ -54,11 +54,9 @@ class TransactionSettingsTest extends ServerFixture {
 
     @Test
     void setConfigWithNullResetsTheSetting() throws IOException {
-        client.queryRows("SET app.tenant = 'north'; SET TimeZone = 'Asia/Tokyo'; SET ordo.request_id = 'order-1'");
-        client.queryRows(
-                "SELECT set_config('app.tenant', NULL, NULL), set_config('TimeZone', NULL, false), set_config('ordo.request_id', NULL, false)");
-        assertThat(client.queryRows("SHOW app.tenant; SHOW TimeZone; SHOW ordo.request_id"))
-                .containsExactly("", "UTC", "");
+        client.queryRows("SET app.tenant = 'north'; SET TimeZone = 'Asia/Tokyo'");
+        client.queryRows("SELECT set_config('app.tenant', NULL, NULL), set_config('TimeZone', NULL, false)");
+        assertThat(client.queryRows("SHOW app.tenant; SHOW TimeZone")).containsExactly("", "UTC");
         assertThat(client.query("SELECT set_config(NULL, 'x', false)")).contains("E:22004");
     }
 

@@ -83,6 +83,11 @@ public final class SchemaChangeDriver {
         };
     }
 
+    /** Returns whether the change is complete once a statement with tag has committed. */
+    public static boolean isFinalTag(String tag) {
+        return !tag.startsWith(PENDING_TAG_PREFIX) && !tag.equals(COMPLETE_TAG);
+    }
+
     /** Reports that the statement has committed with {@code tag}. */
     public void handleCommit(String tag) {
         consecutiveFailureCount = 0;
