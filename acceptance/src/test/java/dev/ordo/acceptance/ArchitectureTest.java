@@ -45,7 +45,7 @@ class ArchitectureTest {
         "statemachine, sql storage broadcast changestream.capture changestream.log",
         "memory, sql storage statemachine",
         "coordinator, sql storage broadcast statemachine",
-        "transaction, sql storage broadcast statemachine changestream.capture changestream.log memory coordinator",
+        "transaction, sql storage broadcast statemachine changestream.capture changestream.recording memory coordinator",
         "engine, sql storage broadcast statemachine changestream memory coordinator transaction",
         "session, sql storage broadcast statemachine changestream memory coordinator transaction engine",
         "replica, sql storage broadcast statemachine coordinator engine transport server.config",
