@@ -1,5 +1,7 @@
 package dev.ordo.sql.analyzer;
 
+import dev.ordo.sql.catalog.Routine;
+
 import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Expression;
@@ -66,6 +68,10 @@ public final class Analyzer {
     }
 
     public BoundStatement analyzeStatement(DmlStatement statement) {
+        Routine routine = variables == null ? null : variables.findCalledRoutine();
+        if (routine != null && routine.mayHaveUnmarkedBody()) {
+            new UnmarkedBodyCheck(this, routine).checkNames(statement);
+        }
         return queries.analyzeStatement(statement, Scope.EMPTY, true);
     }
 

@@ -36,10 +36,7 @@ final class FromAnalyzer {
             return new Scope(parent, variables, columns);
         }
 
-        private From makeNullable() {
-            return new From(
-                    items, variables.stream().map(RangeVariable::makeNullable).toList(), columns);
-        }
+        
     }
 
     private final Analyzer analyzer;
@@ -235,9 +232,7 @@ final class FromAnalyzer {
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
         }
-        From both = combine(
-                isLeftNullable ? left.makeNullable() : left,
-                type == JoinType.LEFT || type == JoinType.FULL ? right.makeNullable() : right);
+        From both = combine(left, right);
         BoundExpression condition = new ExpressionAnalyzer(analyzer, both.createScope(outerScope), "JOIN conditions")
                 .analyzeClause(join.condition());
         analyzer.budget.chargeSteps((join.isNatural() ? left.columns : join.usingColumns()).size()
@@ -269,8 +264,7 @@ final class FromAnalyzer {
                     null,
                     mergedColumns,
                     null,
-                    () -> NameResolver.createRow(mergedColumns),
-                    false);
+                    () -> NameResolver.createRow(mergedColumns));
             both = combine(both, new From(List.of(), List.of(variable), List.of()));
         }
         return new From(

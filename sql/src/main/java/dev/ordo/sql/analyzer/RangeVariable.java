@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param schemaName null if its name cannot be qualified
  * @param table null unless it is a table
  * @param rowFactory creates the value of its name. Column aliases do not rename the fields of a row type
- * @param isNullable whether it is on the nullable side of an outer join
+ 
  */
 record RangeVariable(
         int rangeId,
@@ -30,8 +30,7 @@ record RangeVariable(
         @Nullable String schemaName,
         List<OutputColumn> columns,
         @Nullable Table table,
-        Supplier<BoundExpression> rowFactory,
-        boolean isNullable) {
+        Supplier<BoundExpression> rowFactory) {
     static RangeVariable ofRelation(int rangeId, String name, @Nullable String schemaName, Relation relation) {
         List<OutputColumn> columns = new ArrayList<>(relation.columns().size());
         for (Column column : relation.columns()) {
@@ -45,8 +44,7 @@ record RangeVariable(
                 schemaName,
                 columns,
                 relation instanceof Table table ? table : null,
-                () -> new BoundExpression.WholeRow(rangeId, RowTypes.getRowType(relation)),
-                false);
+                () -> new BoundExpression.WholeRow(rangeId, RowTypes.getRowType(relation)));
     }
 
     /** Creates the variable of a range whose columns and row have fields. */
@@ -64,8 +62,7 @@ record RangeVariable(
                 schemaName,
                 columns,
                 null,
-                () -> new BoundExpression.WholeRow(rangeId, SqlType.createRecord(fields)),
-                false);
+                () -> new BoundExpression.WholeRow(rangeId, SqlType.createRecord(fields)));
     }
 
     /** Returns fields with names for the leading ones. relationName is for the error if there are too many. */
@@ -96,16 +93,13 @@ record RangeVariable(
             renamed.add(
                     new OutputColumn(field.name(), columns.get(renamed.size()).value()));
         }
-        return new RangeVariable(rangeId, name, schemaName, renamed, table, rowFactory, isNullable);
+        return new RangeVariable(rangeId, name, schemaName, renamed, table, rowFactory);
     }
 
     RangeVariable withRow(BoundExpression row) {
-        return new RangeVariable(rangeId, name, schemaName, columns, table, () -> row, isNullable);
+        return new RangeVariable(rangeId, name, schemaName, columns, table, () -> row);
     }
 
-    RangeVariable makeNullable() {
-        return new RangeVariable(rangeId, name, schemaName, columns, table, rowFactory, true);
-    }
 
     List<String> listColumnNames() {
         return columns.stream().map(OutputColumn::name).toList();

@@ -208,11 +208,7 @@ final class SelectAnalyzer {
 
     /** @param isRowMerging whether a result row can stem from several rows of a table */
     private BoundQuery.LockingClause analyzeLocking(Query.LockingClause clause, boolean isRowMerging) {
-        if (isRowMerging) {
-            throw new SqlException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "FOR UPDATE and FOR SHARE are not allowed with DISTINCT, grouping or window functions");
-        }
+        if (isRowMerging) { throw BoundQuery.LockingClause.createRowMergingError(); }
         for (String name : clause.tables()) {
             if (from.variables().stream().noneMatch(variable -> variable.name().equals(name))) {
                 throw SqlException.format(
@@ -221,20 +217,13 @@ final class SelectAnalyzer {
                         name);
             }
         }
-        BoundQuery.LockingClause bound = new BoundQuery.LockingClause(
+        return new BoundQuery.LockingClause(
                 clause.strength(),
                 from.variables().stream()
                         .filter(variable -> clause.tables().contains(variable.name()))
                         .map(RangeVariable::rangeId)
                         .toList(),
                 clause.waitPolicy());
-        for (RangeVariable variable : from.variables()) {
-            if (bound.locksRange(variable.rangeId()) && variable.table() != null && variable.isNullable()) {
-                throw new SqlException(
-                        SqlState.FEATURE_NOT_SUPPORTED,
-                        "FOR UPDATE cannot be applied to the nullable side of an outer join");
-            }
-        }
-        return bound;
+        
     }
 }

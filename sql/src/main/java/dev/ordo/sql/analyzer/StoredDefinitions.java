@@ -70,13 +70,15 @@ public record StoredDefinitions(Catalog catalog, FunctionRegistry functions, Sit
     public AnalysisContext createStatementContext(
             AccessControl access, List<String> searchPath, @Nullable Routine routine) {
         boolean isStored = routine != null && routine.hasStandardBody();
+// An index may have the results of a function as its keys.
+boolean isIndexable = routine != null && !routine.isProcedure() && !routine.isTriggerFunction();
         return new AnalysisContext(
                 catalog,
                 functions,
                 siteObjects,
                 isStored ? access.withSchemaUsageOfOwner(requireNonNull(routine), () -> true) : access,
                 searchPath,
-                isStored ? new Dialect(true, true, false, true) : Dialect.STANDARD,
+                new Dialect(isIndexable, isIndexable, false, isStored),
                 null);
     }
 

@@ -1,5 +1,7 @@
 package dev.ordo.sql.bound;
 
+import com.google.common.collect.Iterables;
+
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
@@ -217,6 +219,16 @@ public sealed interface BoundExpression {
 
     /** {@code NULLIF(value, other)}. The arguments of equality are a {@link Placeholder}, which may be cast, and other. */
     record NullIf(BoundExpression value, Call equality) implements BoundExpression {
+        /** Returns the NULLIF whose result has the type in which this one compares its arguments. */
+        public NullIf widen() {
+            if (!(equality.arguments.getFirst() instanceof Cast cast)) {
+                return this;
+            }
+            return new NullIf(
+                    new Cast(value, cast.type, cast.context),
+                    new Call(equality.function, List.of(new Placeholder(0, cast.type), equality.arguments.getLast()), equality.type));
+        }
+
         @Override
         public SqlType type() {
             return value.type();
@@ -232,7 +244,12 @@ public sealed interface BoundExpression {
     /** {@code (operand).field}. relationOid and columnId are as in a {@link ColumnReference}. */
     record FieldSelection(BoundExpression operand, int relationOid, int columnId, SqlType type)
             implements BoundExpression {
-        /** Selects the field of operand at fieldIndex, counted from 0. */
+        /** Returns the index of the selected field in the type of operand. */
+public int getFieldIndex() {
+return relationOid == 0 ? columnId - 1 : Iterables.indexOf(operand.type().fields(), field -> field.columnId() == columnId);
+}
+
+/** Selects the field of operand at fieldIndex, counted from 0. */
         public static FieldSelection of(BoundExpression operand, int fieldIndex) {
             SqlType.Field field = operand.type().fields().get(fieldIndex);
             return new FieldSelection(

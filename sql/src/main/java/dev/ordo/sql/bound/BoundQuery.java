@@ -1,5 +1,8 @@
 package dev.ordo.sql.bound;
 
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+
 import dev.ordo.sql.ast.Query.LockStrength;
 import dev.ordo.sql.ast.Query.SetOperator;
 import dev.ordo.sql.ast.Query.WaitPolicy;
@@ -92,7 +95,12 @@ public record BoundQuery(
 
     /** {@code FOR UPDATE [OF ranges] [NOWAIT | SKIP LOCKED]}. Empty rangeIds mean all ranges. */
     public record LockingClause(LockStrength strength, List<Integer> rangeIds, WaitPolicy waitPolicy) {
-        public boolean locksRange(int rangeId) {
+        /** Creates the error for a locked query in which a result row can stem from several rows of a table. */
+public static SqlException createRowMergingError() {
+return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "FOR UPDATE and FOR SHARE are not allowed with DISTINCT, grouping or window functions");
+}
+
+public boolean locksRange(int rangeId) {
             return rangeIds.isEmpty() || rangeIds.contains(rangeId);
         }
     }

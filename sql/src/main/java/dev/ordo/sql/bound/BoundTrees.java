@@ -54,11 +54,14 @@ public final class BoundTrees {
         return nodes;
     }
 
-    /** Passes the nodes of tree to action, parents before their children. */
+    /**
+     * Passes the nodes of tree to action, parents before their children. It skips the queries of expanded views, which can be
+     * exponentially many.
+     */
     public static void forEachNode(@Nullable Object tree, Consumer<Object> action) {
         forEachRoot(tree, node -> {
             action.accept(node);
-            forEachChild(node, child -> forEachNode(child, action));
+if (!(node instanceof BoundFromItem.ExpandedView)) { forEachChild(node, child -> forEachNode(child, action)); }
         });
     }
 

@@ -28,7 +28,7 @@ import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.planner.Environment;
 import dev.ordo.sql.planner.StatementPlanner;
-import dev.ordo.sql.planner.Variables;
+import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.plpgsql.CompiledRoutine;
 import dev.ordo.sql.plpgsql.PlanFactory;
 import dev.ordo.sql.system.SystemFunctions;
@@ -230,9 +230,7 @@ final class PlanCache implements StatementRunner {
         if (!types.contains(Types.UNKNOWN)) {
             return List.copyOf(types);
         }
-        StatementPlanner planner = planners.apply(types);
-        plan(statement, planner);
-        return planner.getParameterTypes().stream()
+        return planners.apply(types).inferParameterTypes(statement).stream()
                 .map(type -> type.isUnknown() ? Types.TEXT : type)
                 .toList();
     }

@@ -1,11 +1,13 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.planner.optimizer.Implications;
+import dev.ordo.sql.planner.optimizer.PlanningContext;
+
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.Call;
 import dev.ordo.sql.executor.expression.Quantified;
 import dev.ordo.sql.executor.expression.RoutineBody;
 import dev.ordo.sql.executor.expression.SpecialFormExpression;
-import dev.ordo.sql.planner.optimizer.Implications;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import java.util.List;
@@ -15,7 +17,7 @@ import java.util.Set;
  * Proves the predicate of a partial index from an ON CONFLICT clause that spells it differently. For example, PostgreSQL dumps
  * {@code NOT IN} as {@code <> ALL}.
  */
-record ArbiterPredicates(Binder binder) {
+record ArbiterPredicates(PlanningContext context) {
     /** A condition in negation normal form. */
     private sealed interface Formula {}
 
@@ -29,7 +31,7 @@ record ArbiterPredicates(Binder binder) {
     }
 
     private boolean implies(Formula known, Formula required) {
-        binder.chargeSteps(1);
+        context.budget.chargeSteps(1);
         if (required instanceof Connective goals && goals.isAnd) {
             return goals.operands.stream().allMatch(goal -> implies(known, goal));
         }
@@ -64,7 +66,7 @@ record ArbiterPredicates(Binder binder) {
                 && !test.isRow()
                 && test.getOperand(1) instanceof Scalar.Constant list
                 && list.getValue() instanceof List<?> elements) {
-            binder.chargeSteps(elements.size());
+            context.budget.chargeSteps(elements.size());
             Call comparison = test.getComparisons().getFirst();
             SqlType type = comparison.getOperand(1).getType();
             return createConnective(
@@ -83,7 +85,7 @@ record ArbiterPredicates(Binder binder) {
         if (condition instanceof Call call
                 && !(call.getFunction().body() instanceof RoutineBody)
                 && Set.of("=", "<>").contains(call.getName())) {
-            return binder.coercions.createOperator(
+            return context.scalars.createOperator(
                     call.getName().equals("=") ? "<>" : "=", call.getOperand(0), call.getOperand(1));
         }
         boolean isNullTest = SpecialFormExpression.hasKind(condition, SpecialFormExpression.Kind.IS_NULL);

@@ -1,5 +1,7 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.analyzer.StoredDefinitions;
+
 import com.google.common.base.Suppliers;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.catalog.Catalog;
@@ -64,12 +66,16 @@ public final class Environment {
         return isReplay;
     }
 
-    FunctionRegistry getFunctions() {
+    public FunctionRegistry getFunctions() {
         return functions;
     }
 
-    SiteObjects getSiteObjects() {
+    public SiteObjects getSiteObjects() {
         return siteObjects;
+    }
+
+    public StoredDefinitions getDefinitions() {
+        return new StoredDefinitions(catalog, functions, siteObjects);
     }
 
     public TableLayout getLayout(Table table) {

@@ -1,73 +1,41 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.planner.optimizer.EvaluationOrder;
+import dev.ordo.sql.planner.optimizer.FilterPushdown;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
+
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.operator.AggregateCall;
 import dev.ordo.sql.executor.operator.ProjectSet;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.function.Volatility;
-import dev.ordo.sql.planner.optimizer.EvaluationOrder;
-import dev.ordo.sql.planner.optimizer.FilterPushdown;
-import dev.ordo.sql.planner.optimizer.LogicalPlan;
-import dev.ordo.sql.planner.optimizer.PhysicalPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Collects the aggregate, window and set-returning calls of one SELECT while its clauses are bound. */
+/** Collects the aggregate, window and set-returning calls of one SELECT while its clauses are compiled. */
 final class SelectBlock {
-    /** Where in the SELECT the binder is. */
-    enum Position {
-        /** FROM or WHERE. */
-        INPUT,
-        GROUP_KEY,
-        HAVING,
-        /** The select list, ORDER BY or DISTINCT ON. */
-        OUTPUT,
-        AGGREGATE_ARGUMENT,
-        WINDOW_ARGUMENT;
-
-        boolean allowsAggregates() {
-            return this == HAVING || this == OUTPUT || this == WINDOW_ARGUMENT;
-        }
-
-        boolean allowsWindows() {
-            return this == OUTPUT;
-        }
-
-        boolean allowsSets() {
-            return this == OUTPUT || this == GROUP_KEY;
-        }
-
-        boolean isArgument() {
-            return this == AGGREGATE_ARGUMENT || this == WINDOW_ARGUMENT;
-        }
-    }
-
+    final int queryId;
     final List<AggregateCall> aggregates = new ArrayList<>();
     final List<ProjectSet.SetCall> setCalls = new ArrayList<>();
-    final WindowBinder windows;
-    Position position = Position.INPUT;
-    private final Binder binder;
+    final WindowCompiler windows;
+    
+    private final CompilerContext context;
 
-    SelectBlock(Binder binder, List<Query.NamedWindow> namedWindows) {
-        this.binder = binder;
-        this.windows = new WindowBinder(binder, this, namedWindows);
+    SelectBlock(CompilerContext context, int queryId) {
+this.queryId = queryId;
+        this.context = context;
+        this.windows = new WindowCompiler(context);
     }
 
-    <T> T bindAt(Position newPosition, Supplier<T> action) {
-        Position outerPosition = position;
-        position = newPosition;
-        T result = action.get();
-        position = outerPosition;
-        return result;
-    }
 
     /** Returns the slot of the result of call, or of an equivalent earlier one. */
     Scalar addAggregate(AggregateCall call) {
-        binder.chargeSteps(aggregates.size());
+        context.budget.chargeSteps(aggregates.size());
         boolean isShareable = call.getExpressions().stream().noneMatch(Scalar::isVolatile);
         AggregateCall added = aggregates.stream()
                 .filter(other -> isShareable && call.isEquivalent(other))
@@ -83,12 +51,12 @@ final class SelectBlock {
     }
 
     /** Returns the slot of the values of invocation, or of an equivalent earlier one. */
-    Scalar addSetCall(FunctionBinder.Invocation invocation) {
+    Scalar addSetCall(CallCompiler.Invocation invocation) {
         ResolvedFunction function = invocation.function();
         String name = function.definition().name();
         for (ProjectSet.SetCall call : setCalls) {
             // Calls with equal literals are one call, but not once the literals have become parameters.
-            binder.dependsOnLiterals |= call.function().definition().equals(function.definition());
+            context.dependsOnLiterals |= call.function().definition().equals(function.definition());
             if (call.function().definition().equals(function.definition())
                     && call.function().returnType().equals(function.returnType())
                     && call.arguments().equals(invocation.arguments())
@@ -96,7 +64,7 @@ final class SelectBlock {
                 return new Scalar.Slot(function.returnType(), call.slot(), name);
             }
         }
-        Scalar.Slot slot = binder.createSlot(function.returnType(), name);
+        Scalar.Slot slot = context.createSlot(function.returnType(), name);
         setCalls.add(new ProjectSet.SetCall(function, invocation.arguments(), slot.getIndex()));
         return slot;
     }
@@ -118,7 +86,7 @@ final class SelectBlock {
 
     /** Expands input by calls. Those that take the result of another run in a later stage. */
     static LogicalPlan expandSets(
-            Binder binder, LogicalPlan input, List<ProjectSet.SetCall> calls, int ordinalitySlot) {
+            CompilerContext context, LogicalPlan input, List<ProjectSet.SetCall> calls, int ordinalitySlot) {
         LogicalPlan source = input;
         List<ProjectSet.SetCall> pending = calls;
         while (!pending.isEmpty()) {
@@ -131,8 +99,8 @@ final class SelectBlock {
             BitSet addedSlots = new BitSet();
             addedSlots.set(ordinalitySlot);
             stage.forEach(call -> addedSlots.set(call.slot()));
-            PhysicalPlan plan = binder.planner.plan(source);
-            binder.reserveDepth(1);
+            PhysicalPlan plan = context.planner.plan(source);
+            context.reserveDepth(1);
             LogicalPlan.Planned expanded = new LogicalPlan.Planned(
                     new PhysicalPlan(
                             new ProjectSet(plan.operator(), stage, ordinalitySlot),

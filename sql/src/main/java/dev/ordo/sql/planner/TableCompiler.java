@@ -1,37 +1,37 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.DdlSupport;
-import dev.ordo.sql.ResolvedNames;
-import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.catalog.AccessControl;
+import java.util.ArrayList;
+import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Column;
-import dev.ordo.sql.catalog.Index;
-import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.catalog.View;
-import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.Execution;
-import dev.ordo.sql.executor.Frame;
-import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.executor.expression.Call;
-import dev.ordo.sql.executor.expression.StatefulFunctions;
+import java.util.Comparator;
 import dev.ordo.sql.executor.table.ForeignKeyLink;
 import dev.ordo.sql.executor.table.IndexLayout;
-import dev.ordo.sql.executor.table.TableLayout;
-import dev.ordo.sql.executor.table.TableWriter;
-import dev.ordo.sql.planner.optimizer.LogicalPlan;
-import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.type.Types;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import org.jspecify.annotations.Nullable;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.executor.Scalar;
+import com.google.common.base.Suppliers;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.executor.table.TableLayout;
+import dev.ordo.sql.executor.table.TableTriggers;
+import dev.ordo.sql.executor.table.TableWriter;
+import dev.ordo.sql.catalog.Trigger;
+import dev.ordo.sql.type.Types;
+import static java.util.Objects.requireNonNull;
 
-/** Binds the expressions in the definition of a table: defaults, checks, generated columns, index keys and predicates. */
+/** Compiles the definition of a table: its checks, generated columns, indexes, foreign keys and triggers. */
 public final class TableCompiler {
+    /**
+     * An expression whose slots are the columns of a table's row.
+     *
+     * @param parsesInterval whether it casts a text to an interval, which depends on IntervalStyle
+     */
+    public record CompiledExpression(Scalar value, boolean isImmutable, boolean parsesInterval) {}
+
     private TableCompiler() {}
 
     /**
@@ -44,19 +44,23 @@ public final class TableCompiler {
         return compileWriter(environment, table, table, isForStatements);
     }
 
-    /** As the other overload. restoredTable is table without the expressions that {@link RestoredColumns} omits. */
-    static TableWriter compileWriter(
-            Environment environment, Table table, Table restoredTable, boolean isForStatements) {
+    /** As the other overload. restoredTable is table without the expressions of the generated columns that a restore fills. */
+    static TableWriter compileWriter(Environment environment, Table table, Table restoredTable, boolean isForStatements) {
         Catalog catalog = environment.getCatalog();
-        Binder binder = createBinder(environment, table);
-        LogicalPlan.TableRows rows = new LogicalPlan.TableRows(table, table.name(), binder);
+        CompilerContext context = createContext(environment, table);
+        LogicalPlan.TableRows rows = new LogicalPlan.TableRows(table, table.name(), context);
         TableLayout layout = new TableLayout(table);
         List<IndexLayout> indexes = table.indexes().stream()
-                .map(index -> compileIndex(binder, rows, layout, index))
+                .map(index -> new IndexLayout(
+                        layout,
+                        index,
+                        index.keys().stream().map(key -> context.compileKey(rows, key)).toList(),
+                        index.predicate() == null ? null : context.compilePredicate(rows, index)))
                 .toList();
         List<TableWriter.Check> checks = table.checks().stream()
                 .sorted(Comparator.comparing(CheckConstraint::name))
-                .map(check -> new TableWriter.Check(check.name(), bindCondition(binder, rows, check.condition())))
+                .map(check -> new TableWriter.Check(
+                        check.name(), context.compileStored(rows, context.definitions.getTableExpression(table, check.condition(), Types.BOOL))))
                 .toList();
         List<TableWriter.Generation> generations = new ArrayList<>();
         for (int i = 0; i < table.columns().size(); i++) {
@@ -64,19 +68,15 @@ public final class TableCompiler {
             if (column.generation() != null) {
                 generations.add(new TableWriter.Generation(
                         i,
-                        binder.coercions.assign(bindStored(binder, rows, column.generation()), column),
+                        context.compileStored(rows, context.definitions.getTableExpression(table, column.generation(), column.type())),
                         restoredTable.columns().get(i).generation() == null));
             }
         }
         List<ForeignKeyLink> outgoingKeys = new ArrayList<>();
         List<ForeignKeyLink> incomingKeys = new ArrayList<>();
         if (isForStatements) {
-            table.foreignKeys()
-                    .forEach(key -> outgoingKeys.add(
-                            new ForeignKeyLink(catalog, key, table, catalog.getTable(key.referencedTableOid()))));
-            catalog.getReferencingKeys(table.oid())
-                    .forEach(key -> incomingKeys.add(
-                            new ForeignKeyLink(catalog, key, catalog.getTable(key.tableOid()), table)));
+            table.foreignKeys().forEach(key -> outgoingKeys.add(new ForeignKeyLink(catalog, key, table, catalog.getTable(key.referencedTableOid()))));
+            catalog.getReferencingKeys(table.oid()).forEach(key -> incomingKeys.add(new ForeignKeyLink(catalog, key, catalog.getTable(key.tableOid()), table)));
         }
         return new TableWriter(
                 catalog,
@@ -86,175 +86,41 @@ public final class TableCompiler {
                 generations,
                 outgoingKeys,
                 incomingKeys,
-                isForStatements ? TriggerCompiler.compileTriggers(environment, restoredTable) : null,
+                isForStatements ? compileTriggers(environment, restoredTable) : null,
                 isForStatements);
     }
 
-    private static IndexLayout compileIndex(
-            Binder binder, LogicalPlan.TableRows rows, TableLayout layout, Index index) {
-        return new IndexLayout(
-                layout,
-                index,
-                index.keys().stream().map(key -> bindKey(binder, rows, key)).toList(),
-                index.predicate() == null ? null : bindCondition(binder, rows, index.predicate()));
+    /** Returns null if table has no enabled trigger. */
+    private static @Nullable TableTriggers compileTriggers(Environment environment, Table table) {
+        Catalog catalog = environment.getCatalog();
+        List<TableTriggers.BoundTrigger> triggers = table.triggers().stream()
+                .filter(Trigger::isEnabled)
+                .map(trigger -> new TableTriggers.BoundTrigger(
+                        trigger,
+                        catalog.getObject(trigger.routineOid(), Routine.class),
+                        // A condition that cannot be compiled fails only the statements that evaluate it.
+                        trigger.condition() == null ? null : Suppliers.memoize(() -> compileCondition(environment, table, trigger))))
+                .toList();
+        return triggers.isEmpty() ? null : new TableTriggers(table, catalog.getSchema(table.schemaOid()).name(), triggers);
     }
 
-    /** Binds an expression of a DDL statement as it will be bound when it is stored in table. */
-    public static DdlSupport.RowExpression bindExpression(
-            Environment environment,
-            @Nullable Table table,
-            Expression expression,
-            DdlSupport.ExpressionKind kind,
-            @Nullable SqlType targetType,
-            Execution execution) {
-        Binder binder = new Binder(
-                environment,
-                environment.getCatalog().getRole(execution.getRoleName()),
-                table == null ? execution.getExpandedSearchPath() : getSearchPath(environment.getCatalog(), table),
-                List.of(),
-                null);
-        Scalar value = bindDefinitionExpression(binder, table, expression, kind, targetType);
-        return new BoundExpression(
-                value,
-                List.copyOf(binder.dependencies),
-                binder.coercions.dateTimeLiterals,
-                binder.coercions.parsesInterval,
-                binder.isImmutable,
-                execution);
+    private static Scalar compileCondition(Environment environment, Table table, Trigger trigger) {
+        CompilerContext context = createContext(environment, table);
+        return context.compileStored(table, context.definitions.getTriggerCondition(table, requireNonNull(trigger.condition())));
     }
 
-    /** As {@link DdlSupport#resolveExpressionNames}. */
-    public static ResolvedNames resolveNames(
-            Environment environment,
-            @Nullable Table table,
-            Expression expression,
-            DdlSupport.ExpressionKind kind,
-            @Nullable SqlType targetType,
-            List<String> searchPath,
-            Execution execution) {
-        Binder binder = new Binder(
-                environment, environment.getCatalog().getRole(execution.getRoleName()), searchPath, List.of(), null);
-        NameRecorder recorder = binder.startRecordingNames();
-        bindDefinitionExpression(binder, table, expression, kind, targetType);
-        return recorder.createResult(List.of());
+    /** Compiles expression of a DDL statement on the rows of table, if any. The role of access needs EXECUTE unless that is null. */
+    public static CompiledExpression compileExpression(Environment environment, @Nullable Table table, BoundExpression expression, @Nullable AccessControl access) {
+        CompilerContext context = new CompilerContext(environment, access, _ -> {});
+        RangeScope scope = table == null
+                ? RangeScope.EMPTY
+                : RangeScope.ofTable(BoundExpression.ColumnReference.TABLE_RANGE_ID, new LogicalPlan.TableRows(table, table.name(), context));
+        Scalar value = new ExpressionCompiler(context, scope).compile(expression);
+        return new CompiledExpression(value, context.isImmutable, context.parsesInterval);
     }
 
-    private static Scalar bindDefinitionExpression(
-            Binder binder,
-            @Nullable Table table,
-            Expression expression,
-            DdlSupport.ExpressionKind kind,
-            @Nullable SqlType targetType) {
-        binder.usesDefinitionTypes = true;
-        if (table != null && kind == DdlSupport.ExpressionKind.TRIGGER_CONDITION) {
-            binder.variables = TriggerCompiler.createVariables(table);
-        }
-        Scope scope = table == null || kind == DdlSupport.ExpressionKind.DEFAULT || binder.variables != null
-                ? Scope.EMPTY
-                : createScope(new LogicalPlan.TableRows(table, table.name(), binder));
-        Scalar bound = new ExpressionBinder(binder, scope, "a table definition").bind(expression);
-        Scalar value = targetType == null
-                ? binder.coercions.resolveUnknown(bound)
-                : binder.coercions.assign(bound, targetType, "expression");
-        if (!binder.subqueries.isEmpty()) {
-            throw new SqlException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "cannot use subquery in a default, check, generation, index expression or trigger condition");
-        }
-        if (kind == DdlSupport.ExpressionKind.IMMUTABLE && !binder.isImmutable) {
-            throw new SqlException(
-                    SqlState.INVALID_OBJECT_DEFINITION,
-                    "functions in an index or generation expression must be marked IMMUTABLE");
-        }
-        return value;
-    }
-
-    private record BoundExpression(
-            Scalar value,
-            List<View.Dependency> dependencies,
-            Map<Integer, List<SqlType>> dateTimeLiterals,
-            boolean parsesInterval,
-            boolean isImmutable,
-            Execution execution)
-            implements DdlSupport.RowExpression {
-        @Override
-        public Map<Integer, List<SqlType>> getDateTimeLiterals() {
-            return dateTimeLiterals;
-        }
-
-        @Override
-        public SqlType getType() {
-            return value.getType();
-        }
-
-        @Override
-        public boolean isVolatile() {
-            return value.isVolatile();
-        }
-
-        @Override
-        public List<View.Dependency> getDependencies() {
-            return dependencies;
-        }
-
-        @Override
-        public @Nullable Object evaluate(@Nullable Object[] row) {
-            return value.evaluate(Frame.forRow(execution, row));
-        }
-    }
-
-    public static Scalar bindKey(Binder binder, LogicalPlan.TableRows rows, Index.Key key) {
-        return key.expression() == null
-                ? rows.columns.get(rows.table.getColumnIndex(key.columnId())).value()
-                : binder.coercions.resolveUnknown(bindStored(binder, rows, key.expression()));
-    }
-
-    public static Scalar bindCondition(Binder binder, LogicalPlan.TableRows rows, SourceExpression condition) {
-        return binder.coercions.toCondition(bindStored(binder, rows, condition), "CHECK");
-    }
-
-    /** Returns the value that column gets when a statement gives none. */
-    static Scalar bindDefault(Binder binder, Table table, Column column) {
-        SourceExpression expression = column.defaultValue();
-        if (expression == null) {
-            return new Scalar.Constant(column.type(), null);
-        }
-        Scalar value = binder.bindDefinition(
-                table,
-                getSearchPath(binder.catalog, table),
-                () -> new ExpressionBinder(binder, Scope.EMPTY, "DEFAULT").bind(expression.expression()));
-        if (column.identity() != Column.Identity.NONE && value instanceof Call nextval) {
-            value = StatefulFunctions.omitPrivilegeCheck(nextval);
-        }
-        return binder.coercions.assign(value, column);
-    }
-
-    static boolean hasLiteral(Scalar expression) {
-        return (expression instanceof Scalar.Constant && !expression.getType().isSameAs(Types.BOOL))
-                || expression.getOperands().stream().anyMatch(TableCompiler::hasLiteral);
-    }
-
-    private static Scalar bindStored(Binder binder, LogicalPlan.TableRows rows, SourceExpression expression) {
-        Scalar value = binder.bindDefinition(
-                rows.table,
-                getSearchPath(binder.catalog, rows.table),
-                () -> new ExpressionBinder(binder, createScope(rows), "a table definition")
-                        .bind(expression.expression()));
-        binder.dependsOnLiterals |= hasLiteral(value);
-        return value;
-    }
-
-    private static Scope createScope(LogicalPlan.TableRows rows) {
-        return new Scope(null, List.of(new Scope.RangeVariable(rows.table.name(), rows.columns)), rows.columns);
-    }
-
-    static Binder createBinder(Environment environment, Table table) {
-        return new Binder(
-                environment, environment.getCatalog().getRole(table.header().ownerOid()), List.of(), List.of(), null);
-    }
-
-    /** Returns the search path of the expressions in table, which must not depend on a session. */
-    static List<String> getSearchPath(Catalog catalog, Table table) {
-        return catalog.getDefinitionSearchPath(table.schemaOid());
+    private static CompilerContext createContext(Environment environment, Table table) {
+        Catalog catalog = environment.getCatalog();
+        return new CompilerContext(environment, new AccessControl(catalog, catalog.getRole(table.header().ownerOid())), _ -> {});
     }
 }

@@ -1,7 +1,7 @@
 /**
- * Turns syntax trees into plans. The binders resolve names and types and build a tree of {@link
- * dev.ordo.sql.planner.optimizer.LogicalPlan}; {@link dev.ordo.sql.planner.optimizer.PhysicalPlanner} chooses indexes and join orders for it from
- * the catalog alone, without statistics, so that every site makes the same plan.
+ * Compiles bound trees into plans. Expressions become scalars on slots, with folded constants, and queries become a {@link
+ * dev.ordo.sql.planner.optimizer.LogicalPlan}. The compilers also check the privileges on the objects that a tree uses, so that a
+ * stored tree needs no analysis. {@link dev.ordo.sql.planner.StatementPlanner} is the entry point.
  */
 @NullMarked
 package dev.ordo.sql.planner;

@@ -9,7 +9,7 @@ import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
-import dev.ordo.sql.planner.Variables;
+import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;

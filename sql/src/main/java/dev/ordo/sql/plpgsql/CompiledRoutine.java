@@ -11,7 +11,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.TriggerCall;
 import dev.ordo.sql.parser.Parser;
-import dev.ordo.sql.planner.Variables;
+import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;

@@ -1,5 +1,7 @@
 package dev.ordo.sql.plpgsql;
 
+import dev.ordo.sql.bound.BoundExpression;
+
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.error.SqlException;
@@ -8,7 +10,7 @@ import dev.ordo.sql.executor.PlanVersion;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.executor.plan.DmlPlan;
-import dev.ordo.sql.planner.Variables;
+import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.List;
@@ -118,17 +120,17 @@ final class EmbeddedSql {
         }
 
         @Override
-        public @Nullable Scalar findVariable(@Nullable String qualifier, String name) {
+        public @Nullable BoundExpression findVariable(@Nullable String qualifier, String name) {
             Variable variable = Variable.find(lastVariable, qualifier, name);
             if (variable != null) {
-                return new Scalar.Parameter(types.get(variable.index()), variable.index());
+                return new BoundExpression.Parameter(variable.index(), types.get(variable.index()));
             }
             return findField(qualifier, name);
         }
 
         @Override
-        public boolean isZeroBased(Scalar value) {
-            return compilation.triggerVariables != null && compilation.triggerVariables.isArgumentArray(value);
+        public boolean isZeroBased(int index) {
+            return compilation.triggerVariables != null && compilation.triggerVariables.isArgumentArray(index);
         }
 
         @Override

@@ -74,10 +74,7 @@ final class TriggerVariables {
         };
     }
 
-    boolean isArgumentArray(Scalar value) {
-        return value.equals(new Scalar.Parameter(
-                variables.getLast().type(), variables.getLast().index()));
-    }
+    boolean isArgumentArray(int index) { return index == variables.getLast().index(); }
 
     /** Array values have no lower bound: only the subscripts of TG_ARGV itself start at 0. Refuses what would show that. */
     private static void checkArgumentArrayUses(String body) {

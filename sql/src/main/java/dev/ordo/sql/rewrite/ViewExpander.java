@@ -31,11 +31,11 @@ public final class ViewExpander {
         this.budget = budget;
     }
 
-    /** Returns statement with all views expanded, also those in other views. The references to one view share its query. */
-    public BoundStatement expand(BoundStatement statement) {
-        Deque<View> pending = new ArrayDeque<>(listViews(statement));
+    /** Returns tree with all views expanded, also those in other views. The references to one view share its query. */
+    public <T> T expand(T tree) {
+        Deque<View> pending = new ArrayDeque<>(listViews(tree));
         if (pending.isEmpty()) {
-            return statement;
+            return tree;
         }
         Map<Integer, BoundQuery> storedQueries = new HashMap<>();
         Map<Integer, BoundQuery> expandedQueries = new HashMap<>();
@@ -57,12 +57,12 @@ public final class ViewExpander {
                 listViews(query).forEach(pending::push);
             }
         }
-        return substitute(statement, expandedQueries);
+        return substitute(tree, expandedQueries);
     }
 
-    private List<View> listViews(BoundStatement statement) {
+    private List<View> listViews(Object tree) {
         List<View> views = new ArrayList<>();
-        BoundTrees.forEachNode(statement, node -> {
+        BoundTrees.forEachNode(tree, node -> {
             if (node instanceof BoundFromItem.RelationRange range
                     && catalog.findObject(range.relationOid()) instanceof View view) {
                 views.add(view);

@@ -194,19 +194,12 @@ public final class StatefulFunctions {
         }
     }
 
-    /** Returns function, or for a setval whose value is computed from nextval, the variant that reserves that range. */
-    public static ResolvedFunction resolveRangeReservation(ResolvedFunction function, Expression.FunctionCall call) {
-        if (!function.definition().name().equals("setval") || !containsNextval(call)) {
-            return function;
-        }
+    /** Returns the variant of function, a setval whose value is computed from nextval, that reserves that range. */
+    public static ResolvedFunction toRangeReservation(ResolvedFunction function) {
         FunctionBody.Scalar body = (context, values) -> setSequenceValue((Execution) context, values, true);
         return new ResolvedFunction(function.definition(), function.argumentTypes(), function.returnType(), body);
     }
 
-    private static boolean containsNextval(Expression expression) {
-        return SyntaxTrees.findAll(expression, Expression.FunctionCall.class).stream()
-                .anyMatch(call -> call.name().name().equals("nextval"));
-    }
 
     private static Object setSequenceValue(Execution execution, @Nullable Object[] arguments) {
         return setSequenceValue(execution, arguments, false);

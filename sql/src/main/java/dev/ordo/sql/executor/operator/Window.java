@@ -1,5 +1,7 @@
 package dev.ordo.sql.executor.operator;
 
+import dev.ordo.sql.bound.BoundWindow;
+
 import dev.ordo.sql.ast.WindowSpecification;
 import dev.ordo.sql.executor.Cursor;
 import dev.ordo.sql.executor.Frame;
@@ -31,7 +33,7 @@ public record Window(
             String name,
             List<Scalar> arguments,
             @Nullable AggregateCall aggregate,
-            WindowSpecification.Frame frame,
+            BoundWindow.Frame frame,
             @Nullable Scalar startOffset,
             @Nullable Scalar endOffset,
             int slot) {}

@@ -12,7 +12,6 @@ import dev.ordo.sql.executor.operator.Distinct;
 import dev.ordo.sql.executor.operator.NestedLoop;
 import dev.ordo.sql.executor.operator.Operators;
 import dev.ordo.sql.executor.operator.TableScan;
-import dev.ordo.sql.planner.Binder;
 import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.ValueContext;
 import java.util.ArrayList;
@@ -28,21 +27,21 @@ final class AccessPlanner {
     private static final double FULL_SCAN_FRACTION = 0.5;
 
     private static final int MAX_ALTERNATIVE_COUNT = 4;
-    private static final String OUTDATED_INDEX = "an index that may depend on the time zone MSK";
+    
 
-    private final Binder binder;
+    private final PlanningContext context;
     private final LogicalPlan.TableRows source;
     private boolean hasPlannedOptionalFilter;
 
-    AccessPlanner(Binder binder, LogicalPlan.TableRows source) {
-        this.binder = binder;
+    AccessPlanner(PlanningContext context, LogicalPlan.TableRows source) {
+        this.context = context;
         this.source = source;
     }
 
     PhysicalPlan plan(RequiredProperties request) {
         PhysicalPlan best = planSingleIndex(request, false);
         List<PhysicalPlan> plans = new ArrayList<>(List.of(best));
-        boolean isAdaptive = binder.isRestartable(source, request.filters());
+        boolean isAdaptive = context.isRestartable(source, request.filters());
         for (Scalar filter : request.filters()) {
             if (best.isSingleRow() || filter.isVolatile()) {
                 continue;
@@ -61,10 +60,10 @@ final class AccessPlanner {
                 }
             } else if (filter instanceof Quantified test && test.isMembershipTest() && test.isRow()) {
                 alternative = planRowLookups(test, request);
-            } else if (binder.semiJoins.containsKey(filter)) {
+            } else if (context.semiJoins.containsKey(filter)) {
                 alternative = planSemiJoin(
                         filter,
-                        binder.semiJoins.get(filter),
+                        context.semiJoins.get(filter),
                         request,
                         isAdaptive ? Math.max(best.cost(), PhysicalPlan.TABLE_ROW_COUNT) : best.cost());
             }
@@ -86,11 +85,11 @@ final class AccessPlanner {
     @SuppressWarnings("ReferenceEquality")
     private PhysicalPlan addAlternatives(
             PhysicalPlan best, List<PhysicalPlan> plans, RequiredProperties request, boolean needsKey) {
-        if (best.isSingleRow() || !binder.isRestartable(source, request.filters())) {
+        if (best.isSingleRow() || !context.isRestartable(source, request.filters())) {
             return best;
         }
         boolean needsOrder = best.isOrdered() && !request.order().isEmpty();
-        BitSet slots = LogicalPlan.intersect(source.outputs, binder.referencedSlots);
+        BitSet slots = LogicalPlan.intersect(source.outputs, context.referencedSlots);
         if (needsKey) {
             slots.set(source.getKeySlot());
         }
@@ -115,19 +114,14 @@ final class AccessPlanner {
 
     private PhysicalPlan planSingleIndex(RequiredProperties request, boolean needsKey) {
         Table table = source.table;
-        IndexPath bestPath = new IndexPath(binder, source, table.findClusteredIndex(), request);
+        IndexPath bestPath = new IndexPath(context, source, table.findClusteredIndex(), request);
         PhysicalPlan best = bestPath.createPlan(needsKey);
         Map<IndexPath, PhysicalPlan> plans = new LinkedHashMap<>(Map.of(bestPath, best));
-        for (Index index : listIndexes()) {
+        for (Index index : context.listIndexes(table)) {
             if (index.isReadable() && !table.isClustered(index) && !best.isSingleRow()) {
-                boolean isReplay = binder.environment.isReplay();
-                boolean needsVerification =
-                        index.mayBeOutdated(binder.catalog) && !(isReplay && binder.usesOldBehavior(OUTDATED_INDEX));
-                if (needsVerification && isReplay) {
-                    continue;
-                }
-                IndexPath path = new IndexPath(binder, source, index, request);
-                if (path.isUsable() && (!needsVerification || tryAdmitIndex(index, best))) {
+                
+                IndexPath path = new IndexPath(context, source, index, request);
+                if (path.isUsable() && context.tryAdmitIndex(table, index, best.cost() >= PhysicalPlan.TABLE_ROW_COUNT)) {
                     PhysicalPlan plan = path.createPlan(needsKey);
                     plans.put(path, plan);
                     if (request.getTotalCost(plan) < request.getTotalCost(best)) {
@@ -142,25 +136,7 @@ final class AccessPlanner {
         return addAlternatives(best, List.copyOf(plans.values()), request, needsKey);
     }
 
-    private boolean tryAdmitIndex(Index index, PhysicalPlan best) {
-        // A verification takes about as long as the scan of the table that it avoids.
-        boolean isAdmitted = binder.verifiedIndexes != null
-                && binder.verifiedIndexes.tryAdmit(source.table, index, best.cost() >= PhysicalPlan.TABLE_ROW_COUNT);
-        boolean isUsedInReplay = binder.environment.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION;
-        if (isAdmitted != isUsedInReplay) {
-            binder.denyReplay(OUTDATED_INDEX);
-        }
-        return isAdmitted;
-    }
 
-    /** Returns the indexes, with those that may need a verification last. */
-    private List<Index> listIndexes() {
-        return binder.verifiedIndexes == null
-                ? source.table.indexes()
-                : source.table.indexes().stream()
-                        .sorted(Comparator.comparing(index -> index.mayBeOutdated(binder.catalog)))
-                        .toList();
-    }
 
     private static List<Scalar> replaceFilter(RequiredProperties request, Scalar filter, List<Scalar> replacement) {
         List<Scalar> filters = LogicalPlan.concatenate(replacement, request.filters());
@@ -186,7 +162,7 @@ final class AccessPlanner {
         // The plan without this filter considers the other optional ones.
         hasPlannedOptionalFilter = true;
         PhysicalPlan unfiltered =
-                binder.planner.plan(source, request.withFilters(replaceFilter(request, disjunction, List.of())));
+                context.planner.plan(source, request.withFilters(replaceFilter(request, disjunction, List.of())));
         Operator choice = new Operators.Append(List.of(
                 new Operators.Gate(unfiltered.operator(), new Scalar[] {isOmitted}),
                 new Operators.Gate(filtered.operator(), new Scalar[] {SpecialFormExpression.createNot(isOmitted)})));
@@ -205,7 +181,7 @@ final class AccessPlanner {
         double cost = 0;
         for (Scalar branch : disjunction.getOperands()) {
             List<Scalar> filters = replaceFilter(request, disjunction, LogicalPlan.splitConjuncts(branch));
-            binder.chargeSteps(filters.size());
+            context.budget.chargeSteps(filters.size());
             PhysicalPlan plan = planSingleIndex(request.withoutOrder().withFilters(filters), true);
             isPreferred &= plan.cost() <= singleCost * FULL_SCAN_FRACTION;
             if (!(isPreferred || (isAdaptive && isNarrowing(branch)))
@@ -228,7 +204,7 @@ final class AccessPlanner {
             Scalar filter, SemiJoin semiJoin, RequiredProperties request, double scanCost) {
         PhysicalPlan list = semiJoin.list().get();
         // No condition passes a LIMIT, so a scan of the table would compute the same list.
-        double listCost = list.operator() instanceof Operators.Limit && binder.hasAdaptivePlans() ? 0 : list.cost();
+        double listCost = list.operator() instanceof Operators.Limit ? 0 : list.cost();
         if (listCost + list.rowCount() >= scanCost) {
             return null;
         }
@@ -256,7 +232,7 @@ final class AccessPlanner {
         List<Scalar.Slot> slots = new ArrayList<>();
         List<Scalar> equalities = new ArrayList<>();
         for (Call comparison : test.getComparisons()) {
-            slots.add(binder.createSlot(comparison.getOperand(1).getType(), "field" + (slots.size() + 1)));
+            slots.add(context.createSlot(comparison.getOperand(1).getType(), "field" + (slots.size() + 1)));
             equalities.add(new Call(
                     comparison.getFunction(),
                     List.of(test.getOperand(0).getOperand(equalities.size()), slots.getLast())));

@@ -1,5 +1,8 @@
 package dev.ordo.sql.planner.optimizer;
 
+import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.BoundTrees;
+
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.catalog.Routine;
@@ -11,7 +14,6 @@ import dev.ordo.sql.executor.expression.SpecialFormExpression;
 import dev.ordo.sql.executor.expression.Subquery;
 import dev.ordo.sql.executor.sort.Ordering;
 import dev.ordo.sql.function.Volatility;
-import dev.ordo.sql.planner.Binder;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
@@ -55,14 +57,13 @@ public final class EvaluationOrder {
     }
 
     /** Moves the cheap conjuncts ahead of those with side effects, as PostgreSQL's ordering by cost does. */
-    public static List<Scalar> orderConjuncts(List<Scalar> conjuncts, Binder binder) {
+    public static List<Scalar> orderConjuncts(List<Scalar> conjuncts, PlanningContext context) {
         // A shared plan would have a parameter, which may be 0, in place of a constant divisor.
-        binder.dependsOnLiterals |= binder.volatileCount > 0
+        context.dependsOnLiterals |= context.volatileCount > 0
                 && conjuncts.stream()
                         .dropWhile(conjunct -> !hasSideEffects(conjunct))
-                        .anyMatch(EvaluationOrder::hasDivision)
-                && !binder.usesOldBehavior("a division after a condition with side effects");
-        if (binder.volatileCount == 0) {
+                        .anyMatch(EvaluationOrder::hasDivision);
+        if (context.volatileCount == 0) {
             return conjuncts;
         }
 
@@ -81,9 +82,7 @@ public final class EvaluationOrder {
             }
         }
         ordered.addAll(postponed);
-        return ordered.equals(conjuncts) || binder.usesOldBehavior("a condition with side effects before a cheaper one")
-                ? conjuncts
-                : ordered;
+        return ordered;
     }
 
     private static boolean callsSqlRoutine(Scalar value) {
@@ -102,18 +101,17 @@ public final class EvaluationOrder {
     }
 
     /** Makes an aggregate's volatile key read the value of the equal element of arguments, which it replaces. */
-    public static Ordering shareSortKey(Ordering key, List<Scalar> arguments, Binder binder) {
+    public static Ordering shareSortKey(Ordering key, List<Scalar> arguments, PlanningContext context) {
         if (!key.expression().isVolatile()
-                || arguments.stream().noneMatch(Scalar::isVolatile)
-                || binder.usesOldBehavior("a volatile sort key of an aggregate")) {
+                || arguments.stream().noneMatch(Scalar::isVolatile)) {
             return key;
         }
-        binder.dependsOnLiterals = true; // Equal literals would become different parameters.
+        context.dependsOnLiterals = true; // Equal literals would become different parameters.
         int index = arguments.indexOf(key.expression());
         if (index < 0) {
             return key;
         }
-        int stateIndex = binder.allocateState();
+        int stateIndex = context.allocateState();
         arguments.set(index, SpecialFormExpression.createStore(key.expression(), stateIndex));
         return new Ordering(
                 SpecialFormExpression.createLoad(key.expression(), stateIndex), key.isDescending(), key.isNullsFirst());
@@ -165,20 +163,20 @@ public final class EvaluationOrder {
     }
 
     /** As {@link #orderConjuncts}, for the conditions that source has merged from its views and subqueries. */
-    public static LogicalPlan orderConditions(LogicalPlan source, Binder binder) {
+    public static LogicalPlan orderConditions(LogicalPlan source, PlanningContext context) {
         if (!(source instanceof LogicalPlan.InnerJoin join)) {
             return source;
         }
-        List<Scalar> conditions = orderConjuncts(join.conditions, binder);
+        List<Scalar> conditions = orderConjuncts(join.conditions, context);
         return conditions.equals(join.conditions) ? source : LogicalPlan.InnerJoin.create(join.inputs, conditions);
     }
 
-    /** Returns whether syntaxTree, which is not bound yet, may call a function that can observe a side effect. */
-    public static boolean mayDependOnOrder(Object syntaxTree, Binder binder) {
-        return SyntaxTrees.findAll(syntaxTree, Expression.FunctionCall.class).stream()
-                .anyMatch(call -> SESSION_STATE_FUNCTIONS.contains(call.name().name())
-                        || binder.catalog.getRoutines(call.name(), binder.searchPath).stream()
-                                .anyMatch(routine -> routine.volatility() == Routine.Volatility.VOLATILE));
+    /** Returns whether the bound tree, which is not compiled yet, calls a function that can observe a side effect. */
+    public static boolean mayDependOnOrder(Object tree, PlanningContext context) {
+        return BoundTrees.findAll(tree, BoundExpression.class).stream().anyMatch(node ->
+            (node instanceof BoundExpression.Call call && SESSION_STATE_FUNCTIONS.contains(call.function().name()))
+                    || (node instanceof BoundExpression.RoutineCall routineCall
+                            && context.catalog.getObject(routineCall.routineOid(), Routine.class).volatility() == Routine.Volatility.VOLATILE));
     }
 
     public static boolean dependsOnOrder(Scalar value) {

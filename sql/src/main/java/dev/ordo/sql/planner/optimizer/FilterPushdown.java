@@ -2,7 +2,6 @@ package dev.ordo.sql.planner.optimizer;
 
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.planner.Binder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -14,12 +13,12 @@ import java.util.function.UnaryOperator;
  */
 public record FilterPushdown(LogicalPlan input, UnaryOperator<Operator> operatorFactory, boolean isPlanOutdated) {
     /** Leaves the {@link LogicalPlan.Planned#resultSlots} of source, an item of FROM, uncomputed unless its query reads them. */
-    public static void omitUnreadResults(LogicalPlan source, Binder binder) {
+    public static void omitUnreadResults(LogicalPlan source, PlanningContext context) {
         if (source instanceof LogicalPlan.Planned planned
                 && !planned.resultSlots.isEmpty()
                 && planned.pushdown != null
                 && planned.pushdown.input instanceof LogicalPlan.Projection projection) {
-            binder.referencedSlots.andNot(planned.resultSlots);
+            context.referencedSlots.andNot(planned.resultSlots);
             planned.resultSlots.clear();
             // The copy has no cached plan.
             planned.pushdown = new FilterPushdown(
@@ -29,15 +28,14 @@ public record FilterPushdown(LogicalPlan input, UnaryOperator<Operator> operator
         }
     }
 
-    PhysicalPlan applyFilters(PhysicalPlan unfiltered, List<Scalar> filters, Binder binder) {
+    PhysicalPlan applyFilters(PhysicalPlan unfiltered, List<Scalar> filters, PlanningContext context) {
         List<Scalar> remaining = new ArrayList<>(filters);
         List<Scalar> pushed = PhysicalPlanner.extract(
                 remaining, filter -> !filter.isVolatile() && PhysicalPlanner.readsOnly(filter, input.outputs));
-        if ((pushed.isEmpty() && !isPlanOutdated)
-                || binder.usesOldBehavior("a condition on a subquery with side effects")) {
+        if (pushed.isEmpty() && !isPlanOutdated) {
             return unfiltered.filter(filters);
         }
-        Operator rows = binder.planner.plan(input.filter(pushed)).operator();
+        Operator rows = context.planner.plan(input.filter(pushed)).operator();
         return unfiltered.withOperator(operatorFactory.apply(rows)).filter(remaining);
     }
 }

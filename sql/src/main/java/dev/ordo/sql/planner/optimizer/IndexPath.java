@@ -16,8 +16,6 @@ import dev.ordo.sql.executor.table.KeyRanges.Bound;
 import dev.ordo.sql.executor.table.KeyRanges.Equality;
 import dev.ordo.sql.executor.table.KeyRanges.Match;
 import dev.ordo.sql.executor.table.TableLayout;
-import dev.ordo.sql.planner.Binder;
-import dev.ordo.sql.planner.TableCompiler;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -34,7 +32,7 @@ public final class IndexPath {
     /** The assumed length of a list whose values are not known. */
     public static final double LIST_SIZE = 10;
 
-    private final Binder binder;
+    private final PlanningContext context;
     private final LogicalPlan.TableRows source;
     private final @Nullable Index index;
     private final RequiredProperties request;
@@ -58,12 +56,12 @@ public final class IndexPath {
     private double rangeCount = 1;
 
     /** @param index null for the rows of a table with a hidden row id */
-    IndexPath(Binder binder, LogicalPlan.TableRows source, @Nullable Index index, RequiredProperties request) {
-        this.binder = binder;
+    IndexPath(PlanningContext context, LogicalPlan.TableRows source, @Nullable Index index, RequiredProperties request) {
+        this.context = context;
         this.source = source;
         this.index = index;
         this.request = request;
-        this.layout = binder.environment.getLayout(source.table);
+        this.layout = context.getLayout(source.table);
         this.isClustered = index == null || source.table.isClustered(index);
         this.residual = new ArrayList<>(request.filters());
         if (index != null) {
@@ -71,22 +69,16 @@ public final class IndexPath {
             if (!index.isUnique()) {
                 keys.addAll(layout.getClusteredKeys());
             }
-            BitSet unreferencedSlots = LogicalPlan.subtract(source.outputs, binder.referencedSlots);
-            keys.forEach(key -> keyExpressions.add(TableCompiler.bindKey(binder, source, key)));
-            List<Scalar> widenedFilters = binder.nullIfs.widenFilters(request.filters());
-            residual.addAll(widenedFilters);
+            BitSet unreferencedSlots = LogicalPlan.subtract(source.outputs, context.referencedSlots);
+            keys.forEach(key -> keyExpressions.add(context.compileKey(source, key)));
+            
             if (index.predicate() != null) {
-                matchPredicate(TableCompiler.bindCondition(binder, source, index.predicate()));
+                matchPredicate(context.compilePredicate(source, index));
             }
-            if (binder.hasAdaptivePlans()) {
-                // The index definition is only matched. Alternative plans must all produce the same slots.
-                binder.referencedSlots.andNot(unreferencedSlots);
-            }
+            // The index definition is only matched. Alternative plans must all produce the same slots.
+context.referencedSlots.andNot(unreferencedSlots);
             matchKeys();
-            // The original filters remain, so an equivalent is only needed to bound the key ranges.
-            residual.removeIf(filter ->
-                    widenedFilters.contains(filter) && !request.filters().contains(filter));
-        }
+            }
     }
 
     /** Returns whether the index has all requested rows and narrows or orders them. */
@@ -143,7 +135,7 @@ public final class IndexPath {
         if (match == Match.NULL || kind == TypeKind.BOOLEAN || kind == TypeKind.ENUM) {
             return 0.3;
         }
-        double selectivity = match == Match.VALUE && !PhysicalPlanner.readsOnly(value, binder.commonTableSlots)
+        double selectivity = match == Match.VALUE && !PhysicalPlanner.readsOnly(value, context.commonTableSlots)
                 ? 0.0004
                 : kind == TypeKind.UUID
                                 || source.table.foreignKeys().stream()
@@ -199,8 +191,7 @@ public final class IndexPath {
                     && isKey(call.getOperand(0), keyIndex)) {
                 matchPattern(call.getOperand(1), keyIndex);
                 narrowingFilters.add(filter);
-            } else if (SpecialFormExpression.hasKind(filter, SpecialFormExpression.Kind.OR)
-                    && binder.hasAdaptivePlans()) {
+            } else if (SpecialFormExpression.hasKind(filter, SpecialFormExpression.Kind.OR)) {
                 disjunctions.add(filter);
             } else if (!matchTimeBound(filter, keyIndex)) {
                 hasBound |= SpecialFormExpression.hasKind(filter, SpecialFormExpression.Kind.IS_NOT_NULL)
@@ -260,7 +251,7 @@ public final class IndexPath {
     private boolean matchTimeBound(Scalar filter, int keyIndex) {
         SqlType keyType = keys.get(keyIndex).type();
         Comparison comparison =
-                binder.hasAdaptivePlans() && (keyType.kind() == TypeKind.DATE || keyType.kind() == TypeKind.TIMESTAMP)
+                (keyType.kind() == TypeKind.DATE || keyType.kind() == TypeKind.TIMESTAMP)
                         ? Comparison.find(
                                 filter,
                                 operand -> operand instanceof SpecialFormExpression cast
@@ -356,8 +347,7 @@ public final class IndexPath {
                                 : !layout.getClusteredKeys().isEmpty());
             }
             Index.Key key = keys.get(keyIndex);
-            if (!(isKey(ordering.expression(), keyIndex)
-                            || isKey(binder.nullIfs.widenSortKey(ordering.expression()), keyIndex))
+            if (!isKey(ordering.expression(), keyIndex)
                     || (key.descending() != ordering.isDescending()) != isReverse
                     || (isNullable(keyIndex) && (key.nullsFirst() != ordering.isNullsFirst()) != isReverse)) {
                 return false;
@@ -394,7 +384,7 @@ public final class IndexPath {
         byte[] prefix = index == null ? layout.getPrefix() : TableLayout.encodePrefix(index.storageId());
         KeyRanges ranges = new KeyRanges(prefix, keys, equalities, lower, upper);
         TableScan.Output output =
-                createOutput(prefix.length, isPoint, needsKey || binder.referencedSlots.get(source.getKeySlot()));
+                createOutput(prefix.length, isPoint, needsKey || context.referencedSlots.get(source.getKeySlot()));
         Operator scan = new TableScan(
                 describe(isReverse, output.rowDecoder() == null),
                 layout.getPrefix(),
@@ -426,23 +416,16 @@ public final class IndexPath {
     }
 
     private TableScan.Output createOutput(int prefixLength, boolean isPoint, boolean needsKey) {
-        BitSet neededSlots = LogicalPlan.intersect(binder.referencedSlots, source.outputs);
+        BitSet neededSlots = LogicalPlan.intersect(context.referencedSlots, source.outputs);
         BitSet keyedSlots = new BitSet();
-        BitSet castSlots = new BitSet();
         for (int i = 0; i < keyExpressions.size(); i++) {
-            if (keyExpressions.get(i) instanceof Scalar.Slot slot && KeyCodec.isLossless(slot.getType())) {
-                // A cast that keeps the value is bound as its column's slot too, but only column keys are decoded.
-                (keys.get(i).columnId() != 0 ? keyedSlots : castSlots).set(slot.getIndex());
+            // A cast that keeps the value is compiled to its column's slot too, but only column keys are decoded.
+            if (keys.get(i).columnId() != 0 && keyExpressions.get(i) instanceof Scalar.Slot slot && KeyCodec.isLossless(slot.getType())) {
+                keyedSlots.set(slot.getIndex());
             }
         }
-        BitSet missingSlots = LogicalPlan.subtract(neededSlots, keyedSlots);
-        if (!isClustered
-                && !needsKey
-                && (missingSlots.isEmpty()
-                        || (LogicalPlan.subtract(missingSlots, castSlots).isEmpty()
-                                && binder.usesOldBehavior("an index on a cast that keeps the value")))) {
-            return new TableScan.Output(
-                    null, layout.createKeyDecoder(prefixLength, keys, source.firstSlot, neededSlots::get), null, -1);
+        if (!isClustered && !needsKey && LogicalPlan.subtract(neededSlots, keyedSlots).isEmpty()) {
+            return new TableScan.Output(null, layout.createKeyDecoder(prefixLength, keys, source.firstSlot, neededSlots::get), null, -1);
         }
         BitSet lateSlots = isPoint || residual.isEmpty()
                 ? new BitSet()
@@ -454,7 +437,7 @@ public final class IndexPath {
                 needsKey ? source.getKeySlot() : -1);
     }
 
-    /** Returns the text of EXPLAIN, without a reference to the binder. */
+    /** Returns the text of EXPLAIN, without a reference to the context. */
     private Supplier<String> describe(boolean isReverse, boolean isIndexOnly) {
         String target =
                 " on " + source.table.name() + (source.alias.equals(source.table.name()) ? "" : " " + source.alias);

@@ -7,7 +7,6 @@ import dev.ordo.sql.executor.expression.SpecialFormExpression;
 import dev.ordo.sql.executor.expression.Subquery;
 import dev.ordo.sql.executor.operator.AdaptiveOperator;
 import dev.ordo.sql.executor.operator.NestedLoop;
-import dev.ordo.sql.planner.Binder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -29,17 +28,17 @@ public final class JoinPlanner {
     /** The plan of some inputs, which produce slots. */
     private record Prefix(PhysicalPlan plan, BitSet slots, List<LogicalPlan> remainingInputs) {}
 
-    private final Binder binder;
+    private final PlanningContext context;
     private final LogicalPlan.InnerJoin join;
     private final RequiredProperties request;
     private final List<Condition> conditions = new ArrayList<>();
 
-    JoinPlanner(Binder binder, LogicalPlan.InnerJoin join, RequiredProperties request) {
-        this.binder = binder;
+    JoinPlanner(PlanningContext context, LogicalPlan.InnerJoin join, RequiredProperties request) {
+        this.context = context;
         this.join = join;
         this.request = request;
         List<Scalar> expressions = LogicalPlan.concatenate(join.conditions, request.filters());
-        if (join.inputs.size() > 1 && binder.hasAdaptivePlans()) {
+        if (join.inputs.size() > 1) {
             for (Scalar expression : List.copyOf(expressions)) {
                 expressions.addAll(deriveRestrictions(expression));
             }
@@ -68,7 +67,7 @@ public final class JoinPlanner {
                         < 2) {
             return List.of();
         }
-        binder.chargeSteps(condition.getSize());
+        context.budget.chargeSteps(condition.getSize());
         List<List<Scalar>> branches = condition.getOperands().stream()
                 .map(LogicalPlan::splitConjuncts)
                 .toList();
@@ -99,7 +98,7 @@ public final class JoinPlanner {
     }
 
     PhysicalPlan plan() {
-        return binder.descend(join.inputs.size() - 1, () -> {
+        return context.budget.descend(join.inputs.size() - 1, () -> {
             List<Prefix> starts = extend(null);
             if (join.inputs.size() > MAX_INPUTS_FOR_ALL_STARTS) {
                 starts = List.of(chooseCheapest(starts));
@@ -120,7 +119,7 @@ public final class JoinPlanner {
 
     /** Lets best change to the cheapest of the plans that start with another input. */
     private PhysicalPlan addAlternatives(PhysicalPlan best, List<PhysicalPlan> plans) {
-        if (plans.size() == 1 || best.isSingleRow() || !binder.isRestartable(join, request.filters())) {
+        if (plans.size() == 1 || best.isSingleRow() || !context.isRestartable(join, request.filters())) {
             return best;
         }
         boolean needsOrder = best.isOrdered() && !request.order().isEmpty();
@@ -136,7 +135,7 @@ public final class JoinPlanner {
                         .map(plan -> new AdaptiveOperator.Alternative(
                                 plan.operator(), plan.operator(), 0.75 / others.size()))
                         .toList(),
-                binder.getReferencedOutputs(join));
+                context.getReferencedOutputs(join));
     }
 
     private static Prefix chooseCheapest(List<Prefix> prefixes) {
@@ -165,7 +164,7 @@ public final class JoinPlanner {
     }
 
     private PhysicalPlan appendInput(@Nullable Prefix prefix, LogicalPlan input, BitSet laterSlots) {
-        binder.chargeSteps(conditions.size() / 8);
+        context.budget.chargeSteps(conditions.size() / 8);
         List<Scalar> filters = new ArrayList<>();
         for (Condition condition : conditions) {
             if (!condition.slots.intersects(laterSlots)
@@ -178,7 +177,7 @@ public final class JoinPlanner {
         RequiredProperties ordered =
                 determinesOrder ? PhysicalPlanner.restrictOrder(request, laterSlots) : request.withoutOrder();
         double openCount = request.openCount() * (prefix == null ? 1 : prefix.plan.rowCount());
-        PhysicalPlan inner = binder.planner.planLookup(
+        PhysicalPlan inner = context.planner.planLookup(
                 input,
                 new RequiredProperties(filters, ordered.order(), ordered.sortCostFactor(), openCount),
                 prefix != null);

@@ -7,7 +7,6 @@ import dev.ordo.sql.executor.operator.AggregateCall;
 import dev.ordo.sql.executor.operator.Operators;
 import dev.ordo.sql.executor.operator.Window;
 import dev.ordo.sql.executor.sort.Ordering;
-import dev.ordo.sql.planner.Binder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -90,11 +89,11 @@ public abstract sealed class LogicalPlan {
         /** Whether the rows are candidates of SKIP LOCKED, which stay out of the read set. */
         public boolean isSkipLocked;
 
-        public TableRows(Table table, String alias, Binder binder) {
+        public TableRows(Table table, String alias, PlanningContext context) {
             super(new BitSet(), List.of(), List.of());
             this.table = table;
             this.alias = alias;
-            this.firstSlot = binder.allocateSlots(table.columns().size() + 1);
+            this.firstSlot = context.budget.allocateSlots(table.columns().size() + 1);
             this.columns = NamedValue.createColumns(table, alias, firstSlot);
             outputs.set(firstSlot, getKeySlot() + 1);
         }

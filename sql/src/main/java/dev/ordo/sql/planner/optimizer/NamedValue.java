@@ -10,16 +10,13 @@ import java.util.List;
 /**
  * A column of a relation or of a result. tableOid and columnId identify the catalog's column that it is, or are 0.
  *
- * @param isComputed whether it has only that column's definition, and a value from a function
  * @param scanId see {@link ResultColumn}
  */
-public record NamedValue(String name, Scalar value, int tableOid, int columnId, boolean isComputed, int scanId) {
-    public NamedValue(String name, Scalar value, int tableOid, int columnId, boolean isComputed) {
-        this(name, value, tableOid, columnId, isComputed, 0);
-    }
+public record NamedValue(String name, Scalar value, int tableOid, int columnId,  int scanId) {
+    
 
     public NamedValue(String name, Scalar value, int tableOid, int columnId) {
-        this(name, value, tableOid, columnId, false);
+        this(name, value, tableOid, columnId, 0);
     }
 
     public NamedValue(String name, Scalar value) {
@@ -27,21 +24,19 @@ public record NamedValue(String name, Scalar value, int tableOid, int columnId, 
     }
 
     public NamedValue withName(String newName) {
-        return new NamedValue(newName, value, tableOid, columnId, isComputed, scanId);
+        return new NamedValue(newName, value, tableOid, columnId,  scanId);
     }
 
     public NamedValue withValue(Scalar newValue) {
-        return new NamedValue(name, newValue, tableOid, columnId, isComputed, scanId);
+        return new NamedValue(name, newValue, tableOid, columnId,  scanId);
     }
 
     public NamedValue withScanId(int newScanId) {
-        return new NamedValue(name, value, tableOid, columnId, isComputed, newScanId);
+        return new NamedValue(name, value, tableOid, columnId,  newScanId);
     }
 
     public ResultColumn toResultColumn() {
-        return isComputed
-                ? new ResultColumn(name, value.getType())
-                : new ResultColumn(name, value.getType(), tableOid, columnId, scanId);
+        return new ResultColumn(name, value.getType(), tableOid, columnId, scanId);
     }
 
     public static List<Scalar> getValues(List<NamedValue> columns) {
@@ -53,7 +48,7 @@ public record NamedValue(String name, Scalar value, int tableOid, int columnId, 
         List<NamedValue> columns = new ArrayList<>();
         for (Column column : relation.columns()) {
             Scalar slot = new Scalar.Slot(column.type(), firstSlot + columns.size(), alias + "." + column.name());
-            columns.add(new NamedValue(column.name(), slot, relation.oid(), column.id(), false, firstSlot));
+            columns.add(new NamedValue(column.name(), slot, relation.oid(), column.id(), firstSlot));
         }
         return columns;
     }

@@ -17,7 +17,6 @@ import dev.ordo.sql.executor.operator.Ranking;
 import dev.ordo.sql.executor.operator.Sort;
 import dev.ordo.sql.executor.operator.Window;
 import dev.ordo.sql.executor.sort.Ordering;
-import dev.ordo.sql.planner.Binder;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,20 +40,20 @@ public final class PhysicalPlanner {
 
     private static final int MAX_SUBSTITUTION_GROWTH = 16;
 
-    private static final String REPEATED_VOLATILE_SOURCE = "a volatile item of FROM that is read repeatedly";
+    
 
     private record PlanKey(LogicalPlan source, RequiredProperties request) {}
 
-    private final Binder binder;
+    private final PlanningContext context;
     private final Map<PlanKey, PhysicalPlan> plans = new HashMap<>();
 
-    public PhysicalPlanner(Binder binder) {
-        this.binder = binder;
+    public PhysicalPlanner(PlanningContext context) {
+        this.context = context;
     }
 
     /** Plans all rows of source. */
     public PhysicalPlan plan(LogicalPlan source) {
-        boolean isCorrelated = !LogicalPlan.subtract(source.dependencies, binder.commonTableSlots)
+        boolean isCorrelated = !LogicalPlan.subtract(source.dependencies, context.commonTableSlots)
                 .isEmpty();
         return plan(
                 source,
@@ -66,8 +65,8 @@ public final class PhysicalPlanner {
         PlanKey key = new PlanKey(source, request);
         PhysicalPlan plan = plans.get(key);
         if (plan == null) {
-            binder.chargeSteps(STEPS_PER_PLAN + request.filters().size());
-            plan = binder.descend(1, () -> planWithGate(source, request));
+            context.budget.chargeSteps(STEPS_PER_PLAN + request.filters().size());
+            plan = context.budget.descend(1, () -> planWithGate(source, request));
             plans.put(key, plan);
         }
         return plan;
@@ -79,18 +78,18 @@ public final class PhysicalPlanner {
         List<Scalar> gates = extract(filters, filter -> !filter.isVolatile() && !reads(filter, source.outputs));
         RequiredProperties remaining = request.withFilters(filters);
         PhysicalPlan plan = switch (source) {
-            case LogicalPlan.TableRows table -> new AccessPlanner(binder, table).plan(remaining);
-            case LogicalPlan.InnerJoin join -> new JoinPlanner(binder, join, remaining).plan();
+            case LogicalPlan.TableRows table -> new AccessPlanner(context, table).plan(remaining);
+            case LogicalPlan.InnerJoin join -> new JoinPlanner(context, join, remaining).plan();
             case LogicalPlan.OuterJoin join -> planOuterJoin(join, remaining);
             case LogicalPlan.Projection projection -> planProjection(projection, remaining);
             case LogicalPlan.Grouping grouping -> planGrouping(grouping, remaining);
-            case LogicalPlan.Sorted sorted -> new SortPlanner(binder, sorted, remaining).plan();
+            case LogicalPlan.Sorted sorted -> new SortPlanner(context, sorted, remaining).plan();
             case LogicalPlan.Windowed windowed -> planWindow(windowed, remaining);
             case LogicalPlan.Union union -> planUnion(union, remaining);
             case LogicalPlan.Planned planned ->
                 planned.pushdown == null
                         ? planned.plan.withOrder(false).filter(filters)
-                        : planned.pushdown.applyFilters(planned.plan.withOrder(false), filters, binder);
+                        : planned.pushdown.applyFilters(planned.plan.withOrder(false), filters, context);
         };
         return gates.isEmpty() ? plan : plan.withOperator(new Operators.Gate(plan.operator(), toArray(gates)));
     }
@@ -104,11 +103,11 @@ public final class PhysicalPlanner {
     PhysicalPlan planLookup(LogicalPlan source, RequiredProperties request, boolean isJoinInner) {
         PhysicalPlan direct = plan(source, request);
         if (request.openCount() == 1
-                || !LogicalPlan.subtract(source.dependencies, binder.commonTableSlots)
+                || !LogicalPlan.subtract(source.dependencies, context.commonTableSlots)
                         .isEmpty()) {
             return direct;
         }
-        BitSet invariantSlots = LogicalPlan.unite(source.outputs, binder.commonTableSlots);
+        BitSet invariantSlots = LogicalPlan.unite(source.outputs, context.commonTableSlots);
         List<Scalar> varying = new ArrayList<>(request.filters());
         List<Scalar> local = extract(varying, filter -> !filter.isVolatile() && readsOnly(filter, invariantSlots));
         List<Scalar> keys = new ArrayList<>();
@@ -120,8 +119,8 @@ public final class PhysicalPlanner {
                 : !hasGrouping(source) && !(source instanceof LogicalPlan.Planned);
         // A correlated subquery computes its volatile columns anew for each outer row, but a join does not.
         boolean mustRunOnce =
-                isJoinInner ? binder.volatileSources.isVolatile(source) : binder.volatileSources.isIndivisible(source);
-        if (keys.isEmpty() && isScan && (!mustRunOnce || binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE))) {
+                isJoinInner ? context.volatileSources.isVolatile(source) : context.volatileSources.isIndivisible(source);
+        if (keys.isEmpty() && isScan && !mustRunOnce) {
             return direct;
         }
         PhysicalPlan build = plan(source, RequiredProperties.ALL_ROWS.withFilters(local));
@@ -133,37 +132,35 @@ public final class PhysicalPlanner {
                 && request.order().isEmpty()
                 && !direct.isSingleRow()
                 && build.cost() < PhysicalPlan.TABLE_ROW_COUNT
-                && binder.isRestartable(source, request.filters());
+                && context.isRestartable(source, request.filters());
         if (isIndexed
                 && !isRegrouping
                 && !isAdaptive
-                && (!mustRunOnce || binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE))) {
+                && !mustRunOnce) {
             return direct;
         }
         if (!mustRunOnce
-                && binder.volatileSources.isVolatile(source)
-                && !binder.volatileSources.hasVolatileColumn(source, LogicalPlan.collectSlots(keys))
-                && !binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE)) {
+                && context.volatileSources.isVolatile(source)
+                && !context.volatileSources.hasVolatileColumn(source, LogicalPlan.collectSlots(keys))) {
             return direct;
         }
         BitSet outerSlots =
                 LogicalPlan.unite(source.dependencies, LogicalPlan.collectSlots(LogicalPlan.concatenate(local, keys)));
-        if (binder.volatileSources.isRecomputedByRecursion(source)
-                && !binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE)) {
-            outerSlots.or(binder.activeWorkingTableSlots);
+        if (context.volatileSources.isRecomputedByRecursion(source)) {
+            outerSlots.or(context.activeWorkingTableSlots);
         }
         boolean isFirstUseDirect = !isJoinInner
-                && (!binder.volatileSources.isVolatile(source) || binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE));
+                && !context.volatileSources.isVolatile(source);
         HashLookup lookup = new HashLookup(
                 build.operator(),
                 isFirstUseDirect ? direct.operator() : null,
                 toArray(keys),
                 toArray(probes),
-                binder.getReferencedOutputs(source),
+                context.getReferencedOutputs(source),
                 LogicalPlan.subtract(outerSlots, source.outputs).stream().toArray(),
-                binder.allocateState());
+                context.allocateState());
         if (isIndexed && isAdaptive) {
-            return direct.withOperator(new AdaptiveLookup(direct.operator(), lookup, binder.allocateState()));
+            return direct.withOperator(new AdaptiveLookup(direct.operator(), lookup, context.allocateState()));
         }
         double matchCount = keys.isEmpty() ? build.rowCount() : Math.min(build.rowCount() / 200, 20);
         double cost = (build.cost() + build.rowCount()) / request.openCount() + matchCount;
@@ -235,8 +232,8 @@ public final class PhysicalPlanner {
     }
 
     private LogicalPlan prepareForTwoRuns(LogicalPlan source) {
-        return binder.volatileSources.hasVolatileItem(source) && !binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE)
-                ? binder.volatileSources.materialize(source)
+        return context.volatileSources.hasVolatileItem(source)
+                ? context.volatileSources.materialize(source)
                 : source;
     }
 
@@ -295,8 +292,7 @@ public final class PhysicalPlanner {
             if (substitute != null
                     && substitute.getSize() <= filter.getSize() + MAX_SUBSTITUTION_GROWTH
                     && !substitute.isVolatile()
-                    && !(isVolatile
-                            && binder.usesOldBehavior("a condition on a subquery that has a volatile column"))) {
+                    ) {
                 pushed.add(substitute);
             } else {
                 remaining.add(filter);
@@ -304,7 +300,7 @@ public final class PhysicalPlanner {
         }
         List<Ordering> order = new ArrayList<>();
         for (Ordering key : request.order()) {
-            Scalar substitute = isVolatile || !binder.hasAdaptivePlans() || !(key.expression() instanceof Scalar.Slot)
+            Scalar substitute = isVolatile || !(key.expression() instanceof Scalar.Slot)
                     ? null
                     : key.expression().substitute(values);
             order.add(substitute == null ? key : new Ordering(substitute, key.isDescending(), key.isNullsFirst()));
@@ -313,7 +309,7 @@ public final class PhysicalPlanner {
                 new RequiredProperties(pushed, order, request.sortCostFactor(), request.openCount()), computedSlots);
         PhysicalPlan input = plan(projection.input, inputRequest);
         int[] slots = Arrays.stream(LogicalPlan.getIndexes(projection.slots))
-                .filter(slot -> binder.referencedSlots.get(slot) || !binder.hasAdaptivePlans())
+                .filter(slot -> context.referencedSlots.get(slot))
                 .toArray();
         return input.withOperator(new Operators.Project(
                         input.operator(),
@@ -386,7 +382,7 @@ public final class PhysicalPlanner {
                 toArray(grouping.keys),
                 grouping.groupSlots.stream().toArray(),
                 grouping.calls,
-                binder.getReferencedOutputs(grouping.input),
+                context.getReferencedOutputs(grouping.input),
                 isInputOrdered);
         return new PhysicalPlan(
                 aggregate,
@@ -412,7 +408,7 @@ public final class PhysicalPlanner {
             Scalar one = new Scalar.Constant(Types.INT8, 1L);
             RequiredProperties inputRequest = new RequiredProperties(filters, order, true, request.openCount());
             PhysicalPlan input = new SortPlanner(
-                            binder,
+                            context,
                             new LogicalPlan.Sorted(
                                     grouping.input, order, argument.getSlots(), one, Sort.UNBOUNDED, true),
                             inputRequest)
@@ -477,10 +473,7 @@ public final class PhysicalPlanner {
      * the first row is returned, so that the consumer sees all of its changes. So does a source whose columns have side effects.
      */
     public Operator completeModifications(Operator distinctRows, LogicalPlan source, int[] slots) {
-        return (source.dependencies.intersects(binder.modifyingTableSlots)
-                                && !binder.usesOldBehavior("DISTINCT over a modifying WITH query"))
-                        || (binder.volatileSources.hasSideEffects(source)
-                                && !binder.usesOldBehavior("DISTINCT over columns with side effects"))
+        return source.dependencies.intersects(context.modifyingTableSlots) || context.volatileSources.hasSideEffects(source)
                 ? new Sort(distinctRows, List.of(), slots, Sort.UNBOUNDED, Sort.UNBOUNDED, 0)
                 : distinctRows;
     }

@@ -8,7 +8,6 @@ import dev.ordo.sql.executor.operator.Operators;
 import dev.ordo.sql.executor.operator.Sort;
 import dev.ordo.sql.executor.operator.TableScan;
 import dev.ordo.sql.executor.sort.Ordering;
-import dev.ordo.sql.planner.Binder;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,25 +18,25 @@ final class SortPlanner {
     /** The sortCostFactor that gets an ordered plan if there is any. */
     private static final double REQUIRED_ORDER = 1e12;
 
-    private final Binder binder;
+    private final PlanningContext context;
     private final LogicalPlan.Sorted sorted;
     private final RequiredProperties request;
 
-    SortPlanner(Binder binder, LogicalPlan.Sorted sorted, RequiredProperties request) {
-        this.binder = binder;
+    SortPlanner(PlanningContext context, LogicalPlan.Sorted sorted, RequiredProperties request) {
+        this.context = context;
         this.sorted = sorted;
         this.request = request;
     }
 
     PhysicalPlan plan() {
-        if (!sorted.limit.equals(Sort.UNBOUNDED) && binder.hasAdaptivePlans()) {
+        if (!sorted.limit.equals(Sort.UNBOUNDED)) {
             List<LogicalPlan> branches = listBranches(sorted.input);
             PhysicalPlan top = branches.size() > 1 ? planBranches(branches) : planFirstRows();
             if (top != null) {
                 return top;
             }
         }
-        PhysicalPlan input = binder.planner.plan(
+        PhysicalPlan input = context.planner.plan(
                 sorted.input,
                 new RequiredProperties(request.filters(), sorted.keys, sorted.isLimited, request.openCount()));
         return input.isOrdered() ? input.withOrder(false) : addSort(input, 0);
@@ -64,12 +63,12 @@ final class SortPlanner {
 
     /** Takes the first rows of each of sources. */
     private @Nullable PhysicalPlan planBranches(List<LogicalPlan> sources) {
-        if (binder.volatileCount > 0) {
+        if (context.volatileCount > 0) {
             return null;
         }
         Scalar rowCount = sorted.offset.equals(Sort.UNBOUNDED)
                 ? sorted.limit
-                : binder.coercions.createOperator(
+                : context.scalars.createOperator(
                         "+",
                         toSummand(sorted.limit),
                         toSummand(SpecialFormExpression.createCoalesce(
@@ -77,7 +76,7 @@ final class SortPlanner {
         List<Operator> branches = new ArrayList<>();
         double cost = 0;
         for (LogicalPlan branch : sources) {
-            PhysicalPlan plan = binder.planner.plan(
+            PhysicalPlan plan = context.planner.plan(
                     new LogicalPlan.Sorted(
                             branch,
                             sorted.keys,
@@ -109,7 +108,7 @@ final class SortPlanner {
      */
     @Nullable
     PhysicalPlan planFirstRows() {
-        if (!binder.isRestartable(
+        if (!context.isRestartable(
                 sorted.input,
                 LogicalPlan.concatenate(
                         request.filters(),
@@ -118,9 +117,9 @@ final class SortPlanner {
                                 sorted.keys.stream().map(Ordering::expression).toList())))) {
             return null;
         }
-        PhysicalPlan unordered = binder.planner.plan(sorted.input, request.withoutOrder());
+        PhysicalPlan unordered = context.planner.plan(sorted.input, request.withoutOrder());
         for (int keyCount = sorted.keys.size(); keyCount > 0 && !unordered.isSingleRow(); keyCount--) {
-            PhysicalPlan ordered = binder.planner.plan(
+            PhysicalPlan ordered = context.planner.plan(
                     sorted.input,
                     new RequiredProperties(
                             request.filters(), sorted.keys.subList(0, keyCount), REQUIRED_ORDER, request.openCount()));
@@ -135,7 +134,7 @@ final class SortPlanner {
         PhysicalPlan byIndex =
                 orderedKeyCount == sorted.keys.size() ? ordered.withOrder(false) : addSort(ordered, orderedKeyCount);
         PhysicalPlan bySort = addSort(unordered, 0);
-        int[] slots = binder.getReferencedOutputs(sorted);
+        int[] slots = context.getReferencedOutputs(sorted);
         if (ordered.cost() > unordered.cost() * RequiredProperties.LIMITED_SORT_COST_FACTOR) {
             return bySort.withAlternatives(
                     List.of(new AdaptiveOperator.Alternative(

@@ -4,7 +4,6 @@ import com.google.common.collect.Sets;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.operator.HashLookup;
-import dev.ordo.sql.planner.Binder;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -12,7 +11,7 @@ import java.util.function.Predicate;
 
 /** Knows the sources whose second run would repeat a side effect or give other rows, and keeps their rows. */
 public final class VolatileSources {
-    private final Binder binder;
+    private final PlanningContext context;
     private final Set<LogicalPlan> items = Sets.newIdentityHashSet();
 
     /** The function calls, and the volatile sources whose rows depend on each other, as under LIMIT or a window. */
@@ -20,8 +19,8 @@ public final class VolatileSources {
 
     private final Set<LogicalPlan> nullableSides = Sets.newIdentityHashSet();
 
-    public VolatileSources(Binder binder) {
-        this.binder = binder;
+    public VolatileSources(PlanningContext context) {
+        this.context = context;
     }
 
     /** Registers source, an item of FROM that contains something volatile. */
@@ -74,7 +73,7 @@ public final class VolatileSources {
 
     /** Returns whether each iteration of the recursion being bound computes source again. PostgreSQL keeps a nullable side. */
     boolean isRecomputedByRecursion(LogicalPlan source) {
-        return !binder.activeWorkingTableSlots.isEmpty() && hasVolatileItem(source) && !nullableSides.contains(source);
+        return !context.activeWorkingTableSlots.isEmpty() && hasVolatileItem(source) && !nullableSides.contains(source);
     }
 
     /** Returns whether anything in source is volatile, even a condition. */
@@ -92,7 +91,7 @@ public final class VolatileSources {
     }
 
     private boolean contains(LogicalPlan source, Predicate<LogicalPlan> predicate) {
-        if (binder.volatileCount == 0) {
+        if (context.volatileCount == 0) {
             return false;
         }
         List<LogicalPlan> inputs = switch (source) {
@@ -107,15 +106,15 @@ public final class VolatileSources {
 
     /** Returns a source that runs source once for each value of its dependencies, however often it is planned and opened. */
     public LogicalPlan materialize(LogicalPlan source) {
-        PhysicalPlan plan = binder.planner.plan(source);
+        PhysicalPlan plan = context.planner.plan(source);
         Operator rows = new HashLookup(
                 plan.operator(),
                 null,
                 new Scalar[0],
                 new Scalar[0],
-                binder.getReferencedOutputs(source),
+                context.getReferencedOutputs(source),
                 source.dependencies.stream().toArray(),
-                binder.allocateState());
+                context.allocateState());
         return new LogicalPlan.Planned(plan.withOperator(rows), source.outputs, source.dependencies);
     }
 }

@@ -1,0 +1,191 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.catalog.AccessControl;
+import java.util.ArrayList;
+import java.util.BitSet;
+import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.type.CastContext;
+import dev.ordo.sql.catalog.Column;
+import java.util.Comparator;
+import dev.ordo.sql.catalog.Index;
+import java.util.LinkedHashSet;
+import java.util.List;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import java.util.function.LongConsumer;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import org.jspecify.annotations.Nullable;
+import dev.ordo.sql.replay.PlanningBudget;
+import dev.ordo.sql.planner.optimizer.PlanningContext;
+import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.planner.optimizer.ScalarFactory;
+import dev.ordo.sql.catalog.SchemaObject;
+import java.util.Set;
+import dev.ordo.sql.executor.expression.StatefulFunctions;
+import dev.ordo.sql.analyzer.StoredDefinitions;
+import dev.ordo.sql.executor.expression.Subquery;
+import java.util.function.Supplier;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.executor.table.TableLayout;
+import dev.ordo.sql.type.Types;
+import static java.util.Objects.requireNonNull;
+
+/** The state that the compilers of one statement share. */
+final class CompilerContext extends PlanningContext {
+    final Environment environment;
+    final StoredDefinitions definitions;
+    final QueryCompiler queries = new QueryCompiler(this);
+
+    /** The slots that hold the working tables of recursive queries. */
+    final BitSet workingTableSlots = new BitSet();
+
+    /** For a locking cursor, the key slots of all tables, which sorts must keep. */
+    final BitSet cursorKeySlots = new BitSet();
+
+    final List<Subquery> subqueries = new ArrayList<>();
+
+    /** The role whose privileges the tree being compiled needs. If null, none are checked, and the plan must never run. */
+    @Nullable AccessControl access;
+
+    /** Whether the owners of the definitions that the statement uses need their privileges. */
+    boolean checksDefinitions = true;
+
+    /** Null in replay, and after planning. */
+    @Nullable VerifiedIndexes verifiedIndexes;
+
+    /** Whether the statement is the query of a cursor that skips the locked rows which have changed since it was opened. */
+    boolean isLockingCursor;
+
+    boolean readsLockingView;
+    int tableScanCount;
+
+    /** Whether the statement contains INSERT, UPDATE or DELETE. */
+    boolean isModifying;
+
+    boolean isWriting;
+    boolean callsRoutine;
+    int stableCallCount;
+    boolean callsVolatileRoutine;
+    boolean needsSnapshot;
+
+    private int definitionNesting;
+    private final Set<Integer> rowTypeOids = new LinkedHashSet<>();
+
+    CompilerContext(Environment environment, @Nullable AccessControl access, LongConsumer memoryReservation) {
+        super(environment.getCatalog(), environment.getFunctions(), new PlanningBudget(environment.isReplay(), memoryReservation));
+        this.environment = environment;
+        this.definitions = environment.getDefinitions();
+        this.access = access;
+    }
+
+    void checkPrivilege(SchemaObject object, Privilege privilege) {
+        if (access != null && !access.hasPrivilege(object, privilege)) {
+            throw AccessControl.createPermissionError(object);
+        }
+    }
+
+    /** Runs action, which compiles a part of the stored definition of object, with the privileges of its owner. */
+    <T> T compileDefinition(SchemaObject object, Supplier<T> action) {
+        AccessControl outerAccess = access;
+        access = access == null || !checksDefinitions ? null : new AccessControl(catalog, catalog.getRole(object.header().ownerOid()));
+        definitionNesting++;
+        T result = action.get();
+        definitionNesting--;
+        access = outerAccess;
+        return result;
+    }
+
+    @Override
+    public boolean isInDefinition() {
+        return definitionNesting > 0;
+    }
+
+    /** Compiles expression, which is stored in object and reads no columns. */
+    Scalar compileStored(SchemaObject object, BoundExpression expression) {
+        return compileDefinition(object, () -> new ExpressionCompiler(this, RangeScope.EMPTY).compile(expression));
+    }
+
+    /** Compiles expression, which is stored in the table of rows and reads its columns. */
+    Scalar compileStored(LogicalPlan.TableRows rows, BoundExpression expression) {
+        RangeScope scope = RangeScope.ofTable(BoundExpression.ColumnReference.TABLE_RANGE_ID, rows);
+        Scalar value = compileDefinition(rows.table, () -> new ExpressionCompiler(this, scope).compile(expression));
+        dependsOnLiterals |= ScalarFactory.hasLiteral(value); // Only a literal can match that of an index.
+        return value;
+    }
+
+    /** Returns the value that column of table gets when a statement gives none. */
+    Scalar compileDefault(Table table, Column column) {
+        BoundExpression expression = definitions.getDefault(table, column);
+        if (expression == null) {
+            return new Scalar.Constant(column.type(), null);
+        }
+        boolean isIdentity = column.identity() != Column.Identity.NONE;
+        Scalar value = compileStored(table, isIdentity && expression instanceof BoundExpression.Cast cast ? cast.operand() : expression);
+        return scalars.createCast(
+                isIdentity && value instanceof Call nextval ? StatefulFunctions.omitPrivilegeCheck(nextval) : value,
+                column.type(),
+                CastContext.ASSIGNMENT);
+    }
+
+    @Override
+    public Scalar compileKey(LogicalPlan.TableRows rows, Index.Key key) {
+        return key.expression() == null
+                ? rows.columns.get(rows.table.getColumnIndex(key.columnId())).value()
+                : compileStored(rows, definitions.getTableExpression(rows.table, key.expression(), null));
+    }
+
+    @Override
+    public Scalar compilePredicate(LogicalPlan.TableRows rows, Index index) {
+        return compileStored(rows, definitions.getTableExpression(rows.table, requireNonNull(index.predicate()), Types.BOOL));
+    }
+
+    @Override
+    protected TableLayout getLayout(Table table) {
+        return environment.getLayout(table);
+    }
+
+    /** Those that may need a verification come last, and replay has none of them. */
+    @Override
+    protected List<Index> listIndexes(Table table) {
+        return table.indexes().stream()
+                .filter(index -> verifiedIndexes != null || !index.mayBeOutdated(catalog))
+                .sorted(Comparator.comparing(index -> index.mayBeOutdated(catalog)))
+                .toList();
+    }
+
+    @Override
+    protected boolean tryAdmitIndex(Table table, Index index, boolean avoidsScan) {
+        if (!index.mayBeOutdated(catalog)) {
+            return true;
+        }
+        // A verification takes about as long as the scan of the table that it avoids.
+        boolean isAdmitted = verifiedIndexes != null && verifiedIndexes.tryAdmit(table, index, avoidsScan);
+        if (isAdmitted) {
+            budget.denyReplay("an index that may depend on the time zone MSK");
+        }
+        return isAdmitted;
+    }
+
+    /** Ignores a relationOid of 0, which stands for a type of no relation. */
+    void addRowType(int relationOid) {
+        if (relationOid != 0) {
+            rowTypeOids.add(relationOid);
+        }
+    }
+
+    List<Integer> listRowTypeOids() {
+        return List.copyOf(rowTypeOids);
+    }
+
+    /** Records that the statement reads column, and returns its value. */
+    Scalar readColumn(NamedValue column) {
+        column.value().collectSlots(referencedSlots);
+        return column.value();
+    }
+
+    /** Returns how many subqueries and calls of stable routines have been compiled. Neither sees the statement's writes. */
+    int getSnapshotReaderCount() {
+        return subqueries.size() + stableCallCount;
+    }
+}

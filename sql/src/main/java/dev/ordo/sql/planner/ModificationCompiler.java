@@ -1,0 +1,255 @@
+package dev.ordo.sql.planner;
+
+import com.google.common.collect.Lists;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.BoundFromItem;
+import dev.ordo.sql.bound.BoundStatement;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.type.CastContext;
+import java.util.Collection;
+import java.util.Collections;
+import dev.ordo.sql.planner.optimizer.EvaluationOrder;
+import java.util.stream.IntStream;
+import java.util.List;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import java.util.Map;
+import dev.ordo.sql.executor.operator.Modifications;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import org.jspecify.annotations.Nullable;
+import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.bound.OutputColumn;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
+import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
+import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.planner.optimizer.ScalarFactory;
+import java.util.Set;
+import dev.ordo.sql.executor.operator.Sort;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.function.SubscriptAssignments;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.executor.operator.TableScan;
+import dev.ordo.sql.executor.table.TableTriggers;
+import dev.ordo.sql.analyzer.TargetTables;
+import java.util.TreeMap;
+import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
+
+/**
+ * Compiles UPDATE and DELETE, and the clauses that INSERT has in common with them. The result has a row for each changed row, with
+ * the columns of RETURNING.
+ */
+final class ModificationCompiler {
+    final Table table;
+    final FromCompiler.From targetFrom;
+    final LogicalPlan.TableRows rows;
+    final Modifications.Target target;
+
+    private final CompilerContext context;
+    private final RangeScope outerScope;
+
+    /** Those of the statement, and then those of ON CONFLICT DO UPDATE. */
+    private final List<TableTriggers.Selection> statementTriggers = new ArrayList<>();
+
+    /** @param restoredColumnNames the generated columns that get their values from the statement */
+    ModificationCompiler(CompilerContext context, RangeScope outerScope, BoundFromItem.RelationRange range, List<String> restoredColumnNames) {
+        this.context = context;
+        this.outerScope = outerScope;
+        Table definition = context.catalog.getTable(range.relationOid());
+        this.table = TargetTables.omitGenerations(definition, restoredColumnNames);
+        this.targetFrom = FromCompiler.scanTable(context, range, definition);
+        this.rows = (LogicalPlan.TableRows) targetFrom.source();
+        this.target = new Modifications.Target(
+                restoredColumnNames.isEmpty() ? context.environment.getWriter(table) : TableCompiler.compileWriter(context.environment, definition, table, true),
+                rows.firstSlot,
+                table.columns().size());
+        context.isModifying = true;
+        context.isWriting = true;
+    }
+
+    CompiledQuery compileUpdate(BoundStatement.Update update) {
+        context.checkPrivilege(table, Privilege.UPDATE);
+        FromCompiler.From from = joinTarget(update.from());
+        ExpressionCompiler expressions = new ExpressionCompiler(context, from.createScope(outerScope));
+        LogicalPlan source = from.source().filter(expressions.compileConjuncts(update.where()));
+        Map<Integer, Scalar> assignments = compileAssignments(update.assignments(), expressions);
+        TableTriggers.Selection triggers = selectTriggers(TriggerEvent.UPDATE, assignments.keySet());
+        List<NamedValue> returning = compileReturning(update.returning(), expressions);
+        requireRowByRowEvaluation(assignments.values(), source, update.returning());
+        CompiledQuery prepared = prepareInput(source, List.copyOf(assignments.values()), readWholeRow(), true);
+        PhysicalPlan plan = context.planner.plan(prepared.source());
+        return createResult(
+                plan,
+                new Modifications.Update(plan.operator(), target, createAssignments(assignments, keepEscrowExpressions(assignments, prepared.getValues()), triggers)),
+                prepared,
+                returning);
+    }
+
+    /**
+     * Returns preparedValues, with the expressions of escrow columns in place of their buffered results where they depend on
+     * the target's row alone. Replay evaluates those for two values of the column.
+     */
+    private List<Scalar> keepEscrowExpressions(Map<Integer, Scalar> assignments, List<Scalar> preparedValues) {
+        List<Scalar> values = new ArrayList<>();
+        assignments.forEach((columnIndex, expression) -> {
+            Scalar prepared = preparedValues.get(values.size());
+            boolean keepsExpression = table.columns().get(columnIndex).escrow() != null
+                    && !prepared.equals(expression)
+                    && TableScan.countLocalFilters(List.of(expression)) == 1
+                    && LogicalPlan.unite(rows.outputs, LogicalPlan.collectSlots(List.of(expression)))
+                            .equals(rows.outputs);
+            values.add(keepsExpression ? expression : prepared);
+        });
+        return values;
+    }
+
+    CompiledQuery compileDelete(BoundStatement.Delete delete) {
+        context.checkPrivilege(table, Privilege.DELETE);
+        TableTriggers.Selection triggers = selectTriggers(TriggerEvent.DELETE, Set.of());
+        FromCompiler.From from = joinTarget(delete.using());
+        ExpressionCompiler expressions = new ExpressionCompiler(context, from.createScope(outerScope));
+        LogicalPlan source = from.source().filter(expressions.compileConjuncts(delete.where()));
+        List<NamedValue> returning = compileReturning(delete.returning(), expressions);
+        CompiledQuery prepared = prepareInput(source, List.of(), readWholeRow(), true);
+        PhysicalPlan plan = context.planner.plan(prepared.source());
+        return createResult(plan, new Modifications.Delete(plan.operator(), target, triggers), prepared, returning);
+    }
+
+    private FromCompiler.From joinTarget(List<BoundFromItem> items) {
+        // A join can produce a row of the target several times.
+        context.needsSnapshot |= !items.isEmpty();
+        return new FromCompiler(context, outerScope, null).compileItems(targetFrom, items);
+    }
+
+    TableTriggers.@Nullable Selection selectTriggers(TriggerEvent event, Set<Integer> columnIndexes) {
+        TableTriggers.Selection triggers = target.writer().selectTriggers(event, columnIndexes);
+        if (triggers != null) {
+            context.needsSnapshot |= triggers.hasBeforeTriggers();
+            if (triggers.hasStatementTriggers()) {
+                statementTriggers.add(triggers);
+            }
+        }
+        return triggers;
+    }
+
+    /** Makes the scan of the target produce all columns and the key, and returns their slots. */
+    private BitSet readWholeRow() {
+        context.referencedSlots.or(rows.outputs);
+        return rows.outputs;
+    }
+
+    /** Returns the new value of each assigned column, by its index. */
+    Map<Integer, Scalar> compileAssignments(List<BoundStatement.Assignment> assignments, ExpressionCompiler expressions) {
+        Map<Integer, Scalar> values = new TreeMap<>();
+        for (BoundStatement.Assignment assignment : assignments) {
+            List<BoundStatement.Target> targets = assignment.targets();
+            List<Scalar> fields = targets.size() == 1
+                    ? List.of(compileValue(assignment.value(), targets.getFirst(), expressions))
+                    : expandAssignedRow(expressions.compile(assignment.value()), targets);
+            for (int i = 0; i < targets.size(); i++) {
+                BoundStatement.Target column = targets.get(i);
+                int index = table.getColumnIndex(column.columnId());
+                Scalar value = context.scalars.createCast(fields.get(i), column.type(), CastContext.ASSIGNMENT);
+                if (!column.subscripts().isEmpty()) {
+                    Scalar container = values.containsKey(index) ? values.get(index) : context.readColumn(rows.columns.get(index));
+                    value = assignMember(container, expressions.compileAll(column.subscripts()), value);
+                }
+                values.put(index, value);
+            }
+        }
+        return values;
+    }
+
+    /** Compiles value, which may be DEFAULT, for column. */
+    Scalar compileValue(BoundExpression value, BoundStatement.Target column, ExpressionCompiler expressions) {
+        return value instanceof BoundExpression.Default ? context.compileDefault(table, table.getColumn(column.columnId())) : expressions.compile(value);
+    }
+
+    /** Returns a copy of container, an array or a jsonb value, in which the member at subscripts is value. */
+    static Scalar assignMember(Scalar container, List<Scalar> subscripts, Scalar value) {
+        List<Scalar> arguments = LogicalPlan.concatenate(List.of(container, value), subscripts);
+        return new Call(SubscriptAssignments.resolve(arguments.stream().map(Scalar::getType).toList()), arguments);
+    }
+
+    /** Returns the field of row, a subquery, for each of targets. The subquery runs once for all of them. */
+    private List<Scalar> expandAssignedRow(Scalar row, List<BoundStatement.Target> targets) {
+        if (!row.isVolatile()) {
+            return NamedValue.getValues(ScalarFactory.expandRecord(row));
+        }
+        // Assignments are evaluated in the order of the table's columns, which is that of their ids.
+        int firstColumnId = Collections.min(Lists.transform(targets, BoundStatement.Target::columnId));
+        int stateIndex = context.allocateState();
+        return IntStream.range(0, targets.size())
+                .mapToObj(i -> SpecialFormExpression.createFieldSelection(
+                        targets.get(i).columnId() == firstColumnId ? SpecialFormExpression.createStore(row, stateIndex) : SpecialFormExpression.createLoad(row, stateIndex), i))
+                .toList();
+    }
+
+    Modifications.Assignments createAssignments(
+            Map<Integer, Scalar> assignments, List<Scalar> values, TableTriggers.@Nullable Selection triggers) {
+        return new Modifications.Assignments(
+                assignments.keySet().stream().mapToInt(Integer::intValue).toArray(),
+                PhysicalPlanner.toArray(values),
+                target.writer().findKeptColumns(assignments.keySet()),
+                triggers);
+    }
+
+    /** Compiles RETURNING, the last clause that can read the target's columns. */
+    List<NamedValue> compileReturning(List<OutputColumn> items, ExpressionCompiler expressions) {
+        int readerCount = context.getSnapshotReaderCount();
+        List<NamedValue> columns = expressions.compileColumns(items);
+        context.needsSnapshot |= context.getSnapshotReaderCount() != readerCount;
+        if (context.referencedSlots.intersects(rows.outputs)) {
+            context.checkPrivilege(table, Privilege.SELECT);
+        }
+        return columns;
+    }
+
+    /**
+     * Returns source and values such that they do not see the statement's writes: unless there is a snapshot or only one
+     * row, all rows are computed before the first is written.
+     */
+    CompiledQuery prepareInput(LogicalPlan source, List<Scalar> values, BitSet keptSlots, boolean mayReadTarget) {
+        CompiledQuery input = CompiledQuery.ofValues(source, values);
+        if (!mayReadTarget
+                || context.needsSnapshot
+                || context.callsVolatileRoutine
+                || context.planner.plan(source).isSingleRow()) {
+            return input;
+        }
+        CompiledQuery projected = input.project(context);
+        PhysicalPlan plan = context.planner.plan(projected.source());
+        int[] slots = LogicalPlan.unite(keptSlots, LogicalPlan.collectSlots(projected.getValues())).stream()
+                .toArray();
+        Operator buffer = new Sort(plan.operator(), List.of(), slots, Sort.UNBOUNDED, Sort.UNBOUNDED, 0);
+        return new CompiledQuery(
+                new LogicalPlan.Planned(plan.withOperator(buffer), projected.source(), List.of(), new BitSet()),
+                projected.columns());
+    }
+
+    /** Keeps {@link #prepareInput} from computing all rows first if laterClauses could observe that. */
+    void requireRowByRowEvaluation(Collection<Scalar> values, LogicalPlan source, Object laterClauses) {
+        context.needsSnapshot |= (values.stream().anyMatch(EvaluationOrder::hasSideEffects)
+                        || context.volatileSources.hasSideEffects(source))
+                && EvaluationOrder.mayDependOnOrder(laterClauses, context)
+                && !source.equals(LogicalPlan.Planned.SINGLE_ROW);
+    }
+
+    CompiledQuery createResult(
+            PhysicalPlan input, Operator operator, CompiledQuery prepared, List<NamedValue> returning) {
+        BitSet outputs = (BitSet) rows.outputs.clone();
+        if (operator instanceof Modifications.Insert insert) {
+            outputs.set(insert.xmaxSlot());
+        }
+        Operator root = operator;
+        for (TableTriggers.Selection triggers : statementTriggers.reversed()) {
+            root = new Modifications.StatementTriggers(root, triggers);
+        }
+        return new CompiledQuery(
+                new LogicalPlan.Planned(input.withOperator(root), prepared.source(), prepared.getValues(), outputs),
+                returning);
+    }
+
+}

@@ -1,0 +1,274 @@
+package dev.ordo.sql.textbinder;
+
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.Quantified;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.executor.operator.AdaptiveOperator;
+import dev.ordo.sql.executor.operator.Distinct;
+import dev.ordo.sql.executor.operator.NestedLoop;
+import dev.ordo.sql.executor.operator.Operators;
+import dev.ordo.sql.executor.operator.TableScan;
+import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.ValueContext;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses how to read one table: through one index, through one for each branch of an OR, or for each row of a list. */
+final class AccessPlanner {
+    private static final double FULL_SCAN_FRACTION = 0.5;
+
+    private static final int MAX_ALTERNATIVE_COUNT = 4;
+    private static final String OUTDATED_INDEX = "an index that may depend on the time zone MSK";
+
+    private final Binder binder;
+    private final LogicalPlan.TableRows source;
+    private boolean hasPlannedOptionalFilter;
+
+    AccessPlanner(Binder binder, LogicalPlan.TableRows source) {
+        this.binder = binder;
+        this.source = source;
+    }
+
+    PhysicalPlan plan(RequiredProperties request) {
+        PhysicalPlan best = planSingleIndex(request, false);
+        List<PhysicalPlan> plans = new ArrayList<>(List.of(best));
+        boolean isAdaptive = binder.isRestartable(source, request.filters());
+        for (Scalar filter : request.filters()) {
+            if (best.isSingleRow() || filter.isVolatile()) {
+                continue;
+            }
+            PhysicalPlan alternative = null;
+            if (SpecialFormExpression.hasKind(filter, SpecialFormExpression.Kind.OR)
+                    && (isAdaptive || best.cost() > PhysicalPlan.TABLE_ROW_COUNT / 100)) {
+                if (filter.getOperands().stream().allMatch(branch -> PhysicalPlanner.reads(branch, source.outputs))) {
+                    alternative = planUnion(filter, request, best.cost(), isAdaptive);
+                } else if (best.cost() > PhysicalPlan.TABLE_ROW_COUNT / 100
+                        || isNarrowing(SpecialFormExpression.createOr(filter.getOperands().stream()
+                                .filter(branch -> PhysicalPlanner.reads(branch, source.outputs))
+                                .toList()))) {
+                    alternative = planOptionalFilter(
+                            filter, request, isAdaptive ? PhysicalPlan.TABLE_ROW_COUNT : best.cost());
+                }
+            } else if (filter instanceof Quantified test && test.isMembershipTest() && test.isRow()) {
+                alternative = planRowLookups(test, request);
+            } else if (binder.semiJoins.containsKey(filter)) {
+                alternative = planSemiJoin(
+                        filter,
+                        binder.semiJoins.get(filter),
+                        request,
+                        isAdaptive ? Math.max(best.cost(), PhysicalPlan.TABLE_ROW_COUNT) : best.cost());
+            }
+            if (alternative != null) {
+                plans.add(alternative);
+                best = request.chooseCheaper(best, alternative);
+            }
+        }
+        return addAlternatives(
+                best,
+                plans.stream()
+                        .filter(plan -> plan.cost() < PhysicalPlan.TABLE_ROW_COUNT)
+                        .toList(),
+                request,
+                false);
+    }
+
+    /** Lets best change to another of plans, because estimates can be wrong by any factor. */
+    @SuppressWarnings("ReferenceEquality")
+    private PhysicalPlan addAlternatives(
+            PhysicalPlan best, List<PhysicalPlan> plans, RequiredProperties request, boolean needsKey) {
+        if (best.isSingleRow() || !binder.isRestartable(source, request.filters())) {
+            return best;
+        }
+        boolean needsOrder = best.isOrdered() && !request.order().isEmpty();
+        BitSet slots = LogicalPlan.intersect(source.outputs, binder.referencedSlots);
+        if (needsKey) {
+            slots.set(source.getKeySlot());
+        }
+        return best.withAlternatives(
+                plans.stream()
+                        .filter(plan -> plan != best && (plan.isOrdered() || !needsOrder))
+                        .sorted(Comparator.comparingDouble(PhysicalPlan::cost))
+                        .limit(MAX_ALTERNATIVE_COUNT)
+                        .map(plan -> plan.operator() instanceof TableScan scan
+                                ? new AdaptiveOperator.Alternative(scan, scan.withEntriesOnly(), 3)
+                                : new AdaptiveOperator.Alternative(plan.operator(), plan.operator(), 0.5))
+                        .toList(),
+                slots.stream().toArray());
+    }
+
+    /** Returns whether an index serves condition by itself. */
+    private boolean isNarrowing(Scalar condition) {
+        return planSingleIndex(RequiredProperties.ALL_ROWS.withFilters(LogicalPlan.splitConjuncts(condition)), false)
+                        .cost()
+                < PhysicalPlan.TABLE_ROW_COUNT;
+    }
+
+    private PhysicalPlan planSingleIndex(RequiredProperties request, boolean needsKey) {
+        Table table = source.table;
+        IndexPath bestPath = new IndexPath(binder, source, table.findClusteredIndex(), request);
+        PhysicalPlan best = bestPath.createPlan(needsKey);
+        Map<IndexPath, PhysicalPlan> plans = new LinkedHashMap<>(Map.of(bestPath, best));
+        for (Index index : listIndexes()) {
+            if (index.isReadable() && !table.isClustered(index) && !best.isSingleRow()) {
+                boolean isReplay = binder.environment.isReplay();
+                boolean needsVerification =
+                        index.mayBeOutdated(binder.catalog) && !(isReplay && binder.usesOldBehavior(OUTDATED_INDEX));
+                if (needsVerification && isReplay) {
+                    continue;
+                }
+                IndexPath path = new IndexPath(binder, source, index, request);
+                if (path.isUsable() && (!needsVerification || tryAdmitIndex(index, best))) {
+                    PhysicalPlan plan = path.createPlan(needsKey);
+                    plans.put(path, plan);
+                    if (request.getTotalCost(plan) < request.getTotalCost(best)) {
+                        best = plan;
+                        bestPath = path;
+                    }
+                }
+            }
+        }
+        IndexPath chosenPath = bestPath;
+        plans.keySet().removeIf(path -> !path.canBeNarrowerThan(chosenPath));
+        return addAlternatives(best, List.copyOf(plans.values()), request, needsKey);
+    }
+
+    private boolean tryAdmitIndex(Index index, PhysicalPlan best) {
+        // A verification takes about as long as the scan of the table that it avoids.
+        boolean isAdmitted = binder.verifiedIndexes != null
+                && binder.verifiedIndexes.tryAdmit(source.table, index, best.cost() >= PhysicalPlan.TABLE_ROW_COUNT);
+        boolean isUsedInReplay = binder.environment.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION;
+        if (isAdmitted != isUsedInReplay) {
+            binder.denyReplay(OUTDATED_INDEX);
+        }
+        return isAdmitted;
+    }
+
+    /** Returns the indexes, with those that may need a verification last. */
+    private List<Index> listIndexes() {
+        return binder.verifiedIndexes == null
+                ? source.table.indexes()
+                : source.table.indexes().stream()
+                        .sorted(Comparator.comparing(index -> index.mayBeOutdated(binder.catalog)))
+                        .toList();
+    }
+
+    private static List<Scalar> replaceFilter(RequiredProperties request, Scalar filter, List<Scalar> replacement) {
+        List<Scalar> filters = LogicalPlan.concatenate(replacement, request.filters());
+        filters.removeIf(filter::equals);
+        return filters;
+    }
+
+    /** Plans {@code $1 IS NULL OR a = $1} as a choice between two plans, or returns null if no index serves the second. */
+    private @Nullable PhysicalPlan planOptionalFilter(
+            Scalar disjunction, RequiredProperties request, double singleCost) {
+        List<Scalar> branches = new ArrayList<>(disjunction.getOperands());
+        Scalar isOmitted = SpecialFormExpression.createBooleanTest(
+                SpecialFormExpression.createOr(
+                        PhysicalPlanner.extract(branches, branch -> !PhysicalPlanner.reads(branch, source.outputs))),
+                true);
+        PhysicalPlan filtered = planSingleIndex(
+                request.withFilters(replaceFilter(
+                        request, disjunction, LogicalPlan.splitConjuncts(SpecialFormExpression.createOr(branches)))),
+                false);
+        if (filtered.cost() > singleCost * FULL_SCAN_FRACTION || hasPlannedOptionalFilter) {
+            return null;
+        }
+        // The plan without this filter considers the other optional ones.
+        hasPlannedOptionalFilter = true;
+        PhysicalPlan unfiltered =
+                binder.planner.plan(source, request.withFilters(replaceFilter(request, disjunction, List.of())));
+        Operator choice = new Operators.Append(List.of(
+                new Operators.Gate(unfiltered.operator(), new Scalar[] {isOmitted}),
+                new Operators.Gate(filtered.operator(), new Scalar[] {SpecialFormExpression.createNot(isOmitted)})));
+        return new PhysicalPlan(
+                choice, filtered.rowCount(), filtered.cost(), filtered.isOrdered() && unfiltered.isOrdered(), false);
+    }
+
+    /**
+     * Returns a plan that is preferred if every branch of disjunction is much cheaper than singleCost. Otherwise returns null
+     * or, if isAdaptive and an index serves every branch, a plan that serves as an alternative.
+     */
+    private @Nullable PhysicalPlan planUnion(
+            Scalar disjunction, RequiredProperties request, double singleCost, boolean isAdaptive) {
+        boolean isPreferred = singleCost > PhysicalPlan.TABLE_ROW_COUNT / 100;
+        List<Operator> branches = new ArrayList<>();
+        double cost = 0;
+        for (Scalar branch : disjunction.getOperands()) {
+            List<Scalar> filters = replaceFilter(request, disjunction, LogicalPlan.splitConjuncts(branch));
+            binder.chargeSteps(filters.size());
+            PhysicalPlan plan = planSingleIndex(request.withoutOrder().withFilters(filters), true);
+            isPreferred &= plan.cost() <= singleCost * FULL_SCAN_FRACTION;
+            if (!(isPreferred || (isAdaptive && isNarrowing(branch)))
+                    || filters.stream().anyMatch(Scalar::isVolatile)) {
+                return null;
+            }
+            branches.add(plan.operator());
+            cost += plan.cost();
+        }
+        cost = isPreferred
+                ? Math.min(cost, singleCost * FULL_SCAN_FRACTION)
+                : Math.min(singleCost + cost, PhysicalPlan.TABLE_ROW_COUNT - 1);
+        Scalar[] rowKey = {new Scalar.Slot(Types.BYTEA, source.getKeySlot(), source.alias)};
+        return new PhysicalPlan(
+                new Distinct(new Operators.Append(branches), rowKey, null), cost / 2, cost, false, false);
+    }
+
+    /** Plans lookups of the keys that the subquery of filter has, or returns null if they would cost over scanCost. */
+    private @Nullable PhysicalPlan planSemiJoin(
+            Scalar filter, SemiJoin semiJoin, RequiredProperties request, double scanCost) {
+        PhysicalPlan list = semiJoin.list().get();
+        // No condition passes a LIMIT, so a scan of the table would compute the same list.
+        double listCost = list.operator() instanceof Operators.Limit && binder.hasAdaptivePlans() ? 0 : list.cost();
+        if (listCost + list.rowCount() >= scanCost) {
+            return null;
+        }
+        Quantified membership = (Quantified) semiJoin.membership().get();
+        RequiredProperties replaced = request.withFilters(replaceFilter(request, filter, List.of(membership)));
+        PhysicalPlan lookups = membership.isRow() && membership.isMembershipTest()
+                ? planRowLookups(membership, replaced)
+                : planSingleIndex(replaced, false);
+        return lookups == null
+                ? null
+                : new PhysicalPlan(
+                        lookups.operator(),
+                        lookups.rowCount(),
+                        lookups.cost() + listCost,
+                        lookups.isOrdered(),
+                        lookups.isSingleRow());
+    }
+
+    /** Plans {@code (a, b) IN (query)} as a lookup for each distinct row of the query, or returns null. */
+    private @Nullable PhysicalPlan planRowLookups(Quantified test, RequiredProperties request) {
+        Scalar list = test.getOperand(1);
+        if (PhysicalPlanner.reads(list, source.outputs)) {
+            return null;
+        }
+        List<Scalar.Slot> slots = new ArrayList<>();
+        List<Scalar> equalities = new ArrayList<>();
+        for (Call comparison : test.getComparisons()) {
+            slots.add(binder.createSlot(comparison.getOperand(1).getType(), "field" + (slots.size() + 1)));
+            equalities.add(new Call(
+                    comparison.getFunction(),
+                    List.of(test.getOperand(0).getOperand(equalities.size()), slots.getLast())));
+        }
+        PhysicalPlan lookup =
+                planSingleIndex(request.withoutOrder().withFilters(replaceFilter(request, test, equalities)), false);
+        Operator rows = new Distinct(
+                new Operators.ListScan(list, LogicalPlan.getIndexes(slots)), PhysicalPlanner.toArray(slots), null);
+        return new PhysicalPlan(
+                new NestedLoop(NestedLoop.Kind.INNER, rows, lookup.operator(), new int[0]),
+                lookup.rowCount() * IndexPath.LIST_SIZE,
+                lookup.cost() * IndexPath.LIST_SIZE,
+                false,
+                false);
+    }
+}

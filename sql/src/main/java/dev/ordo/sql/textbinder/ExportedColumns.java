@@ -1,0 +1,94 @@
+package dev.ordo.sql.textbinder;
+
+import dev.ordo.sql.planner.Environment;
+
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.ExportView;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.codec.KeyCodec;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.Frame;
+import dev.ordo.sql.executor.table.TableLayout;
+import dev.ordo.sql.executor.table.TableWriter;
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TextFormat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the generated columns that an {@link ExportView} shows as ordinary ones. */
+final class ExportedColumns {
+    /** The classes of SQLSTATE that concern the statement, and not the row on which an expression failed. */
+    private static final Set<String> STATEMENT_ERROR_CLASSES = Set.of("08", "40", "53", "57");
+
+    private ExportedColumns() {}
+
+    /** Returns the catalog that the system relations show to execution. */
+    static Catalog getVisibleCatalog(Environment environment, Execution execution) {
+        ExportView view = execution.getExportView();
+        return view == null
+                ? execution.getCatalog()
+                : view.hideExpressions(execution.getDisplayedCatalog(), table -> switch (view.getClient()) {
+                    case PG_DUMP -> listDifferingColumnIds(environment, table, execution);
+                    case SUBSCRIBER ->
+                        Optional.ofNullable(table.findIdentityIndex())
+                                .map(Index::getColumnIds)
+                                .orElse(List.of());
+                });
+    }
+
+    /** Returns the columns of table with a stored value that a restore would not compute. Their code runs as its owner. */
+    private static List<Integer> listDifferingColumnIds(Environment environment, Table table, Execution execution) {
+        if (!execution.getAccessControl().hasPrivilege(table, Privilege.SELECT)) {
+            return List.of();
+        }
+        return execution.runAsTableOwner(table, () -> compareRows(environment.getWriter(table), execution));
+    }
+
+    private static List<Integer> compareRows(TableWriter writer, Execution execution) {
+        TableLayout layout = writer.getLayout();
+        List<TableWriter.Generation> generations = writer.getGenerations();
+        List<Integer> differingIds = new ArrayList<>();
+        try (KeyValueCursor rows =
+                execution.getTransaction().scan(layout.getPrefix(), KeyCodec.getPrefixEnd(layout.getPrefix()), false)) {
+            while (differingIds.size() < generations.size() && rows.next()) {
+                execution.chargeRows(1);
+                @Nullable Object[] row = layout.decodeRow(rows.getKey(), rows.getValue());
+                for (TableWriter.Generation generation : generations) {
+                    Column column = layout.getTable().columns().get(generation.columnIndex());
+                    if (!differingIds.contains(column.id()) && !isComputed(generation, row, execution)) {
+                        differingIds.add(column.id());
+                    }
+                }
+            }
+        }
+        return differingIds;
+    }
+
+    /** Returns whether row holds the value of generation's expression. */
+    private static boolean isComputed(TableWriter.Generation generation, @Nullable Object[] row, Execution execution) {
+        SqlType type = generation.expression().getType();
+        Object stored = row[generation.columnIndex()];
+        try {
+            Object computed = generation.expression().evaluate(Frame.forRow(execution, row));
+            return Objects.equals(stored, computed)
+                    || (stored != null
+                            && computed != null
+                            && TextFormat.format(type, stored, execution)
+                                    .equals(TextFormat.format(type, computed, execution)));
+        } catch (SqlException e) {
+            if (STATEMENT_ERROR_CLASSES.contains(e.code().substring(0, 2))) {
+                throw e;
+            }
+            return false;
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package dev.ordo.sql.textbinder;
+
+import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.operator.AdaptiveOperator;
+import dev.ordo.sql.executor.operator.Operators;
+import java.util.List;
+
+/**
+ * An operator with estimates for one opening of it. They come from fixed assumptions, not from statistics.
+ *
+ * @param isOrdered whether the rows have the order that was requested
+ * @param isSingleRow whether it provably has at most one row
+ */
+public record PhysicalPlan(Operator operator, double rowCount, double cost, boolean isOrdered, boolean isSingleRow) {
+    /** The assumed size of every table. */
+    static final double TABLE_ROW_COUNT = 10_000;
+
+    public PhysicalPlan {
+        rowCount = isSingleRow ? 1 : Math.clamp(rowCount, 2, 1e15);
+        isOrdered |= isSingleRow;
+    }
+
+    /** Creates the plan of an operator that computes about rowCount rows in no order. */
+    public static PhysicalPlan create(Operator operator, double rowCount) {
+        return new PhysicalPlan(operator, rowCount, rowCount, false, false);
+    }
+
+    public PhysicalPlan withOperator(Operator newOperator) {
+        return new PhysicalPlan(newOperator, rowCount, cost, isOrdered, isSingleRow);
+    }
+
+    /** Returns a plan that can change to one of alternatives. Its consumer reads only slots. */
+    PhysicalPlan withAlternatives(List<AdaptiveOperator.Alternative> alternatives, int[] slots) {
+        return alternatives.isEmpty() ? this : withOperator(new AdaptiveOperator(operator, alternatives, slots));
+    }
+
+    PhysicalPlan withOrder(boolean newIsOrdered) {
+        return new PhysicalPlan(operator, rowCount, cost, newIsOrdered, isSingleRow);
+    }
+
+    PhysicalPlan filter(List<Scalar> conditions) {
+        return new PhysicalPlan(
+                Operators.Filter.create(operator, conditions),
+                rowCount * estimateSelectivity(conditions),
+                cost,
+                isOrdered,
+                isSingleRow);
+    }
+
+    static double estimateSelectivity(List<Scalar> conditions) {
+        double selectivity = 1;
+        for (Scalar condition : conditions) {
+            selectivity *= condition instanceof Call call && call.getName().equals("=") ? 0.01 : 0.4;
+        }
+        return selectivity;
+    }
+}

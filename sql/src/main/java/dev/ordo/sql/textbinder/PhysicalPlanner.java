@@ -1,0 +1,512 @@
+package dev.ordo.sql.textbinder;
+
+import dev.ordo.sql.codec.KeyCodec;
+import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.Quantified;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.executor.operator.AdaptiveLookup;
+import dev.ordo.sql.executor.operator.Aggregate;
+import dev.ordo.sql.executor.operator.AggregateCall;
+import dev.ordo.sql.executor.operator.Distinct;
+import dev.ordo.sql.executor.operator.HashLookup;
+import dev.ordo.sql.executor.operator.NestedLoop;
+import dev.ordo.sql.executor.operator.Operators;
+import dev.ordo.sql.executor.operator.Ranking;
+import dev.ordo.sql.executor.operator.Sort;
+import dev.ordo.sql.executor.operator.Window;
+import dev.ordo.sql.executor.sort.Ordering;
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the operators of a {@link LogicalPlan}. It pushes conditions and orders down towards the indexes. */
+public final class PhysicalPlanner {
+    /** Above this many lookups, groups are computed once instead of for each lookup. */
+    private static final double MAX_REGROUPING_COUNT = 64;
+
+    /** A lookup that costs more, such as an open range, reads a share of the table: repeating it is quadratic. */
+    private static final double MAX_LOOKUP_COST = PhysicalPlan.TABLE_ROW_COUNT / 100;
+
+    private static final int STEPS_PER_PLAN = 20;
+
+    private static final int MAX_SUBSTITUTION_GROWTH = 16;
+
+    private static final String REPEATED_VOLATILE_SOURCE = "a volatile item of FROM that is read repeatedly";
+
+    private record PlanKey(LogicalPlan source, RequiredProperties request) {}
+
+    private final Binder binder;
+    private final Map<PlanKey, PhysicalPlan> plans = new HashMap<>();
+
+    public PhysicalPlanner(Binder binder) {
+        this.binder = binder;
+    }
+
+    /** Plans all rows of source. */
+    public PhysicalPlan plan(LogicalPlan source) {
+        boolean isCorrelated = !LogicalPlan.subtract(source.dependencies, binder.commonTableSlots)
+                .isEmpty();
+        return plan(
+                source,
+                new RequiredProperties(
+                        List.of(), List.of(), false, isCorrelated ? RequiredProperties.REPEATED_OPEN_COUNT : 1));
+    }
+
+    public PhysicalPlan plan(LogicalPlan source, RequiredProperties request) {
+        PlanKey key = new PlanKey(source, request);
+        PhysicalPlan plan = plans.get(key);
+        if (plan == null) {
+            binder.chargeSteps(STEPS_PER_PLAN + request.filters().size());
+            plan = binder.descend(1, () -> planWithGate(source, request));
+            plans.put(key, plan);
+        }
+        return plan;
+    }
+
+    /** Plans source, and tests the filters that read none of its slots once, before it is opened. */
+    private PhysicalPlan planWithGate(LogicalPlan source, RequiredProperties request) {
+        List<Scalar> filters = new ArrayList<>(request.filters());
+        List<Scalar> gates = extract(filters, filter -> !filter.isVolatile() && !reads(filter, source.outputs));
+        RequiredProperties remaining = request.withFilters(filters);
+        PhysicalPlan plan = switch (source) {
+            case LogicalPlan.TableRows table -> new AccessPlanner(binder, table).plan(remaining);
+            case LogicalPlan.InnerJoin join -> new JoinPlanner(binder, join, remaining).plan();
+            case LogicalPlan.OuterJoin join -> planOuterJoin(join, remaining);
+            case LogicalPlan.Projection projection -> planProjection(projection, remaining);
+            case LogicalPlan.Grouping grouping -> planGrouping(grouping, remaining);
+            case LogicalPlan.Sorted sorted -> new SortPlanner(binder, sorted, remaining).plan();
+            case LogicalPlan.Windowed windowed -> planWindow(windowed, remaining);
+            case LogicalPlan.Union union -> planUnion(union, remaining);
+            case LogicalPlan.Planned planned ->
+                planned.pushdown == null
+                        ? planned.plan.withOrder(false).filter(filters)
+                        : planned.pushdown.applyFilters(planned.plan.withOrder(false), filters, binder);
+        };
+        return gates.isEmpty() ? plan : plan.withOperator(new Operators.Gate(plan.operator(), toArray(gates)));
+    }
+
+    /**
+     * Plans a source that is opened for each row of another one. If no index serves the filters that vary, it becomes a
+     * hash table.
+     *
+     * @param isJoinInner false for the first source of a correlated subquery, which may be opened only once
+     */
+    PhysicalPlan planLookup(LogicalPlan source, RequiredProperties request, boolean isJoinInner) {
+        PhysicalPlan direct = plan(source, request);
+        if (request.openCount() == 1
+                || !LogicalPlan.subtract(source.dependencies, binder.commonTableSlots)
+                        .isEmpty()) {
+            return direct;
+        }
+        BitSet invariantSlots = LogicalPlan.unite(source.outputs, binder.commonTableSlots);
+        List<Scalar> varying = new ArrayList<>(request.filters());
+        List<Scalar> local = extract(varying, filter -> !filter.isVolatile() && readsOnly(filter, invariantSlots));
+        List<Scalar> keys = new ArrayList<>();
+        List<Scalar> probes = new ArrayList<>();
+        varying.removeIf(filter -> addHashKey(filter, source, invariantSlots, keys, probes));
+        // Without keys, holding the rows pays only if computing them costs more than a scan that can stop early.
+        boolean isScan = isJoinInner
+                ? source instanceof LogicalPlan.TableRows && local.isEmpty()
+                : !hasGrouping(source) && !(source instanceof LogicalPlan.Planned);
+        // A correlated subquery computes its volatile columns anew for each outer row, but a join does not.
+        boolean mustRunOnce =
+                isJoinInner ? binder.volatileSources.isVolatile(source) : binder.volatileSources.isIndivisible(source);
+        if (keys.isEmpty() && isScan && (!mustRunOnce || binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE))) {
+            return direct;
+        }
+        PhysicalPlan build = plan(source, RequiredProperties.ALL_ROWS.withFilters(local));
+        boolean isRegrouping = hasGrouping(source) && request.openCount() > MAX_REGROUPING_COUNT;
+        boolean isIndexed = direct.cost() < build.cost() && (keys.isEmpty() || direct.cost() <= MAX_LOOKUP_COST);
+        // If an index serves the local filters, they may leave fewer rows than there are lookups.
+        boolean isAdaptive = !keys.isEmpty()
+                && varying.isEmpty()
+                && request.order().isEmpty()
+                && !direct.isSingleRow()
+                && build.cost() < PhysicalPlan.TABLE_ROW_COUNT
+                && binder.isRestartable(source, request.filters());
+        if (isIndexed
+                && !isRegrouping
+                && !isAdaptive
+                && (!mustRunOnce || binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE))) {
+            return direct;
+        }
+        if (!mustRunOnce
+                && binder.volatileSources.isVolatile(source)
+                && !binder.volatileSources.hasVolatileColumn(source, LogicalPlan.collectSlots(keys))
+                && !binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE)) {
+            return direct;
+        }
+        BitSet outerSlots =
+                LogicalPlan.unite(source.dependencies, LogicalPlan.collectSlots(LogicalPlan.concatenate(local, keys)));
+        if (binder.volatileSources.isRecomputedByRecursion(source)
+                && !binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE)) {
+            outerSlots.or(binder.activeWorkingTableSlots);
+        }
+        boolean isFirstUseDirect = !isJoinInner
+                && (!binder.volatileSources.isVolatile(source) || binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE));
+        HashLookup lookup = new HashLookup(
+                build.operator(),
+                isFirstUseDirect ? direct.operator() : null,
+                toArray(keys),
+                toArray(probes),
+                binder.getReferencedOutputs(source),
+                LogicalPlan.subtract(outerSlots, source.outputs).stream().toArray(),
+                binder.allocateState());
+        if (isIndexed && isAdaptive) {
+            return direct.withOperator(new AdaptiveLookup(direct.operator(), lookup, binder.allocateState()));
+        }
+        double matchCount = keys.isEmpty() ? build.rowCount() : Math.min(build.rowCount() / 200, 20);
+        double cost = (build.cost() + build.rowCount()) / request.openCount() + matchCount;
+        return new PhysicalPlan(
+                Operators.Filter.create(lookup, varying),
+                matchCount * PhysicalPlan.estimateSelectivity(varying),
+                cost,
+                false,
+                build.isSingleRow());
+    }
+
+    private static boolean hasGrouping(LogicalPlan source) {
+        return switch (source) {
+            case LogicalPlan.Grouping _, LogicalPlan.Windowed _ -> true;
+            case LogicalPlan.Projection projection -> hasGrouping(projection.input);
+            case LogicalPlan.Sorted sorted -> hasGrouping(sorted.input);
+            case LogicalPlan.Union union -> !union.isAll || hasGrouping(union.left) || hasGrouping(union.right);
+            case LogicalPlan.InnerJoin join -> join.inputs.stream().anyMatch(PhysicalPlanner::hasGrouping);
+            default -> false;
+        };
+    }
+
+    /** Returns whether source is an aggregate without grouping keys of rows that depend on slot. */
+    public static boolean isAggregateOf(LogicalPlan source, int slot) {
+        return source instanceof LogicalPlan.Grouping grouping
+                && grouping.keys.isEmpty()
+                && grouping.input.dependencies.get(slot);
+    }
+
+    private static boolean addHashKey(
+            Scalar filter, LogicalPlan source, BitSet invariantSlots, List<Scalar> keys, List<Scalar> probes) {
+        if (filter instanceof Call call && !call.isVolatile() && Quantified.isHashableEquality(call)) {
+            for (int side = 0; side < 2; side++) {
+                Scalar key = call.getOperand(side);
+                Scalar probe = call.getOperand(1 - side);
+                if (reads(key, source.outputs) && readsOnly(key, invariantSlots) && !reads(probe, source.outputs)) {
+                    keys.add(key);
+                    probes.add(probe);
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private PhysicalPlan planOuterJoin(LogicalPlan.OuterJoin join, RequiredProperties request) {
+        if (!join.isFull && request.filters().stream().anyMatch(filter -> rejectsNulls(filter, join.right.outputs))) {
+            return plan(LogicalPlan.InnerJoin.create(List.of(join.left, join.right), join.conditions), request);
+        }
+        List<Scalar> remaining = new ArrayList<>(request.filters());
+        List<Scalar> pushed = extract(
+                remaining, filter -> !join.isFull && !filter.isVolatile() && !reads(filter, join.right.outputs));
+        RequiredProperties leftRequest = restrictOrder(
+                        join.isFull ? request.withoutOrder() : request, join.right.outputs)
+                .withFilters(pushed);
+        LogicalPlan left = join.isFull ? prepareForTwoRuns(join.left) : join.left;
+        LogicalPlan right = join.isFull ? prepareForTwoRuns(join.right) : join.right;
+        PhysicalPlan plan = planLoop(NestedLoop.Kind.LEFT, left, leftRequest, right, join.conditions);
+        if (join.isFull) {
+            PhysicalPlan unmatched = planLoop(NestedLoop.Kind.ANTI, right, leftRequest, left, join.conditions);
+            plan = new PhysicalPlan(
+                    new Operators.Append(List.of(plan.operator(), unmatched.operator())),
+                    plan.rowCount(),
+                    plan.cost() + unmatched.cost(),
+                    false,
+                    false);
+        }
+        return plan.filter(remaining);
+    }
+
+    private LogicalPlan prepareForTwoRuns(LogicalPlan source) {
+        return binder.volatileSources.hasVolatileItem(source) && !binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE)
+                ? binder.volatileSources.materialize(source)
+                : source;
+    }
+
+    private PhysicalPlan planLoop(
+            NestedLoop.Kind kind,
+            LogicalPlan outer,
+            RequiredProperties request,
+            LogicalPlan inner,
+            List<Scalar> conditions) {
+        PhysicalPlan outerPlan = planLookup(outer, request, false);
+        PhysicalPlan innerPlan = planLookup(
+                inner,
+                new RequiredProperties(conditions, List.of(), false, request.openCount() * outerPlan.rowCount()),
+                true);
+        return new PhysicalPlan(
+                new NestedLoop(
+                        kind,
+                        outerPlan.operator(),
+                        innerPlan.operator(),
+                        inner.outputs.stream().toArray()),
+                outerPlan.rowCount() * innerPlan.rowCount(),
+                outerPlan.cost() + outerPlan.rowCount() * innerPlan.cost(),
+                outerPlan.isOrdered() && !request.order().isEmpty(),
+                outerPlan.isSingleRow() && innerPlan.isSingleRow());
+    }
+
+    /** Returns whether filter cannot be true if all of slots are null. */
+    static boolean rejectsNulls(Scalar filter, BitSet slots) {
+        if (SpecialFormExpression.hasKind(filter, SpecialFormExpression.Kind.IS_NOT_NULL)
+                || (filter instanceof Quantified test && test.isMembershipTest())) {
+            return propagatesNull(filter.getOperand(0), slots);
+        }
+        return propagatesNull(filter, slots);
+    }
+
+    private static boolean propagatesNull(Scalar expression, BitSet slots) {
+        if (expression instanceof Scalar.Slot slot) {
+            return slots.get(slot.getIndex());
+        }
+        return expression instanceof Call call
+                && call.getFunction().definition().isStrict()
+                && call.getOperands().stream().anyMatch(operand -> propagatesNull(operand, slots));
+    }
+
+    private PhysicalPlan planProjection(LogicalPlan.Projection projection, RequiredProperties request) {
+        BitSet computedSlots = LogicalPlan.collectSlots(projection.slots);
+        boolean isVolatile = projection.expressions.stream().anyMatch(Scalar::isVolatile);
+        Map<Integer, Scalar> values = new HashMap<>();
+        for (int i = 0; i < projection.slots.size(); i++) {
+            values.put(projection.slots.get(i).getIndex(), projection.expressions.get(i));
+        }
+        List<Scalar> remaining = new ArrayList<>();
+        List<Scalar> pushed = new ArrayList<>();
+        for (Scalar filter : request.filters()) {
+            Scalar substitute = filter.isVolatile() ? null : filter.substitute(values);
+            if (substitute != null
+                    && substitute.getSize() <= filter.getSize() + MAX_SUBSTITUTION_GROWTH
+                    && !substitute.isVolatile()
+                    && !(isVolatile
+                            && binder.usesOldBehavior("a condition on a subquery that has a volatile column"))) {
+                pushed.add(substitute);
+            } else {
+                remaining.add(filter);
+            }
+        }
+        List<Ordering> order = new ArrayList<>();
+        for (Ordering key : request.order()) {
+            Scalar substitute = isVolatile || !binder.hasAdaptivePlans() || !(key.expression() instanceof Scalar.Slot)
+                    ? null
+                    : key.expression().substitute(values);
+            order.add(substitute == null ? key : new Ordering(substitute, key.isDescending(), key.isNullsFirst()));
+        }
+        RequiredProperties inputRequest = restrictOrder(
+                new RequiredProperties(pushed, order, request.sortCostFactor(), request.openCount()), computedSlots);
+        PhysicalPlan input = plan(projection.input, inputRequest);
+        int[] slots = Arrays.stream(LogicalPlan.getIndexes(projection.slots))
+                .filter(slot -> binder.referencedSlots.get(slot) || !binder.hasAdaptivePlans())
+                .toArray();
+        return input.withOperator(new Operators.Project(
+                        input.operator(),
+                        slots,
+                        Arrays.stream(slots).mapToObj(values::get).toArray(Scalar[]::new)))
+                .withOrder(input.isOrdered() && !inputRequest.order().isEmpty())
+                .filter(remaining);
+    }
+
+    private PhysicalPlan planUnion(LogicalPlan.Union union, RequiredProperties request) {
+        // A filter can tell apart values that are duplicates, such as 1.0 and 1.00.
+        BitSet inexactSlots = LogicalPlan.collectSlots(union.slots.stream()
+                .filter(slot -> !union.isAll && !KeyCodec.isLossless(slot.getType()))
+                .toList());
+        List<Scalar> remaining = new ArrayList<>(request.filters());
+        RequiredProperties branchRequest = request.withoutOrder()
+                .withFilters(extract(remaining, filter -> !filter.isVolatile() && !reads(filter, inexactSlots)));
+        PhysicalPlan left = plan(union.left, branchRequest);
+        PhysicalPlan right = plan(union.right, branchRequest);
+        Operator rows = new Operators.Append(List.of(left.operator(), right.operator()));
+        return new PhysicalPlan(
+                        union.isAll
+                                ? rows
+                                : completeModifications(
+                                        new Distinct(rows, toArray(union.slots), LogicalPlan.getIndexes(union.slots)),
+                                        union,
+                                        LogicalPlan.getIndexes(union.slots)),
+                        left.rowCount() + right.rowCount(),
+                        left.cost() + right.cost(),
+                        false,
+                        false)
+                .filter(remaining);
+    }
+
+    private PhysicalPlan planGrouping(LogicalPlan.Grouping grouping, RequiredProperties request) {
+        BitSet keySlots = getExactSlots(grouping.keys);
+        BitSet otherSlots = LogicalPlan.subtract(grouping.outputs, keySlots);
+        List<Scalar> remaining = new ArrayList<>(request.filters());
+        List<Scalar> pushed = extract(remaining, filter -> !filter.isVolatile() && !reads(filter, otherSlots));
+        PhysicalPlan extrema = grouping.keys.isEmpty() ? planExtrema(grouping, request) : null;
+        if (extrema != null) {
+            return extrema.filter(request.filters());
+        }
+        PhysicalPlan hashed = createAggregate(
+                grouping, plan(grouping.input, request.withoutOrder().withFilters(pushed)), false, false);
+        boolean isOrderedByKeys = !request.order().isEmpty()
+                && request.order().stream().allMatch(key -> grouping.keys.contains(key.expression()));
+        List<Ordering> order = new ArrayList<>(isOrderedByKeys ? request.order() : List.of());
+        for (Scalar key : grouping.keys) {
+            if (order.stream().noneMatch(ordering -> ordering.expression().equals(key))) {
+                order.add(new Ordering(key, false, false));
+            }
+        }
+        PhysicalPlan ordered = order.isEmpty()
+                ? null
+                : plan(
+                        grouping.input,
+                        new RequiredProperties(
+                                pushed, order, isOrderedByKeys && request.isLimited(), request.openCount()));
+        return (ordered != null && ordered.isOrdered()
+                        ? request.chooseCheaper(createAggregate(grouping, ordered, true, isOrderedByKeys), hashed)
+                        : hashed)
+                .filter(remaining);
+    }
+
+    private PhysicalPlan createAggregate(
+            LogicalPlan.Grouping grouping, PhysicalPlan input, boolean isInputOrdered, boolean isResultOrdered) {
+        Operator aggregate = new Aggregate(
+                input.operator(),
+                toArray(grouping.keys),
+                grouping.groupSlots.stream().toArray(),
+                grouping.calls,
+                binder.getReferencedOutputs(grouping.input),
+                isInputOrdered);
+        return new PhysicalPlan(
+                aggregate,
+                input.rowCount() / 4,
+                input.cost() + input.rowCount(),
+                isResultOrdered,
+                grouping.keys.isEmpty());
+    }
+
+    /** Plans a query of only min and max as one index probe for each, or returns null. */
+    private @Nullable PhysicalPlan planExtrema(LogicalPlan.Grouping grouping, RequiredProperties request) {
+        Operator operator = null;
+        for (AggregateCall call : grouping.calls) {
+            String name = call.function().definition().name();
+            if (!(name.equals("min") || name.equals("max"))
+                    || call.filter() != null
+                    || call.arguments().getFirst().isVolatile()) {
+                return null;
+            }
+            Scalar argument = call.arguments().getFirst();
+            List<Scalar> filters = List.of(SpecialFormExpression.createNullTest(argument, true));
+            List<Ordering> order = List.of(new Ordering(argument, name.equals("max"), false));
+            Scalar one = new Scalar.Constant(Types.INT8, 1L);
+            RequiredProperties inputRequest = new RequiredProperties(filters, order, true, request.openCount());
+            PhysicalPlan input = new SortPlanner(
+                            binder,
+                            new LogicalPlan.Sorted(
+                                    grouping.input, order, argument.getSlots(), one, Sort.UNBOUNDED, true),
+                            inputRequest)
+                    .planFirstRows();
+            if (input == null) {
+                input = plan(grouping.input, inputRequest);
+                if (!input.isOrdered()) {
+                    return null;
+                }
+            }
+            Operator firstRow = new Operators.Limit(input.operator(), one, Sort.UNBOUNDED);
+            Operator aggregate = new Aggregate(firstRow, new Scalar[0], new int[0], List.of(call), new int[0], false);
+            operator = operator == null
+                    ? aggregate
+                    : new NestedLoop(NestedLoop.Kind.INNER, operator, aggregate, new int[0]);
+        }
+        return operator == null ? null : new PhysicalPlan(operator, 1, 10, true, true);
+    }
+
+    private PhysicalPlan planWindow(LogicalPlan.Windowed window, RequiredProperties request) {
+        // A filter on the partitioning keys removes whole partitions, so it changes no result in the others.
+        BitSet otherSlots = LogicalPlan.subtract(
+                window.outputs,
+                getExactSlots(
+                        window.partition.stream().map(Ordering::expression).toList()));
+        List<Scalar> remaining = new ArrayList<>(request.filters());
+        List<Scalar> pushed = extract(remaining, filter -> !filter.isVolatile() && !reads(filter, otherSlots));
+        List<Ordering> keys = LogicalPlan.concatenate(window.partition, window.order);
+        boolean isOrdered = !request.order().isEmpty() && Collections.indexOfSubList(keys, request.order()) == 0;
+        PhysicalPlan input = plan(
+                keys.isEmpty()
+                        ? window.input
+                        : new LogicalPlan.Sorted(
+                                window.input,
+                                keys,
+                                window.outputs,
+                                Sort.UNBOUNDED,
+                                Sort.UNBOUNDED,
+                                isOrdered && request.isLimited()),
+                request.withoutOrder().withFilters(pushed));
+        Operator operator = window.calls.stream().allMatch(call -> Ranking.FUNCTION_NAMES.contains(call.name()))
+                ? new Ranking(input.operator(), window.partition, window.order, window.calls)
+                : new Window(
+                        input.operator(),
+                        LogicalPlan.intersect(window.outputs, window.input.outputs).stream()
+                                .toArray(),
+                        window.partition,
+                        window.order,
+                        window.calls);
+        return input.withOperator(operator).withOrder(isOrdered).filter(remaining);
+    }
+
+    /** Returns the slots among keys whose equal values no filter can tell apart. */
+    private static BitSet getExactSlots(List<Scalar> keys) {
+        return LogicalPlan.collectSlots(keys.stream()
+                .filter(key -> key instanceof Scalar.Slot && KeyCodec.isLossless(key.getType()))
+                .toList());
+    }
+
+    /**
+     * Returns distinctRows, which computes slots from source. If source reads a modifying WITH query, that completes before
+     * the first row is returned, so that the consumer sees all of its changes. So does a source whose columns have side effects.
+     */
+    public Operator completeModifications(Operator distinctRows, LogicalPlan source, int[] slots) {
+        return (source.dependencies.intersects(binder.modifyingTableSlots)
+                                && !binder.usesOldBehavior("DISTINCT over a modifying WITH query"))
+                        || (binder.volatileSources.hasSideEffects(source)
+                                && !binder.usesOldBehavior("DISTINCT over columns with side effects"))
+                ? new Sort(distinctRows, List.of(), slots, Sort.UNBOUNDED, Sort.UNBOUNDED, 0)
+                : distinctRows;
+    }
+
+    /** Drops the order of request if it reads any of unavailableSlots. */
+    static RequiredProperties restrictOrder(RequiredProperties request, BitSet unavailableSlots) {
+        return request.order().stream().anyMatch(key -> reads(key.expression(), unavailableSlots))
+                ? request.withoutOrder()
+                : request;
+    }
+
+    public static boolean reads(Scalar expression, BitSet slots) {
+        return expression.getSlots().intersects(slots);
+    }
+
+    public static boolean readsOnly(Scalar expression, BitSet slots) {
+        return LogicalPlan.subtract(expression.getSlots(), slots).isEmpty();
+    }
+
+    /** Removes the filters that satisfy predicate from filters, and returns them. */
+    public static List<Scalar> extract(List<Scalar> filters, Predicate<Scalar> predicate) {
+        List<Scalar> extracted = new ArrayList<>();
+        filters.removeIf(filter -> predicate.test(filter) && extracted.add(filter));
+        return extracted;
+    }
+
+    public static Scalar[] toArray(List<? extends Scalar> expressions) {
+        return expressions.toArray(new Scalar[0]);
+    }
+}
