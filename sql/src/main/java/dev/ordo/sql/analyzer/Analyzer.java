@@ -1,7 +1,5 @@
 package dev.ordo.sql.analyzer;
 
-import dev.ordo.sql.catalog.Routine;
-
 import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Expression;
@@ -16,6 +14,7 @@ import dev.ordo.sql.bound.BoundTrees;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;

@@ -35,8 +35,6 @@ final class FromAnalyzer {
         Scope createScope(Scope parent) {
             return new Scope(parent, variables, columns);
         }
-
-        
     }
 
     private final Analyzer analyzer;

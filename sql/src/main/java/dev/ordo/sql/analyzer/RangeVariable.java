@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param schemaName null if its name cannot be qualified
  * @param table null unless it is a table
  * @param rowFactory creates the value of its name. Column aliases do not rename the fields of a row type
- 
+ *
  */
 record RangeVariable(
         int rangeId,
@@ -99,7 +99,6 @@ record RangeVariable(
     RangeVariable withRow(BoundExpression row) {
         return new RangeVariable(rangeId, name, schemaName, columns, table, () -> row);
     }
-
 
     List<String> listColumnNames() {
         return columns.stream().map(OutputColumn::name).toList();

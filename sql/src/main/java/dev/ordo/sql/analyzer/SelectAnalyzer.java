@@ -208,7 +208,9 @@ final class SelectAnalyzer {
 
     /** @param isRowMerging whether a result row can stem from several rows of a table */
     private BoundQuery.LockingClause analyzeLocking(Query.LockingClause clause, boolean isRowMerging) {
-        if (isRowMerging) { throw BoundQuery.LockingClause.createRowMergingError(); }
+        if (isRowMerging) {
+            throw BoundQuery.LockingClause.createRowMergingError();
+        }
         for (String name : clause.tables()) {
             if (from.variables().stream().noneMatch(variable -> variable.name().equals(name))) {
                 throw SqlException.format(
@@ -224,6 +226,5 @@ final class SelectAnalyzer {
                         .map(RangeVariable::rangeId)
                         .toList(),
                 clause.waitPolicy());
-        
     }
 }

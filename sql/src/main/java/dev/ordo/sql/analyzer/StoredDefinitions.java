@@ -70,8 +70,8 @@ public record StoredDefinitions(Catalog catalog, FunctionRegistry functions, Sit
     public AnalysisContext createStatementContext(
             AccessControl access, List<String> searchPath, @Nullable Routine routine) {
         boolean isStored = routine != null && routine.hasStandardBody();
-// An index may have the results of a function as its keys.
-boolean isIndexable = routine != null && !routine.isProcedure() && !routine.isTriggerFunction();
+        // An index may have the results of a function as its keys.
+        boolean isIndexable = routine != null && !routine.isProcedure() && !routine.isTriggerFunction();
         return new AnalysisContext(
                 catalog,
                 functions,

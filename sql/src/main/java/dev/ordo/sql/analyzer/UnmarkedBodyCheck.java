@@ -1,25 +1,20 @@
 package dev.ordo.sql.analyzer;
 
-import java.util.ArrayList;
+import dev.ordo.sql.ast.DmlStatement;
+import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundFromItem;
 import dev.ordo.sql.bound.BoundTrees;
-import dev.ordo.sql.replay.PlanningBudget;
-import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.type.TypeKind;
-
-import dev.ordo.sql.ResolvedNames;
-import dev.ordo.sql.ast.DmlStatement;
-import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SchemaObject;
-import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.type.ValueContext;
+import dev.ordo.sql.replay.PlanningBudget;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 record UnmarkedBodyCheck(Analyzer analyzer, Routine routine) {
     void checkNames(DmlStatement statement) {
-        
+
         List<String> definitionPath = analyzer.catalog.getDefinitionSearchPath(routine.schemaOid());
         if (routine.searchPath() != null
-                || listSchemas(analyzer.context.searchPath()).equals(listSchemas(definitionPath))
-                ) {
+                || listSchemas(analyzer.context.searchPath()).equals(listSchemas(definitionPath))) {
             return;
         }
         List<Integer> expected = listObjectOids(statement, definitionPath);
@@ -68,16 +62,28 @@ record UnmarkedBodyCheck(Analyzer analyzer, Routine routine) {
     private @Nullable List<Integer> listObjectOids(DmlStatement statement, List<String> searchPath) {
         AnalysisContext context = analyzer.context;
         Analyzer resolver = new Analyzer(
-                new AnalysisContext(context.catalog(), context.functions(), context.siteObjects(), null, searchPath, context.dialect(), null),
-                analyzer.parameterTypes, analyzer.variables, new PlanningBudget());
+                new AnalysisContext(
+                        context.catalog(),
+                        context.functions(),
+                        context.siteObjects(),
+                        null,
+                        searchPath,
+                        context.dialect(),
+                        null),
+                analyzer.parameterTypes,
+                analyzer.variables,
+                new PlanningBudget());
         try {
             List<Integer> oids = new ArrayList<>();
             BoundTrees.forEachNode(resolver.queries.analyzeStatement(statement, Scope.EMPTY, true), node -> {
                 switch (node) {
                     case BoundExpression.RoutineCall call -> oids.add(call.routineOid());
                     case BoundFromItem.RelationRange range -> oids.add(range.relationOid());
-                    case BoundExpression.Constant(SqlType type, Long oid) when type.kind() == TypeKind.OBJECT_ID -> oids.add(oid.intValue());
-                    case BoundExpression value when value.type().scalarType().kind() == TypeKind.ENUM -> oids.add(value.type().scalarType().oid());
+                    case BoundExpression.Constant(SqlType type, Long oid)
+                    when type.kind() == TypeKind.OBJECT_ID -> oids.add(oid.intValue());
+                    case BoundExpression value
+                    when value.type().scalarType().kind() == TypeKind.ENUM ->
+                        oids.add(value.type().scalarType().oid());
                     default -> {}
                 }
             });

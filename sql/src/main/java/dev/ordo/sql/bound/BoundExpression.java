@@ -1,7 +1,6 @@
 package dev.ordo.sql.bound;
 
 import com.google.common.collect.Iterables;
-
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
@@ -226,7 +225,10 @@ public sealed interface BoundExpression {
             }
             return new NullIf(
                     new Cast(value, cast.type, cast.context),
-                    new Call(equality.function, List.of(new Placeholder(0, cast.type), equality.arguments.getLast()), equality.type));
+                    new Call(
+                            equality.function,
+                            List.of(new Placeholder(0, cast.type), equality.arguments.getLast()),
+                            equality.type));
         }
 
         @Override
@@ -245,11 +247,13 @@ public sealed interface BoundExpression {
     record FieldSelection(BoundExpression operand, int relationOid, int columnId, SqlType type)
             implements BoundExpression {
         /** Returns the index of the selected field in the type of operand. */
-public int getFieldIndex() {
-return relationOid == 0 ? columnId - 1 : Iterables.indexOf(operand.type().fields(), field -> field.columnId() == columnId);
-}
+        public int getFieldIndex() {
+            return relationOid == 0
+                    ? columnId - 1
+                    : Iterables.indexOf(operand.type().fields(), field -> field.columnId() == columnId);
+        }
 
-/** Selects the field of operand at fieldIndex, counted from 0. */
+        /** Selects the field of operand at fieldIndex, counted from 0. */
         public static FieldSelection of(BoundExpression operand, int fieldIndex) {
             SqlType.Field field = operand.type().fields().get(fieldIndex);
             return new FieldSelection(

@@ -1,11 +1,10 @@
 package dev.ordo.sql.bound;
 
-import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
-
 import dev.ordo.sql.ast.Query.LockStrength;
 import dev.ordo.sql.ast.Query.SetOperator;
 import dev.ordo.sql.ast.Query.WaitPolicy;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -96,11 +95,13 @@ public record BoundQuery(
     /** {@code FOR UPDATE [OF ranges] [NOWAIT | SKIP LOCKED]}. Empty rangeIds mean all ranges. */
     public record LockingClause(LockStrength strength, List<Integer> rangeIds, WaitPolicy waitPolicy) {
         /** Creates the error for a locked query in which a result row can stem from several rows of a table. */
-public static SqlException createRowMergingError() {
-return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "FOR UPDATE and FOR SHARE are not allowed with DISTINCT, grouping or window functions");
-}
+        public static SqlException createRowMergingError() {
+            return new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "FOR UPDATE and FOR SHARE are not allowed with DISTINCT, grouping or window functions");
+        }
 
-public boolean locksRange(int rangeId) {
+        public boolean locksRange(int rangeId) {
             return rangeIds.isEmpty() || rangeIds.contains(rangeId);
         }
     }

@@ -61,7 +61,9 @@ public final class BoundTrees {
     public static void forEachNode(@Nullable Object tree, Consumer<Object> action) {
         forEachRoot(tree, node -> {
             action.accept(node);
-if (!(node instanceof BoundFromItem.ExpandedView)) { forEachChild(node, child -> forEachNode(child, action)); }
+            if (!(node instanceof BoundFromItem.ExpandedView)) {
+                forEachChild(node, child -> forEachNode(child, action));
+            }
         });
     }
 

@@ -23,10 +23,10 @@ import dev.ordo.sql.executor.table.TableTriggers;
 import dev.ordo.sql.executor.table.TableWriter;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.planner.Environment;
-import dev.ordo.sql.textbinder.RoutineParameters;
-import dev.ordo.sql.textbinder.StatementPlanner;
 import dev.ordo.sql.planner.TableCompiler;
 import dev.ordo.sql.plpgsql.CompiledRoutine;
+import dev.ordo.sql.textbinder.RoutineParameters;
+import dev.ordo.sql.textbinder.StatementPlanner;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -70,7 +70,8 @@ final class DdlServices implements DdlSupport {
             Expression expression,
             ExpressionKind kind,
             @Nullable SqlType targetType) {
-        return dev.ordo.sql.textbinder.TableCompiler.bindExpression(getEnvironment(catalog), table, expression, kind, targetType, execution);
+        return dev.ordo.sql.textbinder.TableCompiler.bindExpression(
+                getEnvironment(catalog), table, expression, kind, targetType, execution);
     }
 
     @Override
@@ -125,7 +126,10 @@ final class DdlServices implements DdlSupport {
 
     @Override
     public void runQuery(Catalog catalog, Query query, Consumer<@Nullable Object[]> consumer) {
-        try (StatementResult result = new dev.ordo.sql.planner.StatementPlanner(getEnvironment(catalog), execution, List.of(), null).planDml(query).execute(new Object[0], execution)) {
+        try (StatementResult result = new dev.ordo.sql.planner.StatementPlanner(
+                        getEnvironment(catalog), execution, List.of(), null)
+                .planDml(query)
+                .execute(new Object[0], execution)) {
             for (@Nullable Object[] row = result.nextRow(); row != null; row = result.nextRow()) {
                 consumer.accept(row);
             }

@@ -1,13 +1,12 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.planner.optimizer.Implications;
-import dev.ordo.sql.planner.optimizer.PlanningContext;
-
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.Call;
 import dev.ordo.sql.executor.expression.Quantified;
 import dev.ordo.sql.executor.expression.RoutineBody;
 import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.planner.optimizer.Implications;
+import dev.ordo.sql.planner.optimizer.PlanningContext;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import java.util.List;

@@ -1,42 +1,33 @@
 package dev.ordo.sql.planner;
 
-import com.google.common.collect.Lists;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import dev.ordo.sql.bound.BoundFromItem;
 import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.bound.BoundTrees;
-import dev.ordo.sql.planner.optimizer.FilterPushdown;
-import com.google.common.collect.HashMultiset;
-import java.util.Iterator;
-import dev.ordo.sql.planner.optimizer.LogicalPlan;
-import com.google.common.collect.Multiset;
-import dev.ordo.sql.planner.optimizer.NamedValue;
-import dev.ordo.sql.planner.optimizer.PhysicalPlan;
-import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Sets;
-import dev.ordo.sql.ast.FromItem;
-import dev.ordo.sql.ast.Query;
-import dev.ordo.sql.ast.WithClause;
-import dev.ordo.sql.ast.WithClause.CommonTableExpression;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.operator.CommonTables;
+import dev.ordo.sql.planner.optimizer.FilterPushdown;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
+import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * Compiles one WITH clause. The first reference to a plain query is inlined, so that conditions reach its indexes; other
@@ -45,8 +36,6 @@ import org.jspecify.annotations.Nullable;
 final class CommonTableCompiler {
     private static final double WORKING_TABLE_ROW_COUNT = 10;
 
-    
-
     private final CompilerContext context;
     private final List<CommonTables.Definition> definitions = new ArrayList<>();
     private final BitSet tableSlots = new BitSet();
@@ -54,21 +43,30 @@ final class CommonTableCompiler {
     private final boolean hasMaterializedQuery;
     private final RangeScope scope;
 
-    CommonTableCompiler(CompilerContext context, BoundStatement statement, RangeScope outerScope, QueryPosition position) {
+    CommonTableCompiler(
+            CompilerContext context, BoundStatement statement, RangeScope outerScope, QueryPosition position) {
         BoundStatement.With with = requireNonNull(statement.with());
         this.context = context;
         this.scope = new RangeScope(outerScope, List.of());
         this.hasMaterializedQuery = with.tables().stream().anyMatch(BoundStatement.CommonTable::isMaterialized);
-        BitSet singleRunIds = context.isLockingCursor && position.runsOnce() ? findSingleRunIds(statement, with) : new BitSet();
+        BitSet singleRunIds =
+                context.isLockingCursor && position.runsOnce() ? findSingleRunIds(statement, with) : new BitSet();
         for (BoundStatement.CommonTable table : with.tables()) {
-            scope.commonTables.put(table.id(), compileTable(table, with.isRecursive(), singleRunIds.get(table.id()) ? position.toOperand() : QueryPosition.REPEATED));
+            scope.commonTables.put(
+                    table.id(),
+                    compileTable(
+                            table,
+                            with.isRecursive(),
+                            singleRunIds.get(table.id()) ? position.toOperand() : QueryPosition.REPEATED));
         }
         context.reserveDepth(with.tables().size());
     }
 
     /** Returns the ids of the tables of with whose only reference runs once for each run of statement. */
     private static BitSet findSingleRunIds(BoundStatement statement, BoundStatement.With with) {
-        Multiset<Integer> references = HashMultiset.create(Lists.transform(BoundTrees.findAll(statement, BoundFromItem.CommonTableRange.class), BoundFromItem.CommonTableRange::tableId));
+        Multiset<Integer> references = HashMultiset.create(Lists.transform(
+                BoundTrees.findAll(statement, BoundFromItem.CommonTableRange.class),
+                BoundFromItem.CommonTableRange::tableId));
         BitSet ids = new BitSet();
         addSingleRunReferences(statement, ids);
         for (BoundStatement.CommonTable table : with.tables().reversed()) {
@@ -84,8 +82,11 @@ final class CommonTableCompiler {
     private static void addSingleRunReferences(Object node, BitSet tableIds) {
         switch (node) {
             case BoundQuery query -> addSingleRunReferences(query.body(), tableIds);
-            case BoundQuery.SetOperation _, BoundFromItem.SubqueryRange _ -> BoundTrees.forEachChild(node, child -> addSingleRunReferences(child, tableIds));
-            case BoundQuery.Select select when select.from().size() == 1 -> addSingleRunReferences(select.from().getFirst(), tableIds);
+            case BoundQuery.SetOperation _, BoundFromItem.SubqueryRange _ ->
+                BoundTrees.forEachChild(node, child -> addSingleRunReferences(child, tableIds));
+            case BoundQuery.Select select
+            when select.from().size() == 1 ->
+                addSingleRunReferences(select.from().getFirst(), tableIds);
             case BoundFromItem.CommonTableRange range -> tableIds.set(range.tableId());
             default -> {}
         }
@@ -95,9 +96,9 @@ final class CommonTableCompiler {
         return scope;
     }
 
-
     /** Returns the factory of the references to table. */
-    private Supplier<CompiledQuery> compileTable(BoundStatement.CommonTable table, boolean isRecursive, QueryPosition position) {
+    private Supplier<CompiledQuery> compileTable(
+            BoundStatement.CommonTable table, boolean isRecursive, QueryPosition position) {
         int volatileCount = context.volatileCount;
         boolean isModifying = table.statement() instanceof BoundStatement.Modification;
         context.needsSnapshot |= isModifying;
@@ -110,7 +111,8 @@ final class CommonTableCompiler {
             return () -> restoreOrigins(shared.get(), query);
         }
         Iterator<CompiledQuery> inlined = List.of(query).iterator();
-        Supplier<Supplier<CompiledQuery>> shared = Suppliers.memoize(() -> share(table.name(), compileStatement(table, position), false));
+        Supplier<Supplier<CompiledQuery>> shared =
+                Suppliers.memoize(() -> share(table.name(), compileStatement(table, position), false));
         return () -> inlined.hasNext() ? inlined.next() : shared.get().get();
     }
 
@@ -128,12 +130,11 @@ final class CommonTableCompiler {
 
     private CompiledQuery compileStatement(BoundStatement.CommonTable table, QueryPosition position) {
         CompiledQuery query = table.isSelfReferencing()
-                ? context.queries.compileWith(table.statement(), scope, QueryPosition.REPEATED, termScope -> compileTerms(table, termScope))
+                ? context.queries.compileWith(
+                        table.statement(), scope, QueryPosition.REPEATED, termScope -> compileTerms(table, termScope))
                 : context.queries.compile(table.statement(), scope, position);
         return query.withNames(table.columnNames());
     }
-
-
 
     private Supplier<CompiledQuery> share(String name, CompiledQuery query, boolean isModifying) {
         CompiledQuery projected = query.project(context);
@@ -163,22 +164,27 @@ final class CommonTableCompiler {
                 rowCount,
                 false,
                 isSingleRow);
-        return CompiledQuery.ofSlots(new LogicalPlan.Planned(plan, LogicalPlan.collectSlots(slots), scanDependencies),
-                slots);
+        return CompiledQuery.ofSlots(
+                new LogicalPlan.Planned(plan, LogicalPlan.collectSlots(slots), scanDependencies), slots);
     }
-
 
     private CompiledQuery compileTerms(BoundStatement.CommonTable table, RangeScope initialScope) {
         BoundQuery.SetOperation union = (BoundQuery.SetOperation) ((BoundQuery) table.statement()).body();
-        CompiledQuery initial = context.queries.compile(union.left(), initialScope, QueryPosition.REPEATED).withNames(table.columnNames());
+        CompiledQuery initial = context.queries
+                .compile(union.left(), initialScope, QueryPosition.REPEATED)
+                .withNames(table.columnNames());
         int workingTableSlot = context.budget.allocateSlots(1);
         context.workingTableSlots.set(workingTableSlot);
         context.activeWorkingTableSlots.set(workingTableSlot);
         RangeScope stepScope = new RangeScope(initialScope, List.of());
-        stepScope.commonTables.put(table.id(), () -> scan(table.name(), workingTableSlot, initial.columns(), WORKING_TABLE_ROW_COUNT, false));
+        stepScope.commonTables.put(
+                table.id(),
+                () -> scan(table.name(), workingTableSlot, initial.columns(), WORKING_TABLE_ROW_COUNT, false));
         CompiledQuery step = context.queries.compile(union.right(), stepScope, QueryPosition.REPEATED);
         if (PhysicalPlanner.isAggregateOf(step.source(), workingTableSlot)) {
-            throw new SqlException(SqlState.INVALID_RECURSION, "aggregate functions are not allowed in a recursive query's recursive term");
+            throw new SqlException(
+                    SqlState.INVALID_RECURSION,
+                    "aggregate functions are not allowed in a recursive query's recursive term");
         }
         return createRecursion(union, initial, step, workingTableSlot);
     }
@@ -198,7 +204,8 @@ final class CommonTableCompiler {
         context.activeWorkingTableSlots.clear(workingTableSlot);
         BitSet recursionDependencies = LogicalPlan.unite(initialSource.dependencies, stepSource.dependencies);
         recursionDependencies.clear(workingTableSlot);
-        return CompiledQuery.ofSlots(new LogicalPlan.Planned(
+        return CompiledQuery.ofSlots(
+                new LogicalPlan.Planned(
                         PhysicalPlan.create(recursion, WORKING_TABLE_ROW_COUNT * 10),
                         LogicalPlan.collectSlots(slots),
                         recursionDependencies),

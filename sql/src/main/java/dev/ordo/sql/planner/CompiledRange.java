@@ -1,14 +1,13 @@
 package dev.ordo.sql.planner;
 
 import com.google.common.collect.Lists;
-
-import java.util.stream.IntStream;
-import java.util.List;
+import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import dev.ordo.sql.planner.optimizer.NamedValue;
-import org.jspecify.annotations.Nullable;
-import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.type.Types;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The slots of an item of FROM.
@@ -17,7 +16,12 @@ import dev.ordo.sql.type.Types;
  * @param table its source, if it is a table
  * @param presenceMarker on the nullable side of an outer join, a slot that is null only where the join has extended the row
  */
-record CompiledRange(int id, List<NamedValue> columns, List<Integer> columnIds, LogicalPlan.@Nullable TableRows table, @Nullable Scalar presenceMarker) {
+record CompiledRange(
+        int id,
+        List<NamedValue> columns,
+        List<Integer> columnIds,
+        LogicalPlan.@Nullable TableRows table,
+        @Nullable Scalar presenceMarker) {
     static CompiledRange ofTable(int id, LogicalPlan.TableRows rows) {
         return new CompiledRange(id, rows.columns, Lists.transform(rows.columns, NamedValue::columnId), rows, null);
     }
@@ -29,10 +33,12 @@ record CompiledRange(int id, List<NamedValue> columns, List<Integer> columnIds, 
 
     /** Creates a range whose columns are identified by position. */
     static CompiledRange ofPositions(int id, List<NamedValue> columns) {
-        return new CompiledRange(id, columns, IntStream.rangeClosed(1, columns.size()).boxed().toList(), null, null);
+        return new CompiledRange(
+                id, columns, IntStream.rangeClosed(1, columns.size()).boxed().toList(), null, null);
     }
 
-    @Nullable NamedValue findColumn(int columnId) {
+    @Nullable
+    NamedValue findColumn(int columnId) {
         boolean isAtPosition = columnId >= 1 && columnId <= columnIds.size() && columnIds.get(columnId - 1) == columnId;
         int index = isAtPosition ? columnId - 1 : columnIds.indexOf(columnId);
         return index < 0 ? null : columns.get(index);

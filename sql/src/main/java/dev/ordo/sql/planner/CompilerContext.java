@@ -1,35 +1,36 @@
 package dev.ordo.sql.planner;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.sql.analyzer.StoredDefinitions;
+import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.catalog.AccessControl;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.StatefulFunctions;
+import dev.ordo.sql.executor.expression.Subquery;
+import dev.ordo.sql.executor.table.TableLayout;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PlanningContext;
+import dev.ordo.sql.planner.optimizer.ScalarFactory;
+import dev.ordo.sql.replay.PlanningBudget;
+import dev.ordo.sql.type.CastContext;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
-import dev.ordo.sql.bound.BoundExpression;
-import dev.ordo.sql.executor.expression.Call;
-import dev.ordo.sql.type.CastContext;
-import dev.ordo.sql.catalog.Column;
 import java.util.Comparator;
-import dev.ordo.sql.catalog.Index;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.ordo.sql.planner.optimizer.LogicalPlan;
-import java.util.function.LongConsumer;
-import dev.ordo.sql.planner.optimizer.NamedValue;
-import org.jspecify.annotations.Nullable;
-import dev.ordo.sql.replay.PlanningBudget;
-import dev.ordo.sql.planner.optimizer.PlanningContext;
-import dev.ordo.sql.catalog.Privilege;
-import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.planner.optimizer.ScalarFactory;
-import dev.ordo.sql.catalog.SchemaObject;
 import java.util.Set;
-import dev.ordo.sql.executor.expression.StatefulFunctions;
-import dev.ordo.sql.analyzer.StoredDefinitions;
-import dev.ordo.sql.executor.expression.Subquery;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.executor.table.TableLayout;
-import dev.ordo.sql.type.Types;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 
 /** The state that the compilers of one statement share. */
 final class CompilerContext extends PlanningContext {
@@ -46,13 +47,15 @@ final class CompilerContext extends PlanningContext {
     final List<Subquery> subqueries = new ArrayList<>();
 
     /** The role whose privileges the tree being compiled needs. If null, none are checked, and the plan must never run. */
-    @Nullable AccessControl access;
+    @Nullable
+    AccessControl access;
 
     /** Whether the owners of the definitions that the statement uses need their privileges. */
     boolean checksDefinitions = true;
 
     /** Null in replay, and after planning. */
-    @Nullable VerifiedIndexes verifiedIndexes;
+    @Nullable
+    VerifiedIndexes verifiedIndexes;
 
     /** Whether the statement is the query of a cursor that skips the locked rows which have changed since it was opened. */
     boolean isLockingCursor;
@@ -73,7 +76,10 @@ final class CompilerContext extends PlanningContext {
     private final Set<Integer> rowTypeOids = new LinkedHashSet<>();
 
     CompilerContext(Environment environment, @Nullable AccessControl access, LongConsumer memoryReservation) {
-        super(environment.getCatalog(), environment.getFunctions(), new PlanningBudget(environment.isReplay(), memoryReservation));
+        super(
+                environment.getCatalog(),
+                environment.getFunctions(),
+                new PlanningBudget(environment.isReplay(), memoryReservation));
         this.environment = environment;
         this.definitions = environment.getDefinitions();
         this.access = access;
@@ -88,7 +94,9 @@ final class CompilerContext extends PlanningContext {
     /** Runs action, which compiles a part of the stored definition of object, with the privileges of its owner. */
     <T> T compileDefinition(SchemaObject object, Supplier<T> action) {
         AccessControl outerAccess = access;
-        access = access == null || !checksDefinitions ? null : new AccessControl(catalog, catalog.getRole(object.header().ownerOid()));
+        access = access == null || !checksDefinitions
+                ? null
+                : new AccessControl(catalog, catalog.getRole(object.header().ownerOid()));
         definitionNesting++;
         T result = action.get();
         definitionNesting--;
@@ -121,7 +129,8 @@ final class CompilerContext extends PlanningContext {
             return new Scalar.Constant(column.type(), null);
         }
         boolean isIdentity = column.identity() != Column.Identity.NONE;
-        Scalar value = compileStored(table, isIdentity && expression instanceof BoundExpression.Cast cast ? cast.operand() : expression);
+        Scalar value = compileStored(
+                table, isIdentity && expression instanceof BoundExpression.Cast cast ? cast.operand() : expression);
         return scalars.createCast(
                 isIdentity && value instanceof Call nextval ? StatefulFunctions.omitPrivilegeCheck(nextval) : value,
                 column.type(),
@@ -137,7 +146,8 @@ final class CompilerContext extends PlanningContext {
 
     @Override
     public Scalar compilePredicate(LogicalPlan.TableRows rows, Index index) {
-        return compileStored(rows, definitions.getTableExpression(rows.table, requireNonNull(index.predicate()), Types.BOOL));
+        return compileStored(
+                rows, definitions.getTableExpression(rows.table, requireNonNull(index.predicate()), Types.BOOL));
     }
 
     @Override

@@ -1,9 +1,8 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.analyzer.StoredDefinitions;
-
 import com.google.common.base.Suppliers;
 import dev.ordo.sql.SiteObjects;
+import dev.ordo.sql.analyzer.StoredDefinitions;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;

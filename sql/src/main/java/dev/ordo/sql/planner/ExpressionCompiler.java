@@ -1,31 +1,32 @@
 package dev.ordo.sql.planner;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
+import dev.ordo.sql.bound.OutputColumn;
+import dev.ordo.sql.catalog.TableIndex;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.Quantified;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.executor.sort.Ordering;
+import dev.ordo.sql.planner.optimizer.EvaluationOrder;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.ScalarFactory;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
-import dev.ordo.sql.planner.optimizer.EvaluationOrder;
-import java.util.List;
-import dev.ordo.sql.planner.optimizer.LogicalPlan;
-import dev.ordo.sql.planner.optimizer.NamedValue;
-import org.jspecify.annotations.Nullable;
-import dev.ordo.sql.executor.sort.Ordering;
-import dev.ordo.sql.bound.OutputColumn;
-import dev.ordo.sql.executor.expression.Quantified;
-import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.planner.optimizer.ScalarFactory;
-import dev.ordo.sql.executor.expression.SpecialFormExpression;
-import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
-import java.util.function.Supplier;
-import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles the bound expressions of one query level into scalars. */
 final class ExpressionCompiler {
@@ -45,11 +46,25 @@ final class ExpressionCompiler {
     }
 
     Scalar compile(BoundExpression expression) {
+        if (expression instanceof BoundExpression.ColumnReference
+                || expression instanceof BoundExpression.Placeholder) {
+            context.budget.chargeReference();
+            return compileNode(expression);
+        }
+        if (expression instanceof BoundExpression.Cast || expression instanceof BoundExpression.Constant) {
+            // Its value depends on the columns that the relation has.
+            int relationOid = expression.type().findRelationOid();
+            context.addRowType(relationOid);
+            context.isImmutable &= relationOid == 0
+                    || (expression instanceof BoundExpression.Cast cast && cast.context() != CastContext.EXPLICIT);
+        }
         // An implicit cast is no level of the statement's text, whose nesting the limit of the depth describes.
-        int levelCount = expression instanceof BoundExpression.Cast cast && cast.context() != CastContext.EXPLICIT ? 0 : 1;
+        int levelCount =
+                expression instanceof BoundExpression.Cast cast && cast.context() != CastContext.EXPLICIT ? 0 : 1;
         Scalar value = context.budget.descend(levelCount, () -> compileNode(expression));
         if (value.getSize() > MAX_EXPRESSION_SIZE) {
-            throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "expression exceeds maxNodeCount=" + MAX_EXPRESSION_SIZE);
+            throw new SqlException(
+                    SqlState.STATEMENT_TOO_COMPLEX, "expression exceeds maxNodeCount=" + MAX_EXPRESSION_SIZE);
         }
         return value;
     }
@@ -62,7 +77,8 @@ final class ExpressionCompiler {
         return values;
     }
 
-    @Nullable Scalar compileOptional(@Nullable BoundExpression expression) {
+    @Nullable
+    Scalar compileOptional(@Nullable BoundExpression expression) {
         return expression == null ? null : compile(expression);
     }
 
@@ -71,8 +87,13 @@ final class ExpressionCompiler {
         return switch (condition) {
             case null -> List.of();
             case BoundExpression.And and ->
-                EvaluationOrder.orderConjuncts(and.operands().stream().flatMap(operand -> compileConjuncts(operand).stream()).toList(), context);
-            case BoundExpression.SubqueryComparison test -> LogicalPlan.splitConjuncts(SubqueryCompiler.compileComparison(this, test, true));
+                EvaluationOrder.orderConjuncts(
+                        and.operands().stream()
+                                .flatMap(operand -> compileConjuncts(operand).stream())
+                                .toList(),
+                        context);
+            case BoundExpression.SubqueryComparison test ->
+                LogicalPlan.splitConjuncts(SubqueryCompiler.compileComparison(this, test, true));
             default -> LogicalPlan.splitConjuncts(compile(condition));
         };
     }
@@ -90,9 +111,12 @@ final class ExpressionCompiler {
             while (copied instanceof BoundExpression.Cast cast && cast.context() == CastContext.IMPLICIT) {
                 copied = cast.operand();
             }
-            values.add(copied instanceof BoundExpression.ColumnReference reference && value instanceof Scalar.Slot
-                    ? scope.getColumn(reference.rangeId(), reference.columnId()).withName(column.name()).withValue(value)
-                    : new NamedValue(column.name(), value));
+            values.add(
+                    copied instanceof BoundExpression.ColumnReference reference && value instanceof Scalar.Slot
+                            ? scope.getColumn(reference.rangeId(), reference.columnId())
+                                    .withName(column.name())
+                                    .withValue(value)
+                            : new NamedValue(column.name(), value));
         }
         return values;
     }
@@ -115,42 +139,68 @@ final class ExpressionCompiler {
         return switch (expression) {
             case BoundExpression.Constant constant -> compileConstant(constant);
             case BoundExpression.Parameter parameter -> new Scalar.Parameter(parameter.type(), parameter.index());
-            case BoundExpression.ColumnReference column -> context.readColumn(scope.getColumn(column.rangeId(), column.columnId()));
+            case BoundExpression.ColumnReference column ->
+                context.readColumn(scope.getColumn(column.rangeId(), column.columnId()));
             case BoundExpression.WholeRow row -> compileWholeRow(row);
-            case BoundExpression.OutputReference output -> context.readColumn(scope.getColumn(output.queryId(), output.index() + 1));
+            case BoundExpression.OutputReference output ->
+                context.readColumn(scope.getColumn(output.queryId(), output.index() + 1));
             case BoundExpression.Placeholder placeholder -> placeholderValues.get(placeholder.index());
             case BoundExpression.Let let -> compileLet(let);
             case BoundExpression.Cast cast -> scalars.createCast(compile(cast.operand()), cast.type(), cast.context());
-            case BoundExpression.Call _, BoundExpression.RoutineCall _ -> new CallCompiler(this).compileCall(expression);
+            case BoundExpression.Call _, BoundExpression.RoutineCall _ ->
+                new CallCompiler(this).compileCall(expression);
             case BoundExpression.Aggregate aggregate ->
                 scope.getBlock(aggregate.queryId())
-                        .addAggregate(new CallCompiler(this).compileAggregate(aggregate.call(), aggregate.isDistinct(), aggregate.orderBy(), aggregate.filter()));
-            case BoundExpression.WindowCall call -> requireNonNull(scope.block).windows.compileCall(this, call);
+                        .addAggregate(new CallCompiler(this)
+                                .compileAggregate(
+                                        aggregate.call(),
+                                        aggregate.isDistinct(),
+                                        aggregate.orderBy(),
+                                        aggregate.filter()));
+            case BoundExpression.WindowCall call ->
+                requireNonNull(scope.block).windows.compileCall(this, call);
             case BoundExpression.And and -> SpecialFormExpression.createAnd(compileAll(and.operands()));
             case BoundExpression.Or or -> SpecialFormExpression.createOr(compileAll(or.operands()));
             case BoundExpression.Not not -> SpecialFormExpression.createNot(compile(not.operand()));
-            case BoundExpression.NullTest test -> SpecialFormExpression.createNullTest(compile(test.operand()), test.isNegated());
+            case BoundExpression.NullTest test ->
+                SpecialFormExpression.createNullTest(compile(test.operand()), test.isNegated());
             case BoundExpression.PresenceTest test -> SpecialFormExpression.createPresenceTest(compile(test.operand()));
-            case BoundExpression.BooleanTest test -> SpecialFormExpression.createBooleanTest(compile(test.operand()), test.expected());
-            case BoundExpression.DistinctTest test -> SpecialFormExpression.createDistinctTest(compileComparison(test.equality()));
+            case BoundExpression.BooleanTest test ->
+                SpecialFormExpression.createBooleanTest(compile(test.operand()), test.expected());
+            case BoundExpression.DistinctTest test ->
+                SpecialFormExpression.createDistinctTest(compileComparison(test.equality()));
             case BoundExpression.RowComparison comparison -> compileRowComparison(comparison);
             case BoundExpression.ArrayComparison test -> {
                 Call comparison = compileComparison(test.comparison());
-                yield new Quantified(comparison.getOperand(0), compile(test.array()), List.of(comparison), false, test.isAll(), context.allocateState());
+                yield new Quantified(
+                        comparison.getOperand(0),
+                        compile(test.array()),
+                        List.of(comparison),
+                        false,
+                        test.isAll(),
+                        context.allocateState());
             }
             case BoundExpression.SubqueryComparison test -> SubqueryCompiler.compileComparison(this, test, false);
             case BoundExpression.Subquery subquery -> SubqueryCompiler.compileValue(this, subquery);
             case BoundExpression.Case choice ->
                 choice.operand() == null
                         ? compileCase(choice)
-                        : scalars.share(compile(choice.operand()), operand -> withPlaceholders(List.of(operand), () -> compileCase(choice)));
-            case BoundExpression.Coalesce coalesce -> SpecialFormExpression.createCoalesce(coalesce.type(), compileAll(coalesce.operands()));
-            case BoundExpression.Extremum extremum -> SpecialFormExpression.createExtremum(extremum.type(), compileAll(extremum.operands()), extremum.isGreatest());
+                        : scalars.share(
+                                compile(choice.operand()),
+                                operand -> withPlaceholders(List.of(operand), () -> compileCase(choice)));
+            case BoundExpression.Coalesce coalesce ->
+                SpecialFormExpression.createCoalesce(coalesce.type(), compileAll(coalesce.operands()));
+            case BoundExpression.Extremum extremum ->
+                SpecialFormExpression.createExtremum(
+                        extremum.type(), compileAll(extremum.operands()), extremum.isGreatest());
             case BoundExpression.NullIf nullIf -> compileNullIf(nullIf);
-            case BoundExpression.ArrayConstructor array -> scalars.createArray(array.type(), compileAll(array.elements()));
+            case BoundExpression.ArrayConstructor array ->
+                scalars.createArray(array.type(), compileAll(array.elements()));
             case BoundExpression.Row row -> SpecialFormExpression.createList(row.type(), compileAll(row.fields()));
-            case BoundExpression.FieldSelection selection -> SpecialFormExpression.createFieldSelection(compile(selection.operand()), selection.getFieldIndex());
-            case BoundExpression.Subscript subscript -> compileSubscript(compile(subscript.operand()), compile(subscript.index()));
+            case BoundExpression.FieldSelection selection ->
+                SpecialFormExpression.createFieldSelection(compile(selection.operand()), selection.getFieldIndex());
+            case BoundExpression.Subscript subscript ->
+                compileSubscript(compile(subscript.operand()), compile(subscript.index()));
             case BoundExpression.Slice slice ->
                 SpecialFormExpression.createSlice(
                         compile(slice.operand()),
@@ -164,7 +214,9 @@ final class ExpressionCompiler {
         if (context.isInDefinition()) {
             context.budget.chargeValue(constant.value());
         }
-        if (constant.type().kind() == TypeKind.OBJECT_ID && constant.type().name().startsWith("reg") && constant.value() instanceof Long oid) {
+        if (constant.type().kind() == TypeKind.OBJECT_ID
+                && constant.type().name().startsWith("reg")
+                && constant.value() instanceof Long oid) {
             // Certification covers the definition of the named object. That of an index is part of its table's.
             TableIndex index = context.catalog.findIndex(oid.intValue());
             context.addRowType(index != null ? index.table().oid() : oid.intValue());
@@ -186,22 +238,29 @@ final class ExpressionCompiler {
                 : ScalarFactory.createRow(range.columns());
         // The row is null where an outer join has extended it. The marker tells that apart from a row of nulls.
         Scalar marker = range.presenceMarker();
-        return marker == null ? row : SpecialFormExpression.createNullGuard(context.readColumn(new NamedValue("", marker)), row);
+        return marker == null
+                ? row
+                : SpecialFormExpression.createNullGuard(context.readColumn(new NamedValue("", marker)), row);
     }
 
     /** As in PostgreSQL, each comparison evaluates a volatile operand again. */
     private Scalar compileLet(BoundExpression.Let let) {
         Scalar value = compile(let.value());
-        UnaryOperator<Scalar> bodyBuilder = operand -> withPlaceholders(List.of(operand), () -> compileNode(let.body()));
+        UnaryOperator<Scalar> bodyBuilder =
+                operand -> withPlaceholders(List.of(operand), () -> compileNode(let.body()));
         return value.isVolatile() ? bodyBuilder.apply(value) : scalars.share(value, bodyBuilder);
     }
 
     private Scalar compileRowComparison(BoundExpression.RowComparison rowComparison) {
-        List<Call> comparisons = rowComparison.comparisons().stream().map(this::compileComparison).toList();
+        List<Call> comparisons = rowComparison.comparisons().stream()
+                .map(this::compileComparison)
+                .toList();
         return SpecialFormExpression.createRowComparison(
                 comparisons.getFirst().getName(),
                 comparisons,
-                comparisons.stream().map(pair -> scalars.createOperator("=", pair.getOperand(0), pair.getOperand(1))).toList());
+                comparisons.stream()
+                        .map(pair -> scalars.createOperator("=", pair.getOperand(0), pair.getOperand(1)))
+                        .toList());
     }
 
     private Scalar compileCase(BoundExpression.Case choice) {
@@ -215,11 +274,17 @@ final class ExpressionCompiler {
     }
 
     private Scalar compileNullIf(BoundExpression.NullIf nullIf) {
+        if (nullIf.type().isSameAs(Types.DATE)
+                && nullIf.equality().arguments().getFirst().type().isSameAs(Types.TIMESTAMP)) {
+            return context.widenedDates.createDate(compileNullIf(nullIf.widen()));
+        }
         Scalar value = compile(nullIf.value());
         Call equality = withPlaceholders(List.of(value), () -> compileComparison(nullIf.equality()));
         return SpecialFormExpression.createNullIf(
                 value,
-                nullIf.equality().arguments().getFirst() instanceof BoundExpression.Cast cast ? Casts.resolve(value.getType(), cast.type(), cast.context()) : Cast.IDENTITY,
+                nullIf.equality().arguments().getFirst() instanceof BoundExpression.Cast cast
+                        ? Casts.resolve(value.getType(), cast.type(), cast.context())
+                        : Cast.IDENTITY,
                 equality);
     }
 

@@ -1,41 +1,40 @@
 package dev.ordo.sql.planner;
 
 import com.google.common.collect.Lists;
-
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import java.util.BitSet;
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.ast.FromItem.JoinType;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundFromItem;
 import dev.ordo.sql.catalog.Column;
-import dev.ordo.sql.executor.Execution;
-import dev.ordo.sql.planner.optimizer.FilterPushdown;
-import java.util.function.Function;
-import dev.ordo.sql.ast.FromItem.JoinType;
-import java.util.List;
-import dev.ordo.sql.planner.optimizer.LogicalPlan;
-import dev.ordo.sql.planner.optimizer.NamedValue;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.ordo.sql.executor.operator.Operators;
-import dev.ordo.sql.planner.optimizer.PhysicalPlan;
 import dev.ordo.sql.catalog.Privilege;
-import dev.ordo.sql.executor.operator.ProjectSet;
 import dev.ordo.sql.catalog.Relation;
-import dev.ordo.sql.function.ResolvedFunction;
-import dev.ordo.sql.ResultColumn;
-import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.planner.optimizer.ScalarFactory;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
-import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.operator.Operators;
+import dev.ordo.sql.executor.operator.ProjectSet;
+import dev.ordo.sql.function.ResolvedFunction;
+import dev.ordo.sql.planner.optimizer.FilterPushdown;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
+import dev.ordo.sql.planner.optimizer.ScalarFactory;
+import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
-import dev.ordo.sql.catalog.View;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles the items of one FROM clause. */
 final class FromCompiler {
@@ -69,7 +68,9 @@ final class FromCompiler {
             From next = compileItem(item, result.createScope(outerScope));
             result = result.ranges.isEmpty()
                     ? next
-                    : new From(LogicalPlan.InnerJoin.create(List.of(result.source, next.source), List.of()), LogicalPlan.concatenate(result.ranges, next.ranges));
+                    : new From(
+                            LogicalPlan.InnerJoin.create(List.of(result.source, next.source), List.of()),
+                            LogicalPlan.concatenate(result.ranges, next.ranges));
         }
         return result;
     }
@@ -80,11 +81,13 @@ final class FromCompiler {
             case BoundFromItem.RelationRange range -> compileRelation(range);
             case BoundFromItem.ExpandedView view -> compileView(view);
             case BoundFromItem.SiteRange range -> compileSiteRelation(range);
-            case BoundFromItem.CommonTableRange range -> createDerived(range, outerScope.readCommonTable(range.tableId()), CompiledRange::ofPositions);
+            case BoundFromItem.CommonTableRange range ->
+                createDerived(range, outerScope.readCommonTable(range.tableId()), CompiledRange::ofPositions);
             case BoundFromItem.SubqueryRange range ->
                 createDerived(
                         range,
-                        context.queries.compile(range.query(), range.isLateral() ? lateralScope : outerScope, getPositionOf(range)),
+                        context.queries.compile(
+                                range.query(), range.isLateral() ? lateralScope : outerScope, getPositionOf(range)),
                         CompiledRange::ofPositions);
             case BoundFromItem.FunctionRange range -> compileFunction(range, lateralScope);
             case BoundFromItem.Join join -> compileJoin(join, lateralScope);
@@ -128,7 +131,8 @@ final class FromCompiler {
     }
 
     static From scanTable(CompilerContext context, BoundFromItem.RelationRange range, Table table) {
-        LogicalPlan.TableRows rows = new LogicalPlan.TableRows(table, Objects.requireNonNullElse(range.alias(), table.name()), context);
+        LogicalPlan.TableRows rows =
+                new LogicalPlan.TableRows(table, Objects.requireNonNullElse(range.alias(), table.name()), context);
         context.tableScanCount++;
         context.addRowType(table.oid()); // The result depends on its columns even if no key of it is read.
         if (context.isLockingCursor) {
@@ -141,7 +145,8 @@ final class FromCompiler {
     private From compileView(BoundFromItem.ExpandedView range) {
         View view = context.catalog.getObject(range.relationOid(), View.class);
         checkPrivileges(range, view);
-        CompiledQuery query = context.compileDefinition(view, () -> context.queries.compile(range.query(), RangeScope.EMPTY, getPositionOf(range)));
+        CompiledQuery query = context.compileDefinition(
+                view, () -> context.queries.compile(range.query(), RangeScope.EMPTY, getPositionOf(range)));
         return createDerived(range, withOrigin(query, view), CompiledRange::ofRelation);
     }
 
@@ -149,7 +154,8 @@ final class FromCompiler {
     private static CompiledQuery withOrigin(CompiledQuery query, Relation relation) {
         List<NamedValue> columns = new ArrayList<>();
         for (Column column : relation.columns()) {
-            columns.add(new NamedValue(column.name(), query.columns().get(columns.size()).value(), relation.oid(), column.id()));
+            columns.add(new NamedValue(
+                    column.name(), query.columns().get(columns.size()).value(), relation.oid(), column.id()));
         }
         return new CompiledQuery(query.source(), columns);
     }
@@ -160,29 +166,50 @@ final class FromCompiler {
         List<ResultColumn> columns = context.environment.getSiteObjects().relations().stream()
                 .filter(relation -> relation.name().equals(name))
                 .findFirst()
-                .orElseThrow(() -> SqlException.format(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist", name))
+                .orElseThrow(
+                        () -> SqlException.format(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist", name))
                 .columns();
         CompiledQuery rows = scanRows(
-                name, Lists.transform(columns, column -> Column.of(0, column.name(), column.type())), execution -> execution.readSiteRelation(name));
+                name,
+                Lists.transform(columns, column -> Column.of(0, column.name(), column.type())),
+                execution -> execution.readSiteRelation(name));
         List<String> names = ResultColumn.listNames(columns);
         if (!names.containsAll(range.columnNames())) {
-            throw SqlException.format(SqlState.UNDEFINED_COLUMN, "relation \"%s\" no longer has all of columns=%s", name, range.columnNames());
+            throw SqlException.format(
+                    SqlState.UNDEFINED_COLUMN,
+                    "relation \"%s\" no longer has all of columns=%s",
+                    name,
+                    range.columnNames());
         }
-        List<NamedValue> selected = range.columnNames().stream().map(columnName -> rows.columns().get(names.indexOf(columnName))).toList();
+        List<NamedValue> selected = range.columnNames().stream()
+                .map(columnName -> rows.columns().get(names.indexOf(columnName)))
+                .toList();
         return createDerived(range, new CompiledQuery(rows.source(), selected), CompiledRange::ofPositions);
     }
 
-    private From scanVirtual(BoundFromItem.Range range, Relation relation, Function<Execution, List<@Nullable Object[]>> rowSource) {
-        return createDerived(range, withOrigin(scanRows(relation.name(), relation.columns(), rowSource), relation), CompiledRange::ofRelation);
+    private From scanVirtual(
+            BoundFromItem.Range range, Relation relation, Function<Execution, List<@Nullable Object[]>> rowSource) {
+        return createDerived(
+                range,
+                withOrigin(scanRows(relation.name(), relation.columns(), rowSource), relation),
+                CompiledRange::ofRelation);
     }
 
-    private CompiledQuery scanRows(String name, List<Column> columns, Function<Execution, List<@Nullable Object[]>> rowSource) {
-        List<Scalar.Slot> slots = columns.stream().map(column -> context.createSlot(column.type(), name + "." + column.name())).toList();
-        PhysicalPlan plan = PhysicalPlan.create(new Operators.VirtualScan(name, LogicalPlan.getIndexes(slots), rowSource), VIRTUAL_ROW_COUNT);
-        return CompiledQuery.ofSlots(new LogicalPlan.Planned(plan, LogicalPlan.collectSlots(slots), new BitSet()), slots);
+    private CompiledQuery scanRows(
+            String name, List<Column> columns, Function<Execution, List<@Nullable Object[]>> rowSource) {
+        List<Scalar.Slot> slots = columns.stream()
+                .map(column -> context.createSlot(column.type(), name + "." + column.name()))
+                .toList();
+        PhysicalPlan plan = PhysicalPlan.create(
+                new Operators.VirtualScan(name, LogicalPlan.getIndexes(slots), rowSource), VIRTUAL_ROW_COUNT);
+        return CompiledQuery.ofSlots(
+                new LogicalPlan.Planned(plan, LogicalPlan.collectSlots(slots), new BitSet()), slots);
     }
 
-    private From createDerived(BoundFromItem.Range range, CompiledQuery query, BiFunction<Integer, List<NamedValue>, CompiledRange> rangeFactory) {
+    private From createDerived(
+            BoundFromItem.Range range,
+            CompiledQuery query,
+            BiFunction<Integer, List<NamedValue>, CompiledRange> rangeFactory) {
         FilterPushdown.omitUnreadResults(query.source(), context);
         CompiledQuery projected = query.project(context, false);
         return new From(projected.source(), List.of(rangeFactory.apply(range.id(), projected.columns())));
@@ -193,27 +220,39 @@ final class FromCompiler {
         ExpressionCompiler expressions = new ExpressionCompiler(context, lateralScope);
         List<ProjectSet.SetCall> setCalls = new ArrayList<>();
         List<NamedValue> values = new ArrayList<>();
-        range.calls().forEach(call -> values.add(new NamedValue(range.columnNames().getFirst(), compileFunctionValue(expressions, call, setCalls))));
+        range.calls()
+                .forEach(call -> values.add(new NamedValue(
+                        range.columnNames().getFirst(), compileFunctionValue(expressions, call, setCalls))));
         Scalar.Slot ordinality = context.createSlot(Types.INT8, "ordinality");
-        CompiledQuery results = new CompiledQuery(SelectBlock.expandSets(context, LogicalPlan.Planned.SINGLE_ROW, setCalls, ordinality.getIndex()), values).project(context);
+        CompiledQuery results = new CompiledQuery(
+                        SelectBlock.expandSets(
+                                context, LogicalPlan.Planned.SINGLE_ROW, setCalls, ordinality.getIndex()),
+                        values)
+                .project(context);
         List<NamedValue> columns = new ArrayList<>();
         for (NamedValue result : results.columns()) {
-            columns.addAll(result.value().getType().kind() == TypeKind.RECORD ? ScalarFactory.expandRecord(result.value()) : List.of(result));
+            columns.addAll(
+                    result.value().getType().kind() == TypeKind.RECORD
+                            ? ScalarFactory.expandRecord(result.value())
+                            : List.of(result));
         }
         List<Integer> columnIds = new ArrayList<>();
-        List<SqlType.Field> fields = values.size() == 1 ? range.calls().getFirst().type().fields() : List.of();
+        List<SqlType.Field> fields =
+                values.size() == 1 ? range.calls().getFirst().type().fields() : List.of();
         for (int i = 0; i < columns.size(); i++) {
             SqlType.Field origin = i < fields.size() && fields.get(i).relationOid() != 0 ? fields.get(i) : null;
             columnIds.add(origin == null ? i + 1 : origin.columnId());
         }
         if (range.withOrdinality()) {
-            columns.add(new NamedValue("ordinality", setCalls.isEmpty() ? new Scalar.Constant(Types.INT8, 1L) : ordinality));
+            columns.add(new NamedValue(
+                    "ordinality", setCalls.isEmpty() ? new Scalar.Constant(Types.INT8, 1L) : ordinality));
             columnIds.add(BoundExpression.ColumnReference.ORDINALITY_COLUMN_ID);
         }
         CompiledQuery query = new CompiledQuery(results.source(), columns).project(context);
         // The clause can run for each row of an outer query, or in each step of a recursion.
         boolean mustRunOnce = context.volatileCount != volatileCount
-                && LogicalPlan.subtract(query.source().dependencies, context.commonTableSlots).isEmpty()
+                && LogicalPlan.subtract(query.source().dependencies, context.commonTableSlots)
+                        .isEmpty()
                 && (outerScope.hasRanges() || !context.workingTableSlots.isEmpty());
         return new From(
                 mustRunOnce ? context.volatileSources.materialize(query.source()) : query.source(),
@@ -221,7 +260,8 @@ final class FromCompiler {
     }
 
     /** Returns the value of call for one row, and adds call to setCalls if it returns a set. */
-    private Scalar compileFunctionValue(ExpressionCompiler expressions, BoundExpression call, List<ProjectSet.SetCall> setCalls) {
+    private Scalar compileFunctionValue(
+            ExpressionCompiler expressions, BoundExpression call, List<ProjectSet.SetCall> setCalls) {
         if (!(call instanceof BoundExpression.Call || call instanceof BoundExpression.RoutineCall)) {
             return expressions.compile(call);
         }
@@ -230,7 +270,8 @@ final class FromCompiler {
             return context.scalars.fold(invocation.toCall());
         }
         ResolvedFunction function = invocation.function();
-        Scalar.Slot slot = context.createSlot(function.returnType(), function.definition().name());
+        Scalar.Slot slot =
+                context.createSlot(function.returnType(), function.definition().name());
         setCalls.add(new ProjectSet.SetCall(function, invocation.arguments(), slot.getIndex()));
         return slot;
     }
@@ -245,7 +286,8 @@ final class FromCompiler {
             context.volatileSources.registerNullableSide(type == JoinType.RIGHT ? left.source : right.source);
         }
         List<CompiledRange> ranges = LogicalPlan.concatenate(left.ranges, right.ranges);
-        List<Scalar> conditions = new ExpressionCompiler(context, new RangeScope(outerScope, ranges)).compileConjuncts(join.condition());
+        List<Scalar> conditions =
+                new ExpressionCompiler(context, new RangeScope(outerScope, ranges)).compileConjuncts(join.condition());
         LogicalPlan source = switch (type) {
             case INNER -> LogicalPlan.InnerJoin.create(List.of(left.source, right.source), conditions);
             case LEFT, FULL -> new LogicalPlan.OuterJoin(left.source, right.source, conditions, type == JoinType.FULL);
@@ -257,12 +299,18 @@ final class FromCompiler {
     /** Returns side as the side of an outer join that is extended with nulls. */
     private From makeNullable(From side) {
         if (side.source.dependencies.intersects(context.workingTableSlots)) {
-            throw new SqlException(SqlState.INVALID_RECURSION, "a recursive reference must not appear on the nullable side of an outer join");
+            throw new SqlException(
+                    SqlState.INVALID_RECURSION,
+                    "a recursive reference must not appear on the nullable side of an outer join");
         }
         boolean needsMarker = side.ranges.stream().anyMatch(range -> range.table() == null && !range.isNullable());
-        Scalar.Slot marker = needsMarker ? new Scalar.Slot(Types.BOOL, context.budget.allocateSlots(1), "present") : null;
+        Scalar.Slot marker =
+                needsMarker ? new Scalar.Slot(Types.BOOL, context.budget.allocateSlots(1), "present") : null;
         return new From(
-                marker == null ? side.source : new LogicalPlan.Projection(side.source, List.of(marker), List.of(new Scalar.Constant(Types.BOOL, true))),
+                marker == null
+                        ? side.source
+                        : new LogicalPlan.Projection(
+                                side.source, List.of(marker), List.of(new Scalar.Constant(Types.BOOL, true))),
                 side.ranges.stream().map(range -> range.makeNullable(marker)).toList());
     }
 }

@@ -1,39 +1,38 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.bound.BoundTrees;
-
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
+import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
+import dev.ordo.sql.ast.DmlStatement.Overriding;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundStatement;
-import dev.ordo.sql.type.CastContext;
-import java.util.stream.Collectors;
+import dev.ordo.sql.bound.BoundTrees;
 import dev.ordo.sql.catalog.Column;
-import dev.ordo.sql.planner.optimizer.EvaluationOrder;
-import java.util.HashSet;
-import dev.ordo.sql.planner.optimizer.Implications;
 import dev.ordo.sql.catalog.Index;
-import dev.ordo.sql.executor.table.IndexLayout;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.ordo.sql.planner.optimizer.LogicalPlan;
-import java.util.Map;
-import dev.ordo.sql.executor.operator.Modifications;
-import dev.ordo.sql.planner.optimizer.NamedValue;
-import dev.ordo.sql.ast.DmlStatement.Overriding;
-import dev.ordo.sql.planner.optimizer.PhysicalPlan;
-import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
 import dev.ordo.sql.catalog.Privilege;
-import dev.ordo.sql.executor.Scalar;
-import java.util.Set;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.operator.Modifications;
+import dev.ordo.sql.executor.table.IndexLayout;
 import dev.ordo.sql.executor.table.TableTriggers;
-import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
+import dev.ordo.sql.planner.optimizer.EvaluationOrder;
+import dev.ordo.sql.planner.optimizer.Implications;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
+import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
+import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Compiles one INSERT. */
 final class InsertCompiler {
@@ -50,7 +49,10 @@ final class InsertCompiler {
         this.expressions = new ExpressionCompiler(context, outerScope);
         this.insert = insert;
         this.modification = new ModificationCompiler(
-                context, outerScope, insert.table(), listRestoredColumnNames(context.catalog.getTable(insert.table().relationOid()), insert));
+                context,
+                outerScope,
+                insert.table(),
+                listRestoredColumnNames(context.catalog.getTable(insert.table().relationOid()), insert));
         this.table = modification.table;
     }
 
@@ -60,7 +62,8 @@ final class InsertCompiler {
         if (insert.source() != null && insert.source().body() instanceof BoundQuery.Values values) {
             for (int i = 0; i < insert.targets().size(); i++) {
                 Column column = table.getColumn(insert.targets().get(i).columnId());
-                if (column.generation() != null && !(values.rows().getFirst().get(i) instanceof BoundExpression.Default)) {
+                if (column.generation() != null
+                        && !(values.rows().getFirst().get(i) instanceof BoundExpression.Default)) {
                     names.add(column.name());
                 }
             }
@@ -73,29 +76,46 @@ final class InsertCompiler {
         TableTriggers.Selection triggers = modification.selectTriggers(TriggerEvent.INSERT, Set.of());
         int tableScanCount = context.tableScanCount;
         BoundQuery source = insert.source();
-        CompiledQuery input = source == null ? new CompiledQuery(LogicalPlan.Planned.SINGLE_ROW, List.of()) : compileSource(source);
+        CompiledQuery input =
+                source == null ? new CompiledQuery(LogicalPlan.Planned.SINGLE_ROW, List.of()) : compileSource(source);
         // A common table or a function may read the table too.
         boolean mayReadTarget = context.tableScanCount != tableScanCount || tableScanCount > 1 || context.callsRoutine;
         List<Scalar> values = compileRowValues(input);
-        if (source != null && !(source.body() instanceof BoundQuery.Values) && !EvaluationOrder.isPreserved(input.getValues(), values)) {
+        if (source != null
+                && !(source.body() instanceof BoundQuery.Values)
+                && !EvaluationOrder.isPreserved(input.getValues(), values)) {
             input = input.project(context);
             values = compileRowValues(input);
         }
-        modification.requireRowByRowEvaluation(values, input.source(), Arrays.asList(insert.returning(), insert.onConflict()));
+        modification.requireRowByRowEvaluation(
+                values, input.source(), Arrays.asList(insert.returning(), insert.onConflict()));
         CompiledQuery prepared = modification.prepareInput(input.source(), values, new BitSet(), mayReadTarget);
         int readerCount = context.getSnapshotReaderCount();
-        Modifications.ConflictAction onConflict = insert.onConflict() == null ? null : compileOnConflict(insert.onConflict());
+        Modifications.ConflictAction onConflict =
+                insert.onConflict() == null ? null : compileOnConflict(insert.onConflict());
         context.needsSnapshot |= context.getSnapshotReaderCount() != readerCount;
         Scalar.Slot xmax = context.createSlot(Types.INT8, "xmax");
         CompiledRange systemColumns = new CompiledRange(
-                insert.table().id(), List.of(new NamedValue("xmax", xmax)), List.of(BoundExpression.ColumnReference.XMAX_COLUMN_ID), null, null);
+                insert.table().id(),
+                List.of(new NamedValue("xmax", xmax)),
+                List.of(BoundExpression.ColumnReference.XMAX_COLUMN_ID),
+                null,
+                null);
         List<NamedValue> returning = modification.compileReturning(
                 insert.returning(),
-                new ExpressionCompiler(context, modification.targetFrom.createScope(new RangeScope(outerScope, List.of(systemColumns)))));
+                new ExpressionCompiler(
+                        context,
+                        modification.targetFrom.createScope(new RangeScope(outerScope, List.of(systemColumns)))));
         PhysicalPlan plan = context.planner.plan(prepared.source());
         return modification.createResult(
                 plan,
-                new Modifications.Insert(plan.operator(), modification.target, PhysicalPlanner.toArray(prepared.getValues()), onConflict, xmax.getIndex(), triggers),
+                new Modifications.Insert(
+                        plan.operator(),
+                        modification.target,
+                        PhysicalPlanner.toArray(prepared.getValues()),
+                        onConflict,
+                        xmax.getIndex(),
+                        triggers),
                 prepared,
                 returning);
     }
@@ -109,13 +129,18 @@ final class InsertCompiler {
                 && source.limit() == null
                 && source.offset() == null) {
             List<List<Scalar>> rows = values.rows().stream()
-                    .map(row -> IntStream.range(0, row.size()).mapToObj(i -> compileValue(row.get(i), targets.get(i))).toList())
+                    .map(row -> IntStream.range(0, row.size())
+                            .mapToObj(i -> compileValue(row.get(i), targets.get(i)))
+                            .toList())
                     .toList();
-            return rows.size() > 1 ? context.queries.scanValues(rows) : CompiledQuery.ofValues(LogicalPlan.Planned.SINGLE_ROW, rows.getFirst());
+            return rows.size() > 1
+                    ? context.queries.scanValues(rows)
+                    : CompiledQuery.ofValues(LogicalPlan.Planned.SINGLE_ROW, rows.getFirst());
         }
         CompiledQuery query = context.queries.compile(source, outerScope, QueryPosition.REPEATED);
         return query.withValues(IntStream.range(0, targets.size())
-                .mapToObj(i -> context.scalars.createCast(query.columns().get(i).value(), targets.get(i).type(), CastContext.ASSIGNMENT))
+                .mapToObj(i -> context.scalars.createCast(
+                        query.columns().get(i).value(), targets.get(i).type(), CastContext.ASSIGNMENT))
                 .toList());
     }
 
@@ -141,7 +166,9 @@ final class InsertCompiler {
                     value = target.subscripts().isEmpty()
                             ? inputValue
                             : ModificationCompiler.assignMember(
-                                    value != null ? value : new Scalar.Constant(column.type(), null), expressions.compileAll(target.subscripts()), inputValue);
+                                    value != null ? value : new Scalar.Constant(column.type(), null),
+                                    expressions.compileAll(target.subscripts()),
+                                    inputValue);
                 }
             }
             values.add(value != null ? value : context.compileDefault(table, column));
@@ -152,7 +179,9 @@ final class InsertCompiler {
     private Modifications.ConflictAction compileOnConflict(BoundStatement.OnConflict clause) {
         List<IndexLayout> arbiters = findArbiters(clause);
         if (arbiters.stream().anyMatch(arbiter -> arbiter.getIndex().isDeferrable())) {
-            throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "ON CONFLICT does not support deferrable unique constraints as arbiters");
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "ON CONFLICT does not support deferrable unique constraints as arbiters");
         }
         if (!clause.keys().isEmpty() || clause.constraintOid() != 0) {
             context.checkPrivilege(table, Privilege.SELECT);
@@ -162,13 +191,20 @@ final class InsertCompiler {
         }
         context.checkPrivilege(table, Privilege.UPDATE);
         int firstExcludedSlot = context.budget.allocateSlots(table.columns().size());
-        CompiledRange excluded = CompiledRange.ofRelation(clause.excludedRangeId(), NamedValue.createColumns(table, "excluded", firstExcludedSlot));
-        ExpressionCompiler action = new ExpressionCompiler(context, new RangeScope(outerScope, LogicalPlan.concatenate(modification.targetFrom.ranges(), List.of(excluded))));
+        CompiledRange excluded = CompiledRange.ofRelation(
+                clause.excludedRangeId(), NamedValue.createColumns(table, "excluded", firstExcludedSlot));
+        ExpressionCompiler action = new ExpressionCompiler(
+                context,
+                new RangeScope(
+                        outerScope, LogicalPlan.concatenate(modification.targetFrom.ranges(), List.of(excluded))));
         Map<Integer, Scalar> assignments = modification.compileAssignments(clause.assignments(), action);
         Scalar condition = action.compileOptional(clause.where());
         return new Modifications.ConflictAction(
                 arbiters,
-                modification.createAssignments(assignments, List.copyOf(assignments.values()), modification.selectTriggers(TriggerEvent.UPDATE, assignments.keySet())),
+                modification.createAssignments(
+                        assignments,
+                        List.copyOf(assignments.values()),
+                        modification.selectTriggers(TriggerEvent.UPDATE, assignments.keySet())),
                 condition,
                 firstExcludedSlot);
     }
@@ -176,7 +212,8 @@ final class InsertCompiler {
     private List<IndexLayout> findArbiters(BoundStatement.OnConflict clause) {
         List<IndexLayout> uniqueIndexes = modification.target.writer().getIndexes().stream()
                 .filter(layout -> layout.getIndex().kind() != Index.Kind.PLAIN)
-                .filter(layout -> clause.constraintOid() == 0 || layout.getIndex().oid() == clause.constraintOid())
+                .filter(layout ->
+                        clause.constraintOid() == 0 || layout.getIndex().oid() == clause.constraintOid())
                 .toList();
         if (clause.keys().isEmpty()) {
             return uniqueIndexes;
@@ -184,10 +221,15 @@ final class InsertCompiler {
         List<IndexLayout> arbiters = inferArbiters(clause, uniqueIndexes);
         if (arbiters.isEmpty()) {
             // A unique index on the widened result of a NULLIF makes that result unique too.
-            arbiters = inferArbiters(BoundTrees.transform(clause, node -> node instanceof BoundExpression.NullIf nullIf ? nullIf.widen() : node), uniqueIndexes);
+            arbiters = inferArbiters(
+                    BoundTrees.transform(
+                            clause, node -> node instanceof BoundExpression.NullIf nullIf ? nullIf.widen() : node),
+                    uniqueIndexes);
         }
         if (arbiters.isEmpty()) {
-            throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+            throw new SqlException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "there is no unique or exclusion constraint matching the ON CONFLICT specification");
         }
         return arbiters;
     }
@@ -195,17 +237,23 @@ final class InsertCompiler {
     private List<IndexLayout> inferArbiters(BoundStatement.OnConflict clause, List<IndexLayout> uniqueIndexes) {
         // The keys are compiled on their own slots, since naming a column here does not read it.
         LogicalPlan.TableRows keyRows = new LogicalPlan.TableRows(table, modification.rows.alias, context);
-        ExpressionCompiler inference = new ExpressionCompiler(context, RangeScope.ofTable(insert.table().id(), keyRows));
+        ExpressionCompiler inference = new ExpressionCompiler(
+                context, RangeScope.ofTable(insert.table().id(), keyRows));
         Set<Scalar> keys = new HashSet<>(inference.compileAll(clause.keys()));
         List<Scalar> known = inference.compileConjuncts(clause.keyPredicate());
-        return uniqueIndexes.stream().filter(layout -> isArbiter(layout.getIndex(), keyRows, keys, known)).toList();
+        return uniqueIndexes.stream()
+                .filter(layout -> isArbiter(layout.getIndex(), keyRows, keys, known))
+                .toList();
     }
 
     private boolean isArbiter(Index index, LogicalPlan.TableRows keyRows, Set<Scalar> keys, List<Scalar> known) {
         return index.isReadable()
-                && keys.equals(index.keys().stream().map(key -> context.compileKey(keyRows, key)).collect(Collectors.toSet()))
+                && keys.equals(index.keys().stream()
+                        .map(key -> context.compileKey(keyRows, key))
+                        .collect(Collectors.toSet()))
                 && (index.predicate() == null
-                        || LogicalPlan.splitConjuncts(context.compilePredicate(keyRows, index)).stream().allMatch(required -> isImplied(known, required)));
+                        || LogicalPlan.splitConjuncts(context.compilePredicate(keyRows, index)).stream()
+                                .allMatch(required -> isImplied(known, required)));
     }
 
     private boolean isImplied(List<Scalar> known, Scalar required) {

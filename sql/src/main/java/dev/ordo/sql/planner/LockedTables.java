@@ -1,22 +1,22 @@
 package dev.ordo.sql.planner;
 
-import java.util.ArrayList;
+import dev.ordo.sql.ast.Query.LockStrength;
+import dev.ordo.sql.ast.Query.WaitPolicy;
 import dev.ordo.sql.bound.BoundFromItem;
 import dev.ordo.sql.bound.BoundQuery;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.operator.LockRows;
+import dev.ordo.sql.executor.table.RowChanges;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import dev.ordo.sql.executor.operator.LockRows;
-import dev.ordo.sql.ast.Query.LockStrength;
-import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import java.util.Map;
-import dev.ordo.sql.executor.table.RowChanges;
-import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
 import java.util.stream.Stream;
-import dev.ordo.sql.type.Types;
-import dev.ordo.sql.ast.Query.WaitPolicy;
 
 /**
  * The tables that the locking clauses of one SELECT reach. A locked view or subquery inherits the clauses. It locks its own rows if it
@@ -44,7 +44,9 @@ final class LockedTables {
 
     /** Returns the position of the view or subquery that is the range with rangeId. */
     QueryPosition getPositionOf(int rangeId) {
-        boolean isOnlyItem = query.body() instanceof BoundQuery.Select select && select.from().size() == 1 && select.from().getFirst() instanceof BoundFromItem.Range;
+        boolean isOnlyItem = query.body() instanceof BoundQuery.Select select
+                && select.from().size() == 1
+                && select.from().getFirst() instanceof BoundFromItem.Range;
         return new QueryPosition(false, position.runsOnce() && isOnlyItem, this, rangeId);
     }
 
@@ -52,7 +54,11 @@ final class LockedTables {
     List<BoundQuery.LockingClause> listClauses(int rangeId) {
         return query.locking().isEmpty()
                 ? inheritedClauses
-                : LogicalPlan.concatenate(query.locking().stream().filter(clause -> clause.locksRange(rangeId)).toList(), inheritedClauses);
+                : LogicalPlan.concatenate(
+                        query.locking().stream()
+                                .filter(clause -> clause.locksRange(rangeId))
+                                .toList(),
+                        inheritedClauses);
     }
 
     /** Returns the locked tables of ranges, the items of FROM. */
@@ -67,9 +73,13 @@ final class LockedTables {
         for (CompiledRange range : ranges) {
             List<BoundQuery.LockingClause> clauses = listClauses(range.id());
             LogicalPlan.TableRows rows = range.table();
-            List<LockRows.Target> reached = rows == null || clauses.isEmpty() ? targetsByRangeId.getOrDefault(range.id(), List.of()) : List.of(createTarget(rows, clauses));
+            List<LockRows.Target> reached = rows == null || clauses.isEmpty()
+                    ? targetsByRangeId.getOrDefault(range.id(), List.of())
+                    : List.of(createTarget(rows, clauses));
             if (range.isNullable() && !reached.isEmpty()) {
-                throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "FOR UPDATE cannot be applied to the nullable side of an outer join");
+                throw new SqlException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "FOR UPDATE cannot be applied to the nullable side of an outer join");
             }
             targets.addAll(reached);
         }
@@ -85,7 +95,8 @@ final class LockedTables {
 
     /** As in PostgreSQL, the strongest of clauses applies, and NOWAIT takes precedence over SKIP LOCKED. */
     private LockRows.Target createTarget(LogicalPlan.TableRows rows, List<BoundQuery.LockingClause> clauses) {
-        LockStrength strength = Collections.min(clauses.stream().map(BoundQuery.LockingClause::strength).toList());
+        LockStrength strength = Collections.min(
+                clauses.stream().map(BoundQuery.LockingClause::strength).toList());
         WaitPolicy waitPolicy = Stream.of(WaitPolicy.NOWAIT, WaitPolicy.SKIP_LOCKED)
                 .filter(policy -> clauses.stream().anyMatch(clause -> clause.waitPolicy() == policy))
                 .findFirst()
@@ -95,7 +106,8 @@ final class LockedTables {
         if (rows.isSkipLocked || !position.isOutermost()) {
             context.volatileCount++;
         }
-        return new LockRows.Target(rows.getKeySlot(), RowChanges.getLockMode(rows.table, strength, waitPolicy), waitPolicy);
+        return new LockRows.Target(
+                rows.getKeySlot(), RowChanges.getLockMode(rows.table, strength, waitPolicy), waitPolicy);
     }
 
     /**
@@ -103,7 +115,10 @@ final class LockedTables {
      * PostgreSQL locks the rows of a sorted query before it joins them.
      */
     private boolean checksOwnRows() {
-        return !query.locking().isEmpty() || (!inheritedClauses.isEmpty() && (locksOwnRows() || (!position.runsOnce() && !query.orderBy().isEmpty())));
+        return !query.locking().isEmpty()
+                || (!inheritedClauses.isEmpty()
+                        && (locksOwnRows()
+                                || (!position.runsOnce() && !query.orderBy().isEmpty())));
     }
 
     private boolean checksRowsOf(CompiledRange range) {
@@ -114,7 +129,9 @@ final class LockedTables {
         if (range.isNullable()) {
             return List.of();
         }
-        return range.table() != null ? List.of(range.table()) : cursorTablesByRangeId.getOrDefault(range.id(), List.of());
+        return range.table() != null
+                ? List.of(range.table())
+                : cursorTablesByRangeId.getOrDefault(range.id(), List.of());
     }
 
     /** Returns the keys of the rows of ranges that a locking cursor checks for changes in this query. */
@@ -136,13 +153,15 @@ final class LockedTables {
      */
     void exportCursorTables(List<CompiledRange> ranges, LogicalPlan result) {
         if (position.parent() != null) {
-            position.parent().cursorTablesByRangeId.put(
-                    position.rangeId(),
-                    ranges.stream()
-                            .filter(range -> position.runsOnce() || !checksRowsOf(range))
-                            .flatMap(range -> listCursorTables(range).stream())
-                            .filter(table -> result.outputs.get(table.getKeySlot()))
-                            .toList());
+            position.parent()
+                    .cursorTablesByRangeId
+                    .put(
+                            position.rangeId(),
+                            ranges.stream()
+                                    .filter(range -> position.runsOnce() || !checksRowsOf(range))
+                                    .flatMap(range -> listCursorTables(range).stream())
+                                    .filter(table -> result.outputs.get(table.getKeySlot()))
+                                    .toList());
         }
     }
 }

@@ -1,41 +1,40 @@
 package dev.ordo.sql.planner;
 
 import com.google.common.collect.Lists;
-
-import java.util.ArrayList;
-import java.util.BitSet;
+import dev.ordo.sql.analyzer.TargetTables;
+import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundFromItem;
 import dev.ordo.sql.bound.BoundStatement;
-import dev.ordo.sql.executor.expression.Call;
-import dev.ordo.sql.type.CastContext;
-import java.util.Collection;
-import java.util.Collections;
-import dev.ordo.sql.planner.optimizer.EvaluationOrder;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.ordo.sql.planner.optimizer.LogicalPlan;
-import java.util.Map;
-import dev.ordo.sql.executor.operator.Modifications;
-import dev.ordo.sql.planner.optimizer.NamedValue;
-import org.jspecify.annotations.Nullable;
-import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.bound.OutputColumn;
-import dev.ordo.sql.planner.optimizer.PhysicalPlan;
-import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
 import dev.ordo.sql.catalog.Privilege;
-import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.planner.optimizer.ScalarFactory;
-import java.util.Set;
-import dev.ordo.sql.executor.operator.Sort;
-import dev.ordo.sql.executor.expression.SpecialFormExpression;
-import dev.ordo.sql.function.SubscriptAssignments;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.executor.operator.Modifications;
+import dev.ordo.sql.executor.operator.Sort;
 import dev.ordo.sql.executor.operator.TableScan;
 import dev.ordo.sql.executor.table.TableTriggers;
-import dev.ordo.sql.analyzer.TargetTables;
+import dev.ordo.sql.function.SubscriptAssignments;
+import dev.ordo.sql.planner.optimizer.EvaluationOrder;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
+import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
+import dev.ordo.sql.planner.optimizer.ScalarFactory;
+import dev.ordo.sql.type.CastContext;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles UPDATE and DELETE, and the clauses that INSERT has in common with them. The result has a row for each changed row, with
@@ -54,7 +53,11 @@ final class ModificationCompiler {
     private final List<TableTriggers.Selection> statementTriggers = new ArrayList<>();
 
     /** @param restoredColumnNames the generated columns that get their values from the statement */
-    ModificationCompiler(CompilerContext context, RangeScope outerScope, BoundFromItem.RelationRange range, List<String> restoredColumnNames) {
+    ModificationCompiler(
+            CompilerContext context,
+            RangeScope outerScope,
+            BoundFromItem.RelationRange range,
+            List<String> restoredColumnNames) {
         this.context = context;
         this.outerScope = outerScope;
         Table definition = context.catalog.getTable(range.relationOid());
@@ -62,7 +65,9 @@ final class ModificationCompiler {
         this.targetFrom = FromCompiler.scanTable(context, range, definition);
         this.rows = (LogicalPlan.TableRows) targetFrom.source();
         this.target = new Modifications.Target(
-                restoredColumnNames.isEmpty() ? context.environment.getWriter(table) : TableCompiler.compileWriter(context.environment, definition, table, true),
+                restoredColumnNames.isEmpty()
+                        ? context.environment.getWriter(table)
+                        : TableCompiler.compileWriter(context.environment, definition, table, true),
                 rows.firstSlot,
                 table.columns().size());
         context.isModifying = true;
@@ -82,7 +87,11 @@ final class ModificationCompiler {
         PhysicalPlan plan = context.planner.plan(prepared.source());
         return createResult(
                 plan,
-                new Modifications.Update(plan.operator(), target, createAssignments(assignments, keepEscrowExpressions(assignments, prepared.getValues()), triggers)),
+                new Modifications.Update(
+                        plan.operator(),
+                        target,
+                        createAssignments(
+                                assignments, keepEscrowExpressions(assignments, prepared.getValues()), triggers)),
                 prepared,
                 returning);
     }
@@ -141,7 +150,8 @@ final class ModificationCompiler {
     }
 
     /** Returns the new value of each assigned column, by its index. */
-    Map<Integer, Scalar> compileAssignments(List<BoundStatement.Assignment> assignments, ExpressionCompiler expressions) {
+    Map<Integer, Scalar> compileAssignments(
+            List<BoundStatement.Assignment> assignments, ExpressionCompiler expressions) {
         Map<Integer, Scalar> values = new TreeMap<>();
         for (BoundStatement.Assignment assignment : assignments) {
             List<BoundStatement.Target> targets = assignment.targets();
@@ -153,7 +163,8 @@ final class ModificationCompiler {
                 int index = table.getColumnIndex(column.columnId());
                 Scalar value = context.scalars.createCast(fields.get(i), column.type(), CastContext.ASSIGNMENT);
                 if (!column.subscripts().isEmpty()) {
-                    Scalar container = values.containsKey(index) ? values.get(index) : context.readColumn(rows.columns.get(index));
+                    Scalar container =
+                            values.containsKey(index) ? values.get(index) : context.readColumn(rows.columns.get(index));
                     value = assignMember(container, expressions.compileAll(column.subscripts()), value);
                 }
                 values.put(index, value);
@@ -164,13 +175,18 @@ final class ModificationCompiler {
 
     /** Compiles value, which may be DEFAULT, for column. */
     Scalar compileValue(BoundExpression value, BoundStatement.Target column, ExpressionCompiler expressions) {
-        return value instanceof BoundExpression.Default ? context.compileDefault(table, table.getColumn(column.columnId())) : expressions.compile(value);
+        return value instanceof BoundExpression.Default
+                ? context.compileDefault(table, table.getColumn(column.columnId()))
+                : expressions.compile(value);
     }
 
     /** Returns a copy of container, an array or a jsonb value, in which the member at subscripts is value. */
     static Scalar assignMember(Scalar container, List<Scalar> subscripts, Scalar value) {
         List<Scalar> arguments = LogicalPlan.concatenate(List.of(container, value), subscripts);
-        return new Call(SubscriptAssignments.resolve(arguments.stream().map(Scalar::getType).toList()), arguments);
+        return new Call(
+                SubscriptAssignments.resolve(
+                        arguments.stream().map(Scalar::getType).toList()),
+                arguments);
     }
 
     /** Returns the field of row, a subquery, for each of targets. The subquery runs once for all of them. */
@@ -183,7 +199,10 @@ final class ModificationCompiler {
         int stateIndex = context.allocateState();
         return IntStream.range(0, targets.size())
                 .mapToObj(i -> SpecialFormExpression.createFieldSelection(
-                        targets.get(i).columnId() == firstColumnId ? SpecialFormExpression.createStore(row, stateIndex) : SpecialFormExpression.createLoad(row, stateIndex), i))
+                        targets.get(i).columnId() == firstColumnId
+                                ? SpecialFormExpression.createStore(row, stateIndex)
+                                : SpecialFormExpression.createLoad(row, stateIndex),
+                        i))
                 .toList();
     }
 
@@ -251,5 +270,4 @@ final class ModificationCompiler {
                 new LogicalPlan.Planned(input.withOperator(root), prepared.source(), prepared.getValues(), outputs),
                 returning);
     }
-
 }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *     Any other query may be evaluated again for each row
  * @param parent the SELECT whose range with rangeId is this view or subquery, or null
  */
-record QueryPosition(boolean isOutermost, boolean runsOnce, @Nullable LockedTables parent, int rangeId) {
+record QueryPosition(
+        boolean isOutermost, boolean runsOnce, @Nullable LockedTables parent, int rangeId) {
     static final QueryPosition OUTERMOST = new QueryPosition(true, true, null, 0);
     static final QueryPosition REPEATED = new QueryPosition(false, false, null, 0);
 

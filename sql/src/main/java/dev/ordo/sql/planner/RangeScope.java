@@ -1,12 +1,12 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
 import java.util.HashMap;
 import java.util.List;
-import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import java.util.Map;
-import dev.ordo.sql.planner.optimizer.NamedValue;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Maps the ids that one query level of a bound tree defines to their slots and sources. */
 final class RangeScope {
@@ -19,7 +19,8 @@ final class RangeScope {
     final Map<Integer, Supplier<CompiledQuery>> commonTables = new HashMap<>();
 
     /** The SELECT that collects the aggregate, window and set-returning calls of this level. */
-    @Nullable SelectBlock block;
+    @Nullable
+    SelectBlock block;
 
     RangeScope(@Nullable RangeScope parent, List<CompiledRange> ranges) {
         this.parent = parent;
@@ -55,7 +56,9 @@ final class RangeScope {
     }
 
     SelectBlock getBlock(int queryId) {
-        return block != null && block.queryId == queryId ? block : getParent("queryId", queryId).getBlock(queryId);
+        return block != null && block.queryId == queryId
+                ? block
+                : getParent("queryId", queryId).getBlock(queryId);
     }
 
     CompiledQuery readCommonTable(int tableId) {

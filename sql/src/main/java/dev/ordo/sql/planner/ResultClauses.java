@@ -1,18 +1,6 @@
 package dev.ordo.sql.planner;
 
 import dev.ordo.sql.bound.BoundQuery;
-import dev.ordo.sql.planner.optimizer.EvaluationOrder;
-import dev.ordo.sql.planner.optimizer.FilterPushdown;
-import dev.ordo.sql.planner.optimizer.IndexPath;
-import dev.ordo.sql.planner.optimizer.LogicalPlan;
-import dev.ordo.sql.planner.optimizer.NamedValue;
-import dev.ordo.sql.planner.optimizer.PhysicalPlan;
-import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
-import dev.ordo.sql.planner.optimizer.RequiredProperties;
-
-import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.ast.Query;
-import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.operator.Distinct;
@@ -21,6 +9,14 @@ import dev.ordo.sql.executor.operator.Operators;
 import dev.ordo.sql.executor.operator.ProjectSet;
 import dev.ordo.sql.executor.operator.Sort;
 import dev.ordo.sql.executor.sort.Ordering;
+import dev.ordo.sql.planner.optimizer.EvaluationOrder;
+import dev.ordo.sql.planner.optimizer.FilterPushdown;
+import dev.ordo.sql.planner.optimizer.IndexPath;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
+import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
+import dev.ordo.sql.planner.optimizer.RequiredProperties;
 import dev.ordo.sql.type.Types;
 import java.util.BitSet;
 import java.util.List;
@@ -37,18 +33,15 @@ final class ResultClauses {
     /** Null, or a condition that is evaluated as each row is fetched. The rows that it rejects do not count. */
     private final @Nullable Scalar fetchCondition;
 
-
     ResultClauses(CompilerContext context, BoundQuery query, RangeScope scope, @Nullable Scalar fetchCondition) {
         this.fetchCondition = fetchCondition;
         this.context = context;
         this.query = query;
 
         ExpressionCompiler expressions = new ExpressionCompiler(context, scope);
-this.limit = query.limit() == null ? Sort.UNBOUNDED : expressions.compile(query.limit());
-this.offset = query.offset() == null ? Sort.UNBOUNDED : expressions.compile(query.offset());
+        this.limit = query.limit() == null ? Sort.UNBOUNDED : expressions.compile(query.limit());
+        this.offset = query.offset() == null ? Sort.UNBOUNDED : expressions.compile(query.offset());
     }
-
-
 
     /**
      * @param locksRows whether to lock the rows of lockTargets, or only to keep their keys for an outer query
@@ -117,8 +110,7 @@ this.offset = query.offset() == null ? Sort.UNBOUNDED : expressions.compile(quer
             source = lockRows(source, input.source(), lockTargets);
         }
         CompiledQuery result = new CompiledQuery(source, columns);
-        if (query.offset() != null
-                && input.getValues().stream().anyMatch(EvaluationOrder::hasSideEffects)) {
+        if (query.offset() != null && input.getValues().stream().anyMatch(EvaluationOrder::hasSideEffects)) {
             result = result.projectSideEffects(context);
             source = result.source();
         }

@@ -1,21 +1,18 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.planner.optimizer.EvaluationOrder;
-import dev.ordo.sql.planner.optimizer.FilterPushdown;
-import dev.ordo.sql.planner.optimizer.LogicalPlan;
-import dev.ordo.sql.planner.optimizer.PhysicalPlan;
-
-import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.operator.AggregateCall;
 import dev.ordo.sql.executor.operator.ProjectSet;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.function.Volatility;
+import dev.ordo.sql.planner.optimizer.EvaluationOrder;
+import dev.ordo.sql.planner.optimizer.FilterPushdown;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /** Collects the aggregate, window and set-returning calls of one SELECT while its clauses are compiled. */
 final class SelectBlock {
@@ -23,15 +20,14 @@ final class SelectBlock {
     final List<AggregateCall> aggregates = new ArrayList<>();
     final List<ProjectSet.SetCall> setCalls = new ArrayList<>();
     final WindowCompiler windows;
-    
+
     private final CompilerContext context;
 
     SelectBlock(CompilerContext context, int queryId) {
-this.queryId = queryId;
+        this.queryId = queryId;
         this.context = context;
         this.windows = new WindowCompiler(context);
     }
-
 
     /** Returns the slot of the result of call, or of an equivalent earlier one. */
     Scalar addAggregate(AggregateCall call) {

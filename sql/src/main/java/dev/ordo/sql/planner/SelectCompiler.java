@@ -2,42 +2,30 @@ package dev.ordo.sql.planner;
 
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
-import dev.ordo.sql.planner.optimizer.EvaluationOrder;
-import dev.ordo.sql.planner.optimizer.LogicalPlan;
-import dev.ordo.sql.planner.optimizer.NamedValue;
-import dev.ordo.sql.planner.optimizer.ScalarFactory;
-
-import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.ast.Query;
-import dev.ordo.sql.ast.SortKey;
-import dev.ordo.sql.catalog.Index;
-import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.RowVersions;
 import dev.ordo.sql.executor.expression.RowsUnchanged;
 import dev.ordo.sql.executor.operator.LockRows;
 import dev.ordo.sql.executor.operator.ProjectSet;
 import dev.ordo.sql.executor.sort.Ordering;
-import dev.ordo.sql.type.Types;
+import dev.ordo.sql.planner.optimizer.EvaluationOrder;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.ScalarFactory;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles one SELECT block with the ORDER BY, LIMIT and locking clauses of its query. */
 final class SelectCompiler {
-    
 
     private final CompilerContext context;
     private final BoundQuery query;
     private final BoundQuery.Select select;
-    
+
     private final FromCompiler.From from;
     private final QueryPosition position;
     private final ExpressionCompiler expressions;
@@ -48,16 +36,22 @@ final class SelectCompiler {
     private List<NamedValue> targets = new ArrayList<>();
 
     private final BitSet groupedSetSlots = new BitSet();
-    
+
     private LogicalPlan source;
 
-    SelectCompiler(CompilerContext context, BoundQuery query, BoundQuery.Select select, RangeScope outerScope, QueryPosition position) {
+    SelectCompiler(
+            CompilerContext context,
+            BoundQuery query,
+            BoundQuery.Select select,
+            RangeScope outerScope,
+            QueryPosition position) {
         this.context = context;
         this.query = query;
         this.select = select;
         this.position = position;
         this.lockedTables = new LockedTables(context, query, position);
-        this.from = new FromCompiler(context, outerScope, lockedTables).compileItems(FromCompiler.From.EMPTY, select.from());
+        this.from = new FromCompiler(context, outerScope, lockedTables)
+                .compileItems(FromCompiler.From.EMPTY, select.from());
         this.expressions = new ExpressionCompiler(context, from.createScope(outerScope));
         this.block = new SelectBlock(context, query.id());
         this.source = from.source();
@@ -78,14 +72,16 @@ final class SelectCompiler {
         int columnCount = targets.size();
         source = EvaluationOrder.orderConditions(source.filter(expressions.compileConjuncts(select.where())), context);
         List<Scalar> having = compileHaving(select.having());
-        List<Integer> sortTargets = query.orderBy().stream().map(key -> findOrAddTarget(key.value())).toList();
+        List<Integer> sortTargets = query.orderBy().stream()
+                .map(key -> findOrAddTarget(key.value()))
+                .toList();
         List<Integer> distinctTargets = select.isDistinct()
                 ? IntStream.range(0, columnCount).boxed().toList()
                 : select.distinctOn().stream().map(this::findOrAddTarget).toList();
         boolean isGrouped = !select.groupBy().isEmpty() || select.having() != null || !block.aggregates.isEmpty();
         boolean isRowMerging = isGrouped || !distinctTargets.isEmpty() || !block.windows.isEmpty();
         List<LockRows.Target> lockTargets = lockedTables.createTargets(from.ranges(), isRowMerging);
-        
+
         if (isGrouped) {
             group(new ArrayList<>(having));
         }
@@ -96,10 +92,8 @@ final class SelectCompiler {
                         .map(index -> targets.get(index).value())
                         .toList());
         boolean expandsSetsLast = mayExpandSetsLast
-                && (!select.distinctOn().isEmpty()
-                        || (!select.isDistinct()
-                                && block.hasVolatileSetCall()));
-        
+                && (!select.distinctOn().isEmpty() || (!select.isDistinct() && block.hasVolatileSetCall()));
+
         if (!block.setCalls.isEmpty() && !expandsSetsLast) {
             source = SelectBlock.expandSets(context, source, block.setCalls, context.budget.allocateSlots(1));
         }
@@ -132,10 +126,11 @@ final class SelectCompiler {
         return keys.isEmpty() ? null : new RowsUnchanged(versions);
     }
 
-
     /** Keeps IN as a comparison, since its left side may be a grouping key that a subquery could not refer to. */
     private List<Scalar> compileHaving(@Nullable BoundExpression condition) {
-        return condition == null ? List.of() : EvaluationOrder.orderConjuncts(LogicalPlan.splitConjuncts(expressions.compile(condition)), context);
+        return condition == null
+                ? List.of()
+                : EvaluationOrder.orderConjuncts(LogicalPlan.splitConjuncts(expressions.compile(condition)), context);
     }
 
     private int findOrAddTarget(BoundExpression key) {
@@ -177,13 +172,10 @@ final class SelectCompiler {
         if (targetIndex >= 0) {
             consumers.remove(targetIndex);
         }
-        if (key.isVolatile()
-                && key.getSize() > 1
-                && consumers.stream().anyMatch(Scalar::isVolatile)) {
+        if (key.isVolatile() && key.getSize() > 1 && consumers.stream().anyMatch(Scalar::isVolatile)) {
             context.dependsOnLiterals = true; // Equal literals would become different parameters.
         }
-        if (!key.isVolatile()
-                || consumers.stream().noneMatch(consumer -> contains(consumer, key))) {
+        if (!key.isVolatile() || consumers.stream().noneMatch(consumer -> contains(consumer, key))) {
             return key;
         }
         Scalar.Slot slot = context.createSlot(key.getType(), "key");
@@ -205,7 +197,6 @@ final class SelectCompiler {
                 || expression.getOperands().stream().anyMatch(operand -> contains(operand, part));
     }
 
-
     /** Gives the target at index a slot if it must not be evaluated twice. */
     private void prepareKey(int index) {
         if (targets.get(index).value().isVolatile()) {
@@ -214,7 +205,6 @@ final class SelectCompiler {
             targets.set(index, projected.columns().getFirst());
         }
     }
-
 
     private void group(List<Scalar> having) {
         List<Scalar> keys = new ArrayList<>();
@@ -232,16 +222,17 @@ final class SelectCompiler {
         List<Scalar> consumers = LogicalPlan.concatenate(NamedValue.getValues(targets), having);
         consumers.addAll(block.windows.getInputExpressions());
         block.setCalls.forEach(call -> consumers.addAll(call.arguments()));
-        
+
         BitSet groupSlots = LogicalPlan.intersect(LogicalPlan.collectSlots(consumers), source.outputs);
         source = new LogicalPlan.Grouping(source, keys, groupSlots, block.aggregates).filter(having);
     }
 
     /** Returns the index of the result column that key refers to, or -1. */
     private int findOutputIndex(BoundExpression key) {
-        return key instanceof BoundExpression.OutputReference output && output.queryId() == query.id() ? output.index() : -1;
+        return key instanceof BoundExpression.OutputReference output && output.queryId() == query.id()
+                ? output.index()
+                : -1;
     }
-
 
     private Scalar compileGroupKey(BoundExpression expression, List<Scalar> having) {
         int index = findOutputIndex(expression);
@@ -270,6 +261,4 @@ final class SelectCompiler {
             }
         }
     }
-
-
 }

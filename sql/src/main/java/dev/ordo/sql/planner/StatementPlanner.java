@@ -1,54 +1,54 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.catalog.AccessControl;
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.RowInserter;
 import dev.ordo.sql.analyzer.Analyzer;
-import java.util.ArrayList;
+import dev.ordo.sql.analyzer.TargetTables;
+import dev.ordo.sql.analyzer.Variables;
+import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
+import dev.ordo.sql.ast.DmlStatement;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.FromItem;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.ast.SelectItem;
+import dev.ordo.sql.ast.SessionStatement;
+import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundStatement;
-import dev.ordo.sql.type.CastContext;
+import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
-import dev.ordo.sql.executor.table.CopyInserter;
-import dev.ordo.sql.executor.plan.DmlPlan;
-import dev.ordo.sql.ast.DmlStatement;
-import dev.ordo.sql.executor.Execution;
-import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.ast.FromItem;
-import java.util.List;
-import dev.ordo.sql.planner.optimizer.LogicalPlan;
-import dev.ordo.sql.planner.optimizer.NamedValue;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.ordo.sql.executor.Operator;
-import dev.ordo.sql.planner.optimizer.PhysicalPlan;
-import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
-import dev.ordo.sql.replay.PlanningBudget;
 import dev.ordo.sql.catalog.Privilege;
-import dev.ordo.sql.ast.QualifiedName;
-import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.catalog.Relation;
-import dev.ordo.sql.executor.plan.ReplayProfile;
-import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.catalog.Routine;
-import dev.ordo.sql.RowInserter;
-import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.planner.optimizer.ScalarFactory;
-import dev.ordo.sql.ast.SelectItem;
 import dev.ordo.sql.catalog.Sequence;
-import dev.ordo.sql.ast.SessionStatement;
-import java.util.Set;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.ast.Statement;
-import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.plan.DmlPlan;
+import dev.ordo.sql.executor.plan.ReplayProfile;
+import dev.ordo.sql.executor.table.CopyInserter;
 import dev.ordo.sql.executor.table.TableWriter;
-import dev.ordo.sql.analyzer.TargetTables;
-import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
-import dev.ordo.sql.analyzer.Variables;
-import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
+import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
+import dev.ordo.sql.planner.optimizer.ScalarFactory;
+import dev.ordo.sql.replay.PlanningBudget;
 import dev.ordo.sql.rewrite.ViewExpander;
+import dev.ordo.sql.type.CastContext;
+import dev.ordo.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Takes one statement through the analyzer, the rewriter and the compilers. An instance serves one statement. */
 public final class StatementPlanner {
@@ -63,7 +63,8 @@ public final class StatementPlanner {
      * @param parameterTypes the type of each parameter, or unknown where it is to be inferred
      * @param variables null outside a routine
      */
-    public StatementPlanner(Environment environment, Execution execution, List<SqlType> parameterTypes, @Nullable Variables variables) {
+    public StatementPlanner(
+            Environment environment, Execution execution, List<SqlType> parameterTypes, @Nullable Variables variables) {
         Catalog catalog = environment.getCatalog();
         this.isTopLevel = execution.getDepth() == 0;
         this.access = new AccessControl(catalog, catalog.getRole(execution.getRoleName()));
@@ -71,7 +72,8 @@ public final class StatementPlanner {
         this.context = new CompilerContext(environment, access, execution::reserveWorkingMemory);
         this.analysisBudget = new PlanningBudget(environment.isReplay(), execution::reserveWorkingMemory);
         this.analyzer = new Analyzer(
-                context.definitions.createStatementContext(access, searchPath, variables == null ? null : variables.findCalledRoutine()),
+                context.definitions.createStatementContext(
+                        access, searchPath, variables == null ? null : variables.findCalledRoutine()),
                 parameterTypes,
                 variables,
                 analysisBudget);
@@ -90,7 +92,8 @@ public final class StatementPlanner {
             case DmlStatement dml -> analyzer.analyzeStatement(dml);
             case Statement.Explain explain -> analyzer.analyzeStatement(explain.statement());
             case Statement.Call call -> analyzer.analyzeCall(call);
-            case SessionStatement.DeclareCursor cursor -> inferParameterTypes(cursor.query().statement());
+            case SessionStatement.DeclareCursor cursor ->
+                inferParameterTypes(cursor.query().statement());
             default -> {}
         }
         return analyzer.getParameterTypes();
@@ -119,7 +122,8 @@ public final class StatementPlanner {
             case BoundStatement.Update _ -> "UPDATE ";
             case BoundStatement.Delete _ -> "DELETE ";
         };
-        return createPlan(query, statement instanceof BoundQuery || !query.columns().isEmpty(), tagPrefix);
+        return createPlan(
+                query, statement instanceof BoundQuery || !query.columns().isEmpty(), tagPrefix);
     }
 
     /** Checks that query can be planned, and returns its result columns. */
@@ -140,14 +144,26 @@ public final class StatementPlanner {
     public DmlPlan planCopyOut(QualifiedName tableName, List<String> columnNames) {
         Relation relation = context.catalog.getRelation(tableName, searchPath);
         if (relation instanceof View || relation instanceof Sequence) {
-            throw SqlException.format(SqlState.WRONG_OBJECT_TYPE, "cannot copy from %s \"%s\"", AccessControl.describeKind(relation), tableName)
+            throw SqlException.format(
+                            SqlState.WRONG_OBJECT_TYPE,
+                            "cannot copy from %s \"%s\"",
+                            AccessControl.describeKind(relation),
+                            tableName)
                     .withHint("Use COPY (SELECT ...) TO.");
         }
         List<SelectItem> items = TargetTables.getCopyColumns(relation, columnNames).stream()
                 .map(column -> new SelectItem(Expression.ColumnReference.of(column.name()), null))
                 .toList();
         context.budget.denyReplay("COPY");
-        return planDml(Query.of(new Query.Select(false, List.of(), items, List.of(new FromItem.Relation(tableName, null)), null, List.of(), null, List.of())));
+        return planDml(Query.of(new Query.Select(
+                false,
+                List.of(),
+                items,
+                List.of(new FromItem.Relation(tableName, null)),
+                null,
+                List.of(),
+                null,
+                List.of())));
     }
 
     /** Plans query, which has a locking clause, with the {@link dev.ordo.sql.executor.expression.RowVersions} of its locked rows as a further column. */
@@ -160,26 +176,41 @@ public final class StatementPlanner {
     /** Plans CALL. Its result is one row of the output parameters, if there are any. */
     public DmlPlan planCall(Statement.Call statement) {
         BoundExpression.RoutineCall call = rewrite(analyzer.analyzeCall(statement));
-        Scalar result = new CallCompiler(new ExpressionCompiler(context, RangeScope.EMPTY)).compileInvocation(call).toCall();
-        List<Routine.Parameter> outputs = context.catalog.getObject(call.routineOid(), Routine.class).getOutputParameters();
-        String name = outputs.size() == 1 ? Objects.requireNonNullElse(outputs.getFirst().name(), "column1") : "result";
-        CompiledQuery query = new CompiledQuery(LogicalPlan.Planned.SINGLE_ROW, List.of(new NamedValue(name, result))).project(context);
-        List<NamedValue> columns = outputs.size() > 1 ? ScalarFactory.expandRecord(query.getValues().getFirst()) : query.columns();
+        Scalar result = new CallCompiler(new ExpressionCompiler(context, RangeScope.EMPTY))
+                .compileInvocation(call)
+                .toCall();
+        List<Routine.Parameter> outputs =
+                context.catalog.getObject(call.routineOid(), Routine.class).getOutputParameters();
+        String name = outputs.size() == 1
+                ? Objects.requireNonNullElse(outputs.getFirst().name(), "column1")
+                : "result";
+        CompiledQuery query = new CompiledQuery(LogicalPlan.Planned.SINGLE_ROW, List.of(new NamedValue(name, result)))
+                .project(context);
+        List<NamedValue> columns = outputs.size() > 1
+                ? ScalarFactory.expandRecord(query.getValues().getFirst())
+                : query.columns();
         context.isWriting = true;
         return createPlan(new CompiledQuery(query.source(), columns), !outputs.isEmpty(), "CALL");
     }
 
     private DmlPlan createPlan(CompiledQuery query, boolean returnsRows, String tagPrefix) {
         PhysicalPlan plan = context.planner.plan(query.source());
-        Operator root = context.verifiedIndexes == null ? plan.operator() : context.verifiedIndexes.addSnapshotChecks(plan.operator());
+        Operator root = context.verifiedIndexes == null
+                ? plan.operator()
+                : context.verifiedIndexes.addSnapshotChecks(plan.operator());
         context.verifiedIndexes = null;
-        DmlPlan.Effect effect = context.needsSnapshot || (context.callsVolatileRoutine && context.tableScanCount + context.stableCallCount > 0)
+        DmlPlan.Effect effect = context.needsSnapshot
+                        || (context.callsVolatileRoutine && context.tableScanCount + context.stableCallCount > 0)
                 ? DmlPlan.Effect.INTERLEAVED_WRITE
                 : context.isWriting || context.callsVolatileRoutine ? DmlPlan.Effect.WRITE : DmlPlan.Effect.NONE;
         return new DmlPlan(
                 root,
                 PhysicalPlanner.toArray(query.getValues()),
-                returnsRows ? query.columns().stream().map(NamedValue::toResultColumn).toList() : null,
+                returnsRows
+                        ? query.columns().stream()
+                                .map(NamedValue::toResultColumn)
+                                .toList()
+                        : null,
                 tagPrefix,
                 effect,
                 context.isModifying,
@@ -194,7 +225,9 @@ public final class StatementPlanner {
 
     /** The cost of a step covers both the analysis and the compilation of a node, so the larger count applies. */
     private ReplayProfile createReplayProfile(Operator root) {
-        String deniedConstruct = context.budget.getDeniedConstruct() != null ? context.budget.getDeniedConstruct() : analysisBudget.getDeniedConstruct();
+        String deniedConstruct = context.budget.getDeniedConstruct() != null
+                ? context.budget.getDeniedConstruct()
+                : analysisBudget.getDeniedConstruct();
         return new ReplayProfile(
                 Math.max(analysisBudget.getStepCount(), context.budget.getStepCount()),
                 deniedConstruct != null ? deniedConstruct : ReplayProfile.findDeniedOperator(root, context.subqueries),
@@ -202,25 +235,38 @@ public final class StatementPlanner {
     }
 
     /** Opens an inserter for columnNames of a table, or for all columns that are not generated if the list is empty. */
-    public RowInserter openInserter(QualifiedName tableName, List<String> columnNames, RowInserter.Scope scope, Execution execution) {
-        return openInserter(TargetTables.getTable(context.catalog.getRelation(tableName, searchPath), tableName), columnNames, scope, execution);
+    public RowInserter openInserter(
+            QualifiedName tableName, List<String> columnNames, RowInserter.Scope scope, Execution execution) {
+        return openInserter(
+                TargetTables.getTable(context.catalog.getRelation(tableName, searchPath), tableName),
+                columnNames,
+                scope,
+                execution);
     }
 
     /** As the other overload, for a table whose storage may differ from the catalog's. */
-    public RowInserter openInserter(Table definition, List<String> columnNames, RowInserter.Scope scope, Execution execution) {
-        Table table = TargetTables.isRestoring(definition, access, searchPath) ? TargetTables.omitGenerations(definition, columnNames) : definition;
+    public RowInserter openInserter(
+            Table definition, List<String> columnNames, RowInserter.Scope scope, Execution execution) {
+        Table table = TargetTables.isRestoring(definition, access, searchPath)
+                ? TargetTables.omitGenerations(definition, columnNames)
+                : definition;
         access.checkPrivilege(table, Privilege.INSERT);
         List<Column> columns = TargetTables.getCopyColumns(table, columnNames);
         List<Scalar> values = new ArrayList<>();
         for (Column column : table.columns()) {
             int index = columns.indexOf(column);
-            values.add(index < 0
-                    ? context.compileDefault(table, column)
-                    : context.scalars.createCast(new Scalar.Slot(column.type().withoutModifier(), index, column.name()), column.type(), CastContext.ASSIGNMENT));
+            values.add(
+                    index < 0
+                            ? context.compileDefault(table, column)
+                            : context.scalars.createCast(
+                                    new Scalar.Slot(column.type().withoutModifier(), index, column.name()),
+                                    column.type(),
+                                    CastContext.ASSIGNMENT));
         }
         TableWriter writer = scope != RowInserter.Scope.OWN_TABLE && table.equals(definition)
                 ? context.environment.getWriter(table)
-                : TableCompiler.compileWriter(context.environment, definition, table, scope != RowInserter.Scope.OWN_TABLE);
+                : TableCompiler.compileWriter(
+                        context.environment, definition, table, scope != RowInserter.Scope.OWN_TABLE);
         return new CopyInserter(
                 writer,
                 columns,

@@ -1,27 +1,28 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.catalog.AccessControl;
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
 import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Column;
-import java.util.Comparator;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.Trigger;
+import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.table.ForeignKeyLink;
 import dev.ordo.sql.executor.table.IndexLayout;
-import java.util.List;
-import dev.ordo.sql.planner.optimizer.LogicalPlan;
-import org.jspecify.annotations.Nullable;
-import dev.ordo.sql.catalog.Routine;
-import dev.ordo.sql.executor.Scalar;
-import com.google.common.base.Suppliers;
-import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.executor.table.TableTriggers;
 import dev.ordo.sql.executor.table.TableWriter;
-import dev.ordo.sql.catalog.Trigger;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import dev.ordo.sql.type.Types;
-import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles the definition of a table: its checks, generated columns, indexes, foreign keys and triggers. */
 public final class TableCompiler {
@@ -45,7 +46,8 @@ public final class TableCompiler {
     }
 
     /** As the other overload. restoredTable is table without the expressions of the generated columns that a restore fills. */
-    static TableWriter compileWriter(Environment environment, Table table, Table restoredTable, boolean isForStatements) {
+    static TableWriter compileWriter(
+            Environment environment, Table table, Table restoredTable, boolean isForStatements) {
         Catalog catalog = environment.getCatalog();
         CompilerContext context = createContext(environment, table);
         LogicalPlan.TableRows rows = new LogicalPlan.TableRows(table, table.name(), context);
@@ -54,13 +56,17 @@ public final class TableCompiler {
                 .map(index -> new IndexLayout(
                         layout,
                         index,
-                        index.keys().stream().map(key -> context.compileKey(rows, key)).toList(),
+                        index.keys().stream()
+                                .map(key -> context.compileKey(rows, key))
+                                .toList(),
                         index.predicate() == null ? null : context.compilePredicate(rows, index)))
                 .toList();
         List<TableWriter.Check> checks = table.checks().stream()
                 .sorted(Comparator.comparing(CheckConstraint::name))
                 .map(check -> new TableWriter.Check(
-                        check.name(), context.compileStored(rows, context.definitions.getTableExpression(table, check.condition(), Types.BOOL))))
+                        check.name(),
+                        context.compileStored(
+                                rows, context.definitions.getTableExpression(table, check.condition(), Types.BOOL))))
                 .toList();
         List<TableWriter.Generation> generations = new ArrayList<>();
         for (int i = 0; i < table.columns().size(); i++) {
@@ -68,15 +74,21 @@ public final class TableCompiler {
             if (column.generation() != null) {
                 generations.add(new TableWriter.Generation(
                         i,
-                        context.compileStored(rows, context.definitions.getTableExpression(table, column.generation(), column.type())),
+                        context.compileStored(
+                                rows,
+                                context.definitions.getTableExpression(table, column.generation(), column.type())),
                         restoredTable.columns().get(i).generation() == null));
             }
         }
         List<ForeignKeyLink> outgoingKeys = new ArrayList<>();
         List<ForeignKeyLink> incomingKeys = new ArrayList<>();
         if (isForStatements) {
-            table.foreignKeys().forEach(key -> outgoingKeys.add(new ForeignKeyLink(catalog, key, table, catalog.getTable(key.referencedTableOid()))));
-            catalog.getReferencingKeys(table.oid()).forEach(key -> incomingKeys.add(new ForeignKeyLink(catalog, key, catalog.getTable(key.tableOid()), table)));
+            table.foreignKeys()
+                    .forEach(key -> outgoingKeys.add(
+                            new ForeignKeyLink(catalog, key, table, catalog.getTable(key.referencedTableOid()))));
+            catalog.getReferencingKeys(table.oid())
+                    .forEach(key -> incomingKeys.add(
+                            new ForeignKeyLink(catalog, key, catalog.getTable(key.tableOid()), table)));
         }
         return new TableWriter(
                 catalog,
@@ -99,28 +111,42 @@ public final class TableCompiler {
                         trigger,
                         catalog.getObject(trigger.routineOid(), Routine.class),
                         // A condition that cannot be compiled fails only the statements that evaluate it.
-                        trigger.condition() == null ? null : Suppliers.memoize(() -> compileCondition(environment, table, trigger))))
+                        trigger.condition() == null
+                                ? null
+                                : Suppliers.memoize(() -> compileCondition(environment, table, trigger))))
                 .toList();
-        return triggers.isEmpty() ? null : new TableTriggers(table, catalog.getSchema(table.schemaOid()).name(), triggers);
+        return triggers.isEmpty()
+                ? null
+                : new TableTriggers(table, catalog.getSchema(table.schemaOid()).name(), triggers);
     }
 
     private static Scalar compileCondition(Environment environment, Table table, Trigger trigger) {
         CompilerContext context = createContext(environment, table);
-        return context.compileStored(table, context.definitions.getTriggerCondition(table, requireNonNull(trigger.condition())));
+        return context.compileStored(
+                table, context.definitions.getTriggerCondition(table, requireNonNull(trigger.condition())));
     }
 
     /** Compiles expression of a DDL statement on the rows of table, if any. The role of access needs EXECUTE unless that is null. */
-    public static CompiledExpression compileExpression(Environment environment, @Nullable Table table, BoundExpression expression, @Nullable AccessControl access) {
+    public static CompiledExpression compileExpression(
+            Environment environment,
+            @Nullable Table table,
+            BoundExpression expression,
+            @Nullable AccessControl access) {
         CompilerContext context = new CompilerContext(environment, access, _ -> {});
         RangeScope scope = table == null
                 ? RangeScope.EMPTY
-                : RangeScope.ofTable(BoundExpression.ColumnReference.TABLE_RANGE_ID, new LogicalPlan.TableRows(table, table.name(), context));
+                : RangeScope.ofTable(
+                        BoundExpression.ColumnReference.TABLE_RANGE_ID,
+                        new LogicalPlan.TableRows(table, table.name(), context));
         Scalar value = new ExpressionCompiler(context, scope).compile(expression);
         return new CompiledExpression(value, context.isImmutable, context.parsesInterval);
     }
 
     private static CompilerContext createContext(Environment environment, Table table) {
         Catalog catalog = environment.getCatalog();
-        return new CompilerContext(environment, new AccessControl(catalog, catalog.getRole(table.header().ownerOid())), _ -> {});
+        return new CompilerContext(
+                environment,
+                new AccessControl(catalog, catalog.getRole(table.header().ownerOid())),
+                _ -> {});
     }
 }

@@ -1,27 +1,29 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.executor.operator.AggregateCall;
-import java.util.ArrayList;
-import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.ast.WindowSpecification.BoundKind;
+import dev.ordo.sql.ast.WindowSpecification.FrameMode;
+import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundWindow;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.operator.AggregateCall;
+import dev.ordo.sql.executor.operator.Window;
+import dev.ordo.sql.executor.sort.Ordering;
+import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import dev.ordo.sql.type.CastContext;
-import dev.ordo.sql.ast.WindowSpecification.FrameMode;
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.ordo.sql.executor.sort.Ordering;
-import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.type.Types;
-import dev.ordo.sql.executor.operator.Window;
 
 /** Compiles the window function calls of one SELECT. */
 final class WindowCompiler {
     private static final BoundWindow.Frame DEFAULT_FRAME = new BoundWindow.Frame(
-            FrameMode.RANGE, new BoundWindow.FrameBound(BoundKind.UNBOUNDED_PRECEDING, null), new BoundWindow.FrameBound(BoundKind.CURRENT_ROW, null));
+            FrameMode.RANGE,
+            new BoundWindow.FrameBound(BoundKind.UNBOUNDED_PRECEDING, null),
+            new BoundWindow.FrameBound(BoundKind.CURRENT_ROW, null));
 
     private record WindowKey(List<Ordering> partition, List<Ordering> order) {}
 
@@ -69,13 +71,20 @@ final class WindowCompiler {
         BoundWindow window = call.window();
         BoundWindow.Frame frame = window.frame() == null ? DEFAULT_FRAME : window.frame();
         WindowKey key = new WindowKey(
-                window.partitionBy().stream().map(value -> compileKey(expressions, new BoundQuery.SortKey(value, false, false))).toList(),
-                window.orderBy().stream().map(sortKey -> compileOrdering(expressions, sortKey, frame)).toList());
-        LogicalPlan.concatenate(key.partition, key.order).forEach(ordering -> inputExpressions.add(ordering.expression()));
+                window.partitionBy().stream()
+                        .map(value -> compileKey(expressions, new BoundQuery.SortKey(value, false, false)))
+                        .toList(),
+                window.orderBy().stream()
+                        .map(sortKey -> compileOrdering(expressions, sortKey, frame))
+                        .toList());
+        LogicalPlan.concatenate(key.partition, key.order)
+                .forEach(ordering -> inputExpressions.add(ordering.expression()));
         String name = call.call().function().name();
-        AggregateCall aggregate =
-                context.functions.isAggregate(name) ? new CallCompiler(expressions).compileAggregate(call.call(), false, List.of(), call.filter()) : null;
-        List<Scalar> arguments = aggregate == null ? compileArguments(expressions, call.call()) : aggregate.getExpressions();
+        AggregateCall aggregate = context.functions.isAggregate(name)
+                ? new CallCompiler(expressions).compileAggregate(call.call(), false, List.of(), call.filter())
+                : null;
+        List<Scalar> arguments =
+                aggregate == null ? compileArguments(expressions, call.call()) : aggregate.getExpressions();
         inputExpressions.addAll(arguments);
         Scalar.Slot result = context.createSlot(call.type(), name);
         callsByWindow
@@ -100,13 +109,17 @@ final class WindowCompiler {
         inputExpressions.add(key.expression());
         context.dependsOnLiterals = true;
         return new Ordering(
-                volatileKeySlots.computeIfAbsent(key.expression(), value -> context.createSlot(value.getType(), "key")), key.isDescending(), key.isNullsFirst());
+                volatileKeySlots.computeIfAbsent(key.expression(), value -> context.createSlot(value.getType(), "key")),
+                key.isDescending(),
+                key.isNullsFirst());
     }
 
     /** Orders dates as timestamps where an interval is added to them. */
-    private Ordering compileOrdering(ExpressionCompiler expressions, BoundQuery.SortKey sortKey, BoundWindow.Frame frame) {
+    private Ordering compileOrdering(
+            ExpressionCompiler expressions, BoundQuery.SortKey sortKey, BoundWindow.Frame frame) {
         Ordering ordering = compileKey(expressions, sortKey);
-        boolean hasRangeOffset = frame.mode() == FrameMode.RANGE && (frame.start().offset() != null || frame.end().offset() != null);
+        boolean hasRangeOffset = frame.mode() == FrameMode.RANGE
+                && (frame.start().offset() != null || frame.end().offset() != null);
         return hasRangeOffset && ordering.expression().getType().isSameAs(Types.DATE)
                 ? new Ordering(toRangeKey(ordering.expression()), ordering.isDescending(), ordering.isNullsFirst())
                 : ordering;
@@ -120,14 +133,16 @@ final class WindowCompiler {
     private static List<Scalar> compileArguments(ExpressionCompiler expressions, BoundExpression.Call call) {
         List<Scalar> arguments = expressions.compileAll(call.arguments());
         if (call.function().name().equals("lag") || call.function().name().equals("lead")) {
-            List<Scalar> defaults = List.of(arguments.getFirst(), new Scalar.Constant(Types.INT4, 1L), new Scalar.Constant(call.type(), null));
+            List<Scalar> defaults = List.of(
+                    arguments.getFirst(), new Scalar.Constant(Types.INT4, 1L), new Scalar.Constant(call.type(), null));
             arguments.addAll(defaults.subList(arguments.size(), defaults.size()));
         }
         return arguments;
     }
 
     /** Returns the offset of bound or, in RANGE mode, the key at which the frame ends. */
-    private @Nullable Scalar compileOffset(ExpressionCompiler expressions, FrameMode mode, BoundWindow.FrameBound bound, List<Ordering> order) {
+    private @Nullable Scalar compileOffset(
+            ExpressionCompiler expressions, FrameMode mode, BoundWindow.FrameBound bound, List<Ordering> order) {
         if (bound.offset() == null) {
             return null;
         }
@@ -136,18 +151,23 @@ final class WindowCompiler {
         return mode != FrameMode.RANGE
                 ? offset
                 : context.scalars.createOperator(
-                        BoundWindow.getRangeOperator(bound.kind(), order.getFirst().isDescending()), toRangeKey(order.getFirst().expression()), offset);
+                        BoundWindow.getRangeOperator(
+                                bound.kind(), order.getFirst().isDescending()),
+                        toRangeKey(order.getFirst().expression()),
+                        offset);
     }
 
     /** Returns input with the results of all calls. */
     LogicalPlan computeWindows(LogicalPlan input) {
         LogicalPlan source = volatileKeySlots.isEmpty()
                 ? input
-                : new LogicalPlan.Projection(input, List.copyOf(volatileKeySlots.values()), List.copyOf(volatileKeySlots.keySet()));
+                : new LogicalPlan.Projection(
+                        input, List.copyOf(volatileKeySlots.values()), List.copyOf(volatileKeySlots.keySet()));
         for (Map.Entry<WindowKey, List<Window.WindowCall>> entry : callsByWindow.entrySet()) {
             WindowKey key = entry.getKey();
             context.reserveDepth(2);
-            source = new LogicalPlan.Windowed(source, context.referencedSlots, key.partition, key.order, entry.getValue(), inputExpressions);
+            source = new LogicalPlan.Windowed(
+                    source, context.referencedSlots, key.partition, key.order, entry.getValue(), inputExpressions);
         }
         return source;
     }

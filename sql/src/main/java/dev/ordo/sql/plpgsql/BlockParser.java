@@ -1,10 +1,10 @@
 package dev.ordo.sql.plpgsql;
 
+import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.parser.TokenStream;
-import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.plpgsql.Step.Jump;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;

@@ -1,5 +1,6 @@
 package dev.ordo.sql.plpgsql;
 
+import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Catalog;
@@ -9,7 +10,6 @@ import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
-import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package dev.ordo.sql.plpgsql;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.RowTypes;
@@ -11,7 +12,6 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.TriggerCall;
 import dev.ordo.sql.parser.Parser;
-import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;

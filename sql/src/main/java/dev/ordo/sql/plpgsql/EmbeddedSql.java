@@ -1,16 +1,14 @@
 package dev.ordo.sql.plpgsql;
 
-import dev.ordo.sql.bound.BoundExpression;
-
+import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.ast.Statement;
+import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.PlanVersion;
-import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.executor.plan.DmlPlan;
-import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.List;

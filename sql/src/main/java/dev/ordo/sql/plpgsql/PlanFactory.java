@@ -1,9 +1,9 @@
 package dev.ordo.sql.plpgsql;
 
+import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.StatementPlan;
-import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -7,7 +7,6 @@ import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
-import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.TriggerCall;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.parser.TokenStream;
@@ -74,7 +73,9 @@ final class TriggerVariables {
         };
     }
 
-    boolean isArgumentArray(int index) { return index == variables.getLast().index(); }
+    boolean isArgumentArray(int index) {
+        return index == variables.getLast().index();
+    }
 
     /** Array values have no lower bound: only the subscripts of TG_ARGV itself start at 0. Refuses what would show that. */
     private static void checkArgumentArrayUses(String body) {

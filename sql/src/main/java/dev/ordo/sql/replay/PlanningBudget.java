@@ -29,6 +29,7 @@ public final class PlanningBudget {
     private LongConsumer memoryReservation;
     private int stepCount;
     private int slotCount;
+    private int referenceCount;
     private int depth;
     private int peakDepth;
     private long valueBytes;
@@ -92,6 +93,13 @@ public final class PlanningBudget {
         }
     }
 
+    /** Charges a fraction of a step for a reference to a value that exists already. */
+    public void chargeReference() {
+        if (++referenceCount % SLOTS_PER_STEP == 0) {
+            chargeSteps(1);
+        }
+    }
+
     public int getStepCount() {
         return Ints.saturatedCast((long) stepCount + slotCount / SLOTS_PER_STEP);
     }
@@ -109,7 +117,7 @@ public final class PlanningBudget {
 
     /** Accounts for a constant that the result retains, and that is not part of the statement's text. */
     public void chargeValue(@Nullable Object value) {
-        valueBytes += Values.estimateSize(value);
+        valueBytes += Values.estimateSize(value) * Character.BYTES; // A character may take two bytes.
     }
 
     /** Creates the context in which one constant is computed; see {@link ConstantContext#createForFolding}. */

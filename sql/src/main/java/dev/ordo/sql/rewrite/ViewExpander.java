@@ -3,7 +3,6 @@ package dev.ordo.sql.rewrite;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundFromItem;
 import dev.ordo.sql.bound.BoundQuery;
-import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.bound.BoundTrees;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.View;

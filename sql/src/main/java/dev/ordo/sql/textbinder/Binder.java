@@ -1,7 +1,5 @@
 package dev.ordo.sql.textbinder;
 
-import dev.ordo.sql.planner.Environment;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.FormatMethod;
@@ -27,6 +25,7 @@ import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.Subquery;
 import dev.ordo.sql.executor.plan.ReplayProfile;
+import dev.ordo.sql.planner.Environment;
 import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;

@@ -1,7 +1,5 @@
 package dev.ordo.sql.textbinder;
 
-import dev.ordo.sql.planner.Environment;
-
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ExportView;
@@ -15,6 +13,7 @@ import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.executor.table.TableWriter;
 import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.planner.Environment;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
 import java.util.ArrayList;

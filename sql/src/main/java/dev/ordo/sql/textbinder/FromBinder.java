@@ -1,8 +1,5 @@
 package dev.ordo.sql.textbinder;
 
-import dev.ordo.sql.planner.Environment;
-import dev.ordo.sql.textbinder.Scope.RangeVariable;
-
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.FromItem;
@@ -31,6 +28,8 @@ import dev.ordo.sql.executor.operator.Operators;
 import dev.ordo.sql.executor.operator.ProjectSet;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.planner.Environment;
+import dev.ordo.sql.textbinder.Scope.RangeVariable;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;

@@ -1,7 +1,5 @@
 package dev.ordo.sql.textbinder;
 
-import dev.ordo.sql.planner.Environment;
-
 import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ResolvedNames;
 import dev.ordo.sql.ast.Expression;
@@ -23,6 +21,7 @@ import dev.ordo.sql.executor.table.ForeignKeyLink;
 import dev.ordo.sql.executor.table.IndexLayout;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.executor.table.TableWriter;
+import dev.ordo.sql.planner.Environment;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;

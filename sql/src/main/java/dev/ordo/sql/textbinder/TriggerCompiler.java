@@ -1,7 +1,5 @@
 package dev.ordo.sql.textbinder;
 
-import dev.ordo.sql.planner.Environment;
-
 import com.google.common.base.Suppliers;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.catalog.Catalog;
@@ -14,6 +12,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.SpecialFormExpression;
 import dev.ordo.sql.executor.table.TableTriggers;
+import dev.ordo.sql.planner.Environment;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;

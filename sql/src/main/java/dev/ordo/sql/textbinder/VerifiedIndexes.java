@@ -1,13 +1,12 @@
 package dev.ordo.sql.textbinder;
 
-import dev.ordo.sql.planner.Environment;
-
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.table.IndexVerifier;
+import dev.ordo.sql.planner.Environment;
 import java.util.LinkedHashSet;
 import java.util.Set;
 

@@ -1,7 +1,5 @@
 package dev.ordo.sql.textbinder;
 
-import dev.ordo.sql.bound.BoundWindow;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.ast.Expression;
@@ -11,6 +9,7 @@ import dev.ordo.sql.ast.WindowSpecification;
 import dev.ordo.sql.ast.WindowSpecification.BoundKind;
 import dev.ordo.sql.ast.WindowSpecification.FrameBound;
 import dev.ordo.sql.ast.WindowSpecification.FrameMode;
+import dev.ordo.sql.bound.BoundWindow;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -148,7 +147,11 @@ final class WindowBinder {
                 .add(new Window.WindowCall(
                         name,
                         arguments,
-                        aggregate, new BoundWindow.Frame(frame.mode(), new BoundWindow.FrameBound(frame.start().kind(), null), new BoundWindow.FrameBound(frame.end().kind(), null)),
+                        aggregate,
+                        new BoundWindow.Frame(
+                                frame.mode(),
+                                new BoundWindow.FrameBound(frame.start().kind(), null),
+                                new BoundWindow.FrameBound(frame.end().kind(), null)),
                         bindOffset(expressions, frame.mode(), frame.start(), key.order),
                         bindOffset(expressions, frame.mode(), frame.end(), key.order),
                         result.getIndex()));

@@ -43,7 +43,7 @@ class EarlierDefinitionsTest {
 
     /** Release 0.2.0 stores date('2020-01-02') in this form, if the session's time zone is Asia/Tokyo. */
     @Test
-    void storedDateOfALiteralIgnoresTheTimeZoneFromClusterVersion4() {
+    void storedDateOfALiteralIgnoresTheTimeZone() {
         String expression = "date('2020-01-02 00:00:00+09')";
         database.executeScript("""
                 CREATE VIEW season AS SELECT current_date AS day; CREATE TABLE trips (id int, day date DEFAULT current_date)""");
@@ -51,11 +51,6 @@ class EarlierDefinitionsTest {
         editObject(Table.class, table -> table.mapExpressions(_ -> Parser.parseExpression(expression)));
         String insert = "INSERT INTO trips VALUES (1) RETURNING day";
 
-        database.setClusterVersion(3);
-        assertThat(database.query("SELECT day FROM season")).containsExactly("2020-01-01");
-        assertThat(database.query(insert)).containsExactly("2020-01-01");
-
-        database.setClusterVersion(4);
         assertThat(database.query("SELECT day FROM season")).containsExactly("2020-01-02");
         assertThat(database.query(insert)).containsExactly("2020-01-02");
     }

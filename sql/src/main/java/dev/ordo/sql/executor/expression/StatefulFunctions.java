@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.TransactionLocks;
-import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
@@ -199,7 +197,6 @@ public final class StatefulFunctions {
         FunctionBody.Scalar body = (context, values) -> setSequenceValue((Execution) context, values, true);
         return new ResolvedFunction(function.definition(), function.argumentTypes(), function.returnType(), body);
     }
-
 
     private static Object setSequenceValue(Execution execution, @Nullable Object[] arguments) {
         return setSequenceValue(execution, arguments, false);

@@ -1,8 +1,6 @@
 package dev.ordo.sql.executor.operator;
 
 import dev.ordo.sql.bound.BoundWindow;
-
-import dev.ordo.sql.ast.WindowSpecification;
 import dev.ordo.sql.executor.Cursor;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.MemoryAccount;

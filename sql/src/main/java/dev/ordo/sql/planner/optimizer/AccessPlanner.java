@@ -13,7 +13,6 @@ import dev.ordo.sql.executor.operator.NestedLoop;
 import dev.ordo.sql.executor.operator.Operators;
 import dev.ordo.sql.executor.operator.TableScan;
 import dev.ordo.sql.type.Types;
-import dev.ordo.sql.type.ValueContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -27,7 +26,6 @@ final class AccessPlanner {
     private static final double FULL_SCAN_FRACTION = 0.5;
 
     private static final int MAX_ALTERNATIVE_COUNT = 4;
-    
 
     private final PlanningContext context;
     private final LogicalPlan.TableRows source;
@@ -119,9 +117,10 @@ final class AccessPlanner {
         Map<IndexPath, PhysicalPlan> plans = new LinkedHashMap<>(Map.of(bestPath, best));
         for (Index index : context.listIndexes(table)) {
             if (index.isReadable() && !table.isClustered(index) && !best.isSingleRow()) {
-                
+
                 IndexPath path = new IndexPath(context, source, index, request);
-                if (path.isUsable() && context.tryAdmitIndex(table, index, best.cost() >= PhysicalPlan.TABLE_ROW_COUNT)) {
+                if (path.isUsable()
+                        && context.tryAdmitIndex(table, index, best.cost() >= PhysicalPlan.TABLE_ROW_COUNT)) {
                     PhysicalPlan plan = path.createPlan(needsKey);
                     plans.put(path, plan);
                     if (request.getTotalCost(plan) < request.getTotalCost(best)) {
@@ -135,8 +134,6 @@ final class AccessPlanner {
         plans.keySet().removeIf(path -> !path.canBeNarrowerThan(chosenPath));
         return addAlternatives(best, List.copyOf(plans.values()), request, needsKey);
     }
-
-
 
     private static List<Scalar> replaceFilter(RequiredProperties request, Scalar filter, List<Scalar> replacement) {
         List<Scalar> filters = LogicalPlan.concatenate(replacement, request.filters());

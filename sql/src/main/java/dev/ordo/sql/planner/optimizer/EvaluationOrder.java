@@ -2,9 +2,6 @@ package dev.ordo.sql.planner.optimizer;
 
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundTrees;
-
-import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.Call;
@@ -102,8 +99,7 @@ public final class EvaluationOrder {
 
     /** Makes an aggregate's volatile key read the value of the equal element of arguments, which it replaces. */
     public static Ordering shareSortKey(Ordering key, List<Scalar> arguments, PlanningContext context) {
-        if (!key.expression().isVolatile()
-                || arguments.stream().noneMatch(Scalar::isVolatile)) {
+        if (!key.expression().isVolatile() || arguments.stream().noneMatch(Scalar::isVolatile)) {
             return key;
         }
         context.dependsOnLiterals = true; // Equal literals would become different parameters.
@@ -173,10 +169,15 @@ public final class EvaluationOrder {
 
     /** Returns whether the bound tree, which is not compiled yet, calls a function that can observe a side effect. */
     public static boolean mayDependOnOrder(Object tree, PlanningContext context) {
-        return BoundTrees.findAll(tree, BoundExpression.class).stream().anyMatch(node ->
-            (node instanceof BoundExpression.Call call && SESSION_STATE_FUNCTIONS.contains(call.function().name()))
-                    || (node instanceof BoundExpression.RoutineCall routineCall
-                            && context.catalog.getObject(routineCall.routineOid(), Routine.class).volatility() == Routine.Volatility.VOLATILE));
+        return BoundTrees.findAll(tree, BoundExpression.class).stream()
+                .anyMatch(node -> (node instanceof BoundExpression.Call call
+                                && SESSION_STATE_FUNCTIONS.contains(
+                                        call.function().name()))
+                        || (node instanceof BoundExpression.RoutineCall routineCall
+                                && context.catalog
+                                                .getObject(routineCall.routineOid(), Routine.class)
+                                                .volatility()
+                                        == Routine.Volatility.VOLATILE));
     }
 
     public static boolean dependsOnOrder(Scalar value) {

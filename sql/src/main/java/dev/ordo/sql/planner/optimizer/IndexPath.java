@@ -56,7 +56,8 @@ public final class IndexPath {
     private double rangeCount = 1;
 
     /** @param index null for the rows of a table with a hidden row id */
-    IndexPath(PlanningContext context, LogicalPlan.TableRows source, @Nullable Index index, RequiredProperties request) {
+    IndexPath(
+            PlanningContext context, LogicalPlan.TableRows source, @Nullable Index index, RequiredProperties request) {
         this.context = context;
         this.source = source;
         this.index = index;
@@ -71,14 +72,19 @@ public final class IndexPath {
             }
             BitSet unreferencedSlots = LogicalPlan.subtract(source.outputs, context.referencedSlots);
             keys.forEach(key -> keyExpressions.add(context.compileKey(source, key)));
-            
+
+            List<Scalar> widenedFilters = context.widenedDates.widenFilters(request.filters());
+            residual.addAll(widenedFilters);
             if (index.predicate() != null) {
                 matchPredicate(context.compilePredicate(source, index));
             }
             // The index definition is only matched. Alternative plans must all produce the same slots.
-context.referencedSlots.andNot(unreferencedSlots);
+            context.referencedSlots.andNot(unreferencedSlots);
             matchKeys();
-            }
+            // The original filters remain, so an equivalent is only needed to bound the key ranges.
+            residual.removeIf(filter ->
+                    widenedFilters.contains(filter) && !request.filters().contains(filter));
+        }
     }
 
     /** Returns whether the index has all requested rows and narrows or orders them. */
@@ -250,15 +256,14 @@ context.referencedSlots.andNot(unreferencedSlots);
     /** Bounds a date or timestamp key that filter casts to a wider type, as {@code expires_at < now()} does. */
     private boolean matchTimeBound(Scalar filter, int keyIndex) {
         SqlType keyType = keys.get(keyIndex).type();
-        Comparison comparison =
-                (keyType.kind() == TypeKind.DATE || keyType.kind() == TypeKind.TIMESTAMP)
-                        ? Comparison.find(
-                                filter,
-                                operand -> operand instanceof SpecialFormExpression cast
-                                        && (cast.getName().equals("::" + Types.TIMESTAMPTZ)
-                                                || cast.getName().equals("::" + Types.TIMESTAMP))
-                                        && isKey(cast.getOperand(0), keyIndex))
-                        : null;
+        Comparison comparison = (keyType.kind() == TypeKind.DATE || keyType.kind() == TypeKind.TIMESTAMP)
+                ? Comparison.find(
+                        filter,
+                        operand -> operand instanceof SpecialFormExpression cast
+                                && (cast.getName().equals("::" + Types.TIMESTAMPTZ)
+                                        || cast.getName().equals("::" + Types.TIMESTAMP))
+                                && isKey(cast.getOperand(0), keyIndex))
+                : null;
         if (comparison == null || !isKnownAtOpen(comparison.value())) {
             return false;
         }
@@ -347,7 +352,8 @@ context.referencedSlots.andNot(unreferencedSlots);
                                 : !layout.getClusteredKeys().isEmpty());
             }
             Index.Key key = keys.get(keyIndex);
-            if (!isKey(ordering.expression(), keyIndex)
+            if (!(isKey(ordering.expression(), keyIndex)
+                            || isKey(context.widenedDates.widenSortKey(ordering.expression()), keyIndex))
                     || (key.descending() != ordering.isDescending()) != isReverse
                     || (isNullable(keyIndex) && (key.nullsFirst() != ordering.isNullsFirst()) != isReverse)) {
                 return false;
@@ -420,12 +426,17 @@ context.referencedSlots.andNot(unreferencedSlots);
         BitSet keyedSlots = new BitSet();
         for (int i = 0; i < keyExpressions.size(); i++) {
             // A cast that keeps the value is compiled to its column's slot too, but only column keys are decoded.
-            if (keys.get(i).columnId() != 0 && keyExpressions.get(i) instanceof Scalar.Slot slot && KeyCodec.isLossless(slot.getType())) {
+            if (keys.get(i).columnId() != 0
+                    && keyExpressions.get(i) instanceof Scalar.Slot slot
+                    && KeyCodec.isLossless(slot.getType())) {
                 keyedSlots.set(slot.getIndex());
             }
         }
-        if (!isClustered && !needsKey && LogicalPlan.subtract(neededSlots, keyedSlots).isEmpty()) {
-            return new TableScan.Output(null, layout.createKeyDecoder(prefixLength, keys, source.firstSlot, neededSlots::get), null, -1);
+        if (!isClustered
+                && !needsKey
+                && LogicalPlan.subtract(neededSlots, keyedSlots).isEmpty()) {
+            return new TableScan.Output(
+                    null, layout.createKeyDecoder(prefixLength, keys, source.firstSlot, neededSlots::get), null, -1);
         }
         BitSet lateSlots = isPoint || residual.isEmpty()
                 ? new BitSet()

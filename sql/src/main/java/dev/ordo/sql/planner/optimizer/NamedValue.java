@@ -12,8 +12,7 @@ import java.util.List;
  *
  * @param scanId see {@link ResultColumn}
  */
-public record NamedValue(String name, Scalar value, int tableOid, int columnId,  int scanId) {
-    
+public record NamedValue(String name, Scalar value, int tableOid, int columnId, int scanId) {
 
     public NamedValue(String name, Scalar value, int tableOid, int columnId) {
         this(name, value, tableOid, columnId, 0);
@@ -24,15 +23,15 @@ public record NamedValue(String name, Scalar value, int tableOid, int columnId, 
     }
 
     public NamedValue withName(String newName) {
-        return new NamedValue(newName, value, tableOid, columnId,  scanId);
+        return new NamedValue(newName, value, tableOid, columnId, scanId);
     }
 
     public NamedValue withValue(Scalar newValue) {
-        return new NamedValue(name, newValue, tableOid, columnId,  scanId);
+        return new NamedValue(name, newValue, tableOid, columnId, scanId);
     }
 
     public NamedValue withScanId(int newScanId) {
-        return new NamedValue(name, value, tableOid, columnId,  newScanId);
+        return new NamedValue(name, value, tableOid, columnId, newScanId);
     }
 
     public ResultColumn toResultColumn() {

@@ -40,8 +40,6 @@ public final class PhysicalPlanner {
 
     private static final int MAX_SUBSTITUTION_GROWTH = 16;
 
-    
-
     private record PlanKey(LogicalPlan source, RequiredProperties request) {}
 
     private final PlanningContext context;
@@ -118,8 +116,9 @@ public final class PhysicalPlanner {
                 ? source instanceof LogicalPlan.TableRows && local.isEmpty()
                 : !hasGrouping(source) && !(source instanceof LogicalPlan.Planned);
         // A correlated subquery computes its volatile columns anew for each outer row, but a join does not.
-        boolean mustRunOnce =
-                isJoinInner ? context.volatileSources.isVolatile(source) : context.volatileSources.isIndivisible(source);
+        boolean mustRunOnce = isJoinInner
+                ? context.volatileSources.isVolatile(source)
+                : context.volatileSources.isIndivisible(source);
         if (keys.isEmpty() && isScan && !mustRunOnce) {
             return direct;
         }
@@ -133,10 +132,7 @@ public final class PhysicalPlanner {
                 && !direct.isSingleRow()
                 && build.cost() < PhysicalPlan.TABLE_ROW_COUNT
                 && context.isRestartable(source, request.filters());
-        if (isIndexed
-                && !isRegrouping
-                && !isAdaptive
-                && !mustRunOnce) {
+        if (isIndexed && !isRegrouping && !isAdaptive && !mustRunOnce) {
             return direct;
         }
         if (!mustRunOnce
@@ -149,8 +145,7 @@ public final class PhysicalPlanner {
         if (context.volatileSources.isRecomputedByRecursion(source)) {
             outerSlots.or(context.activeWorkingTableSlots);
         }
-        boolean isFirstUseDirect = !isJoinInner
-                && !context.volatileSources.isVolatile(source);
+        boolean isFirstUseDirect = !isJoinInner && !context.volatileSources.isVolatile(source);
         HashLookup lookup = new HashLookup(
                 build.operator(),
                 isFirstUseDirect ? direct.operator() : null,
@@ -232,9 +227,7 @@ public final class PhysicalPlanner {
     }
 
     private LogicalPlan prepareForTwoRuns(LogicalPlan source) {
-        return context.volatileSources.hasVolatileItem(source)
-                ? context.volatileSources.materialize(source)
-                : source;
+        return context.volatileSources.hasVolatileItem(source) ? context.volatileSources.materialize(source) : source;
     }
 
     private PhysicalPlan planLoop(
@@ -291,8 +284,7 @@ public final class PhysicalPlanner {
             Scalar substitute = filter.isVolatile() ? null : filter.substitute(values);
             if (substitute != null
                     && substitute.getSize() <= filter.getSize() + MAX_SUBSTITUTION_GROWTH
-                    && !substitute.isVolatile()
-                    ) {
+                    && !substitute.isVolatile()) {
                 pushed.add(substitute);
             } else {
                 remaining.add(filter);
@@ -473,7 +465,8 @@ public final class PhysicalPlanner {
      * the first row is returned, so that the consumer sees all of its changes. So does a source whose columns have side effects.
      */
     public Operator completeModifications(Operator distinctRows, LogicalPlan source, int[] slots) {
-        return source.dependencies.intersects(context.modifyingTableSlots) || context.volatileSources.hasSideEffects(source)
+        return source.dependencies.intersects(context.modifyingTableSlots)
+                        || context.volatileSources.hasSideEffects(source)
                 ? new Sort(distinctRows, List.of(), slots, Sort.UNBOUNDED, Sort.UNBOUNDED, 0)
                 : distinctRows;
     }

@@ -1,18 +1,18 @@
 package dev.ordo.sql.planner.optimizer;
 
-import java.util.BitSet;
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.executor.Execution;
-import dev.ordo.sql.function.FunctionRegistry;
-import java.util.HashMap;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.table.TableLayout;
+import dev.ordo.sql.function.FunctionRegistry;
+import dev.ordo.sql.replay.PlanningBudget;
+import dev.ordo.sql.type.SqlType;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.ordo.sql.replay.PlanningBudget;
-import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.executor.table.TableLayout;
 
 /** The state of the planning of one statement, as far as the choice of operators needs it. */
 public abstract class PlanningContext {
@@ -22,6 +22,7 @@ public abstract class PlanningContext {
     public final ScalarFactory scalars;
     public final PhysicalPlanner planner;
     public final VolatileSources volatileSources;
+    public final WidenedDates widenedDates;
 
     /** The slots that some expression reads. Scans decode no other columns. */
     public final BitSet referencedSlots = new BitSet();
@@ -59,12 +60,13 @@ public abstract class PlanningContext {
         this.scalars = new ScalarFactory(this);
         this.planner = new PhysicalPlanner(this);
         this.volatileSources = new VolatileSources(this);
+        this.widenedDates = new WidenedDates(this);
     }
 
     /** Returns whether a stored definition is being compiled, whose constants must not depend on the session. */
-public abstract boolean isInDefinition();
+    public abstract boolean isInDefinition();
 
-protected abstract TableLayout getLayout(Table table);
+    protected abstract TableLayout getLayout(Table table);
 
     /** Returns the indexes of table in the order in which to consider them. */
     protected abstract List<Index> listIndexes(Table table);
@@ -101,12 +103,16 @@ protected abstract TableLayout getLayout(Table table);
 
     /** Returns whether a plan of source with filters may be run as a cost probe, abandoned and run again. */
     boolean isRestartable(LogicalPlan source, List<Scalar> filters) {
-        return !LogicalPlan.unite(source.dependencies, LogicalPlan.collectSlots(filters)).intersects(commonTableSlots)
+        return !LogicalPlan.unite(source.dependencies, LogicalPlan.collectSlots(filters))
+                        .intersects(commonTableSlots)
                 && isRepeatable(filters)
                 && switch (source) {
                     case LogicalPlan.TableRows _ -> true;
-                    case LogicalPlan.InnerJoin join -> isRepeatable(join.conditions) && join.inputs.stream().allMatch(input -> isRestartable(input, List.of()));
-                    case LogicalPlan.OuterJoin join -> isRestartable(join.left, join.conditions) && isRestartable(join.right, List.of());
+                    case LogicalPlan.InnerJoin join ->
+                        isRepeatable(join.conditions)
+                                && join.inputs.stream().allMatch(input -> isRestartable(input, List.of()));
+                    case LogicalPlan.OuterJoin join ->
+                        isRestartable(join.left, join.conditions) && isRestartable(join.right, List.of());
                     case LogicalPlan.Projection projection -> isRestartable(projection.input, projection.expressions);
                     default -> false;
                 };
@@ -114,6 +120,8 @@ protected abstract TableLayout getLayout(Table table);
 
     /** A subquery with a volatile part counts as stable if it is uncorrelated, because it runs once. */
     private boolean isRepeatable(List<Scalar> expressions) {
-        return expressions.stream().noneMatch(expression -> expression.isVolatile() || (volatileCount > 0 && JoinPlanner.hasSubquery(expression)));
+        return expressions.stream()
+                .noneMatch(expression ->
+                        expression.isVolatile() || (volatileCount > 0 && JoinPlanner.hasSubquery(expression)));
     }
 }

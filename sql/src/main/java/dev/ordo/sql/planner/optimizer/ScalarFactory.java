@@ -1,29 +1,29 @@
 package dev.ordo.sql.planner.optimizer;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.RoutineBody;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.function.ConstantContext;
+import dev.ordo.sql.function.ResolvedFunction;
+import dev.ordo.sql.function.Volatility;
+import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
-import dev.ordo.sql.function.ConstantContext;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.ordo.sql.function.ResolvedFunction;
-import dev.ordo.sql.executor.expression.RoutineBody;
-import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.executor.expression.SpecialFormExpression;
-import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.Values;
+import dev.ordo.sql.type.WorkBudget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
-import dev.ordo.sql.replay.ValueCosts;
-import dev.ordo.sql.type.Values;
-import dev.ordo.sql.function.Volatility;
-import dev.ordo.sql.type.WorkBudget;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the scalars of casts, calls, arrays and rows, and folds those whose operands are constants. */
 public final class ScalarFactory {
@@ -50,7 +50,9 @@ public final class ScalarFactory {
             return value;
         }
         if (Casts.isFieldwise(source, target)) {
-            return SpecialFormExpression.hasKind(value, SpecialFormExpression.Kind.ROW) ? castFields(value, target, castContext) : share(value, record -> castFields(record, target, castContext));
+            return SpecialFormExpression.hasKind(value, SpecialFormExpression.Kind.ROW)
+                    ? castFields(value, target, castContext)
+                    : share(value, record -> castFields(record, target, castContext));
         }
         Cast cast = Casts.resolve(source, target, castContext);
         if (value instanceof Scalar.Constant constant) {
@@ -64,7 +66,8 @@ public final class ScalarFactory {
             return new Scalar.Parameter(target, parameter.getIndex());
         }
         context.isImmutable &= Casts.isImmutable(source, target);
-        context.parsesInterval |= source.scalarType().category() == 'S' && target.scalarType().kind() == TypeKind.INTERVAL;
+        context.parsesInterval |=
+                source.scalarType().category() == 'S' && target.scalarType().kind() == TypeKind.INTERVAL;
         return evaluateOnce(SpecialFormExpression.createCast(value, target, cast));
     }
 
@@ -85,7 +88,8 @@ public final class ScalarFactory {
         if (value == null) {
             return new Scalar.Constant(target, null);
         }
-        if (!Casts.isImmutable(constant.getType(), target) || (!context.isInDefinition() && dependsOnStyles(value, target))) {
+        if (!Casts.isImmutable(constant.getType(), target)
+                || (!context.isInDefinition() && dependsOnStyles(value, target))) {
             return null;
         }
         ConstantContext constants = context.budget.createFoldingContext(0);
@@ -111,7 +115,9 @@ public final class ScalarFactory {
         ResolvedFunction function = call.getFunction();
         List<Scalar> operands = call.getOperands();
         if (function.definition().isStrict()
-                && operands.stream().anyMatch(operand -> operand instanceof Scalar.Constant constant && constant.getValue() == null)) {
+                && operands.stream()
+                        .anyMatch(operand ->
+                                operand instanceof Scalar.Constant constant && constant.getValue() == null)) {
             return new Scalar.Constant(call.getType(), null);
         }
         if (function.definition().volatility() != Volatility.IMMUTABLE
@@ -152,7 +158,9 @@ public final class ScalarFactory {
     /** Caches the value of expression within an execution if it is the same for all rows and worth caching. */
     private Scalar evaluateOnce(Scalar expression) {
         boolean isWorthCaching = expression.getType().isArray() || expression.getOperand(0) instanceof Scalar.Constant;
-        return isWorthCaching && isFixed(expression) ? SpecialFormExpression.createOnce(expression, context.allocateState()) : expression;
+        return isWorthCaching && isFixed(expression)
+                ? SpecialFormExpression.createOnce(expression, context.allocateState())
+                : expression;
     }
 
     private static boolean isFixed(Scalar expression) {
@@ -180,7 +188,8 @@ public final class ScalarFactory {
 
     /** Creates a binary operator that the statement only implies, such as the equality of a derived join. It is not folded. */
     public Call createOperator(String symbol, Scalar left, Scalar right) {
-        return createCall(context.functions.resolveOperator(symbol, left.getType(), right.getType()), List.of(left, right));
+        return createCall(
+                context.functions.resolveOperator(symbol, left.getType(), right.getType()), List.of(left, right));
     }
 
     /** Creates a call of function, with arguments cast to its parameter types. */
@@ -189,7 +198,8 @@ public final class ScalarFactory {
         List<Scalar> operands = new ArrayList<>();
         for (Scalar argument : arguments) {
             SqlType type = function.argumentTypes().get(operands.size());
-            operands.add(argument.getType().isSameAs(type) ? argument : createCast(argument, type, CastContext.IMPLICIT));
+            operands.add(
+                    argument.getType().isSameAs(type) ? argument : createCast(argument, type, CastContext.IMPLICIT));
         }
         return new Call(function, operands);
     }
@@ -209,14 +219,18 @@ public final class ScalarFactory {
 
     public static Scalar createRow(List<NamedValue> fields) {
         return SpecialFormExpression.createList(
-                SqlType.createRecord(fields.stream().map(field -> new SqlType.Field(field.name(), field.value().getType())).toList()),
+                SqlType.createRecord(fields.stream()
+                        .map(field ->
+                                new SqlType.Field(field.name(), field.value().getType()))
+                        .toList()),
                 NamedValue.getValues(fields));
     }
 
     public static List<NamedValue> expandRecord(Scalar record) {
         List<SqlType.Field> fields = record.getType().fields();
         return IntStream.range(0, fields.size())
-                .mapToObj(i -> new NamedValue(fields.get(i).name(), SpecialFormExpression.createFieldSelection(record, i)))
+                .mapToObj(i ->
+                        new NamedValue(fields.get(i).name(), SpecialFormExpression.createFieldSelection(record, i)))
                 .toList();
     }
 }
