@@ -52,6 +52,32 @@
 
   <build>
     <plugins>
+      <!-- Bundles the SQL engine of the previous release. -->
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.6.4</version>
+        <executions>
+          <execution>
+            <phase>process-classes</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>bash</executable>
+              <arguments>
+                <argument>${project.basedir}/../previous-release/build</argument>
+                <argument>${project.build.outputDirectory}</argument>
+              </arguments>
+              <environmentVariables>
+                <JAVA_HOME>${java.home}</JAVA_HOME>
+                <MAVEN_COMMAND>${maven.home}/bin/mvn</MAVEN_COMMAND>
+                <MAVEN_REPOSITORY>${settings.localRepository}</MAVEN_REPOSITORY>
+              </environmentVariables>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <!-- The tests of pgwire use LocalEngine. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

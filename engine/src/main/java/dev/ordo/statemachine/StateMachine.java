@@ -21,6 +21,7 @@ import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.cluster.HeapSizeTable;
 import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.statemachine.evaluation.Replayer;
+import dev.ordo.statemachine.evaluation.SqlEvaluators;
 import dev.ordo.statemachine.evaluation.StatementDictionary;
 import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.statemachine.keyspace.SystemKeys;
@@ -60,7 +61,7 @@ public final class StateMachine {
 
     private final ClusterRecord record;
     private final StatementDictionary dictionary;
-    private final Replayer replayer;
+    private final SqlEvaluators evaluators;
     private final LockTable locks;
     private final ChunkTable chunks;
     private final TableWatches watches;
@@ -86,7 +87,8 @@ public final class StateMachine {
         this.storedOrderState = readOrderState(writer);
         this.record = ClusterRecord.read(writer, BlockingMode.BLOCKING);
         this.dictionary = new StatementDictionary(writer);
-        this.replayer = new Replayer(sqlEngine, dictionary, record::getClusterVersion);
+        this.evaluators = new SqlEvaluators(
+                sqlEngine, new Replayer(sqlEngine, dictionary), dictionary, record::getClusterVersion);
         this.locks = new LockTable(writer);
         this.chunks = new ChunkTable(writer);
         this.watches = new TableWatches(writer);
@@ -97,7 +99,7 @@ public final class StateMachine {
         this.rows = new RowVerifier(writer);
         this.generatedRequests = new GeneratedRequestTable(writer);
         this.transactions = new TransactionProcessor(
-                writer, rows, record, locks, chunks, watches, changes, sqlEngine, replayer, isOracleEnabled);
+                writer, rows, record, locks, chunks, watches, changes, evaluators, isOracleEnabled);
         this.isReplayEnabled = record.isReplayEnabled;
         this.clusterVersion = record.getClusterVersion();
         this.requestGeneration = record.requestGeneration;
@@ -171,8 +173,8 @@ public final class StateMachine {
         return changes.getSlotChangeSeqno(name);
     }
 
-    public Replayer getReplayer() {
-        return replayer;
+    public SqlEvaluators getEvaluators() {
+        return evaluators;
     }
 
     /** Returns the replicated replay setting as of the last publication. Thread-safe. */
@@ -299,7 +301,7 @@ public final class StateMachine {
         if (hasIds) {
             generatedRequests.recordBatch(writer, entry.getSeqno(), entry.getOriginId(), entry.getBatchId());
         }
-        transactions.beginEntry(messages.size());
+        evaluators.beginEntry(messages.size());
         for (int index = 0; index < messages.size(); index++) {
             Message message = messages.get(index);
             GeneratedRequestId id =
@@ -402,6 +404,7 @@ public final class StateMachine {
         boolean wasCorrected = changes.isCorrectedVersion();
         int previousVersion = record.getClusterVersion();
         boolean isFinalized = record.finalizeUpgrade(version, getOrderState().getConfiguration());
+        evaluators.handleFinalization(record.getClusterVersion());
         Migrations.runMigrations(writer, record, previousVersion);
         if (!wasCorrected
                 && changes.isCorrectedVersion()

@@ -2,7 +2,6 @@ package dev.ordo.statemachine;
 
 import dev.ordo.changestream.capture.ChangeCapture;
 import dev.ordo.sql.catalog.CatalogKeys;
-import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.certification.Certifier;
@@ -12,16 +11,12 @@ import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.chunk.ChunkTable;
 import dev.ordo.statemachine.chunk.StagedChunks;
 import dev.ordo.statemachine.cluster.ClusterRecord;
-import dev.ordo.statemachine.evaluation.EntryBudget;
-import dev.ordo.statemachine.evaluation.IndexCatchUp;
-import dev.ordo.statemachine.evaluation.PredicateCertifier;
-import dev.ordo.statemachine.evaluation.ReplayContext;
-import dev.ordo.statemachine.evaluation.Replayer;
+import dev.ordo.statemachine.evaluation.SqlEvaluator;
+import dev.ordo.statemachine.evaluation.SqlEvaluators;
 import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
-import dev.ordo.statemachine.message.PredicateRead;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.statemachine.request.RequestTable;
 import dev.ordo.statemachine.version.ClusterVersion;
@@ -43,17 +38,15 @@ final class TransactionProcessor {
     private final ChunkTable chunks;
     private final TableWatches watches;
     private final ChangeCapture changes;
-    private final SqlEngine sqlEngine;
     private final Certifier certifier;
-    private final Replayer replayer;
+    private final SqlEvaluators evaluators;
     private final boolean isOracleEnabled;
-    private EntryBudget budget = new EntryBudget(1);
 
     /** Whether the current transaction, as sent or as replayed, writes. */
     private boolean hasWrites;
 
     /** Null unless the current transaction builds indexes. */
-    private @Nullable IndexCatchUp indexCatchUp;
+    private SqlEvaluator.@Nullable IndexCompletion indexCatchUp;
 
     TransactionProcessor(
             StoreWriter writer,
@@ -63,8 +56,7 @@ final class TransactionProcessor {
             ChunkTable chunks,
             TableWatches watches,
             ChangeCapture changes,
-            SqlEngine sqlEngine,
-            Replayer replayer,
+            SqlEvaluators evaluators,
             boolean isOracleEnabled) {
         this.writer = writer;
         this.rows = rows;
@@ -73,15 +65,11 @@ final class TransactionProcessor {
         this.chunks = chunks;
         this.watches = watches;
         this.changes = changes;
-        this.sqlEngine = sqlEngine;
         this.certifier = new Certifier(writer);
-        this.replayer = replayer;
+        this.evaluators = evaluators;
         this.isOracleEnabled = isOracleEnabled;
     }
 
-    void beginEntry(int messageCount) {
-        budget = new EntryBudget(messageCount);
-    }
 
     /** Unless earlierRefusal is null, the transaction fails with it. */
     Outcome process(int originSiteId, Message.Commit commit, @Nullable SqlException earlierRefusal) {
@@ -135,20 +123,16 @@ final class TransactionProcessor {
         if (!Read.isCatalogUnchanged(writer, commit.snapshotSeqno(), BlockingMode.BLOCKING)) {
             return new Outcome.Conflict(CatalogKeys.getVersionKey(), Outcome.Conflict.NOT_REPLAYABLE);
         }
-        budget.beginReplay();
-        ReplayContext context = new ReplayContext(commit.timestamp(), record.getClusterVersion(), budget);
-        for (PredicateRead read : commit.predicateReads()) {
-            Outcome conflict = PredicateCertifier.findConflict(read, sqlEngine, writer, context);
-            if (conflict != null) {
-                return conflict;
-            }
+        SqlEvaluator evaluator = evaluators.getEvaluator();
+        Outcome conflict = evaluator.validatePredicates(commit, writer);
+        if (conflict != null) {
+            return conflict;
         }
         if (commit.indexBuilds().isEmpty() || chunks.countChunks(originSiteId, commit) < commit.chunkCount()) {
             return null;
         }
-        indexCatchUp = new IndexCatchUp(sqlEngine, writer, context);
-        Outcome failure = indexCatchUp.computeEntries(
-                commit, streamSteps(originSiteId, commit).flatMap(step -> step.writes().stream()));
+        indexCatchUp = evaluator.completeIndexes(commit, streamSteps(originSiteId, commit), writer);
+        Outcome failure = indexCatchUp.findFailure();
         if (!(failure instanceof Outcome.Failed)) {
             return failure;
         }
@@ -191,7 +175,7 @@ final class TransactionProcessor {
             return replay(commit, changedReads);
         }
         if (isOracleEnabled) {
-            replayer.verify(commit, writer);
+            evaluators.getEvaluator().verifyTransaction(commit, writer);
         }
         for (int index = 0; index < steps.size(); index++) {
             applyWrites(steps.get(index).writes(), steps.get(index).reads());
@@ -200,7 +184,7 @@ final class TransactionProcessor {
     }
 
     private Outcome replay(Message.Commit commit, @Nullable Read[] changedReads) {
-        Replayer.Result result = replayer.decide(commit, changedReads, writer, budget);
+        SqlEvaluator.ReplayResult result = evaluators.getEvaluator().replayTransaction(commit, changedReads, writer);
         applyComputedWrites(result.writes());
         return result.outcome();
     }

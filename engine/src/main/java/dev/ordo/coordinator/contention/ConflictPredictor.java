@@ -67,9 +67,9 @@ public final class ConflictPredictor {
             }
             state.isReplaying = true;
             Outcome outcome = stateMachine
-                    .getReplayer()
-                    .replay(commit, changedReads, state, BlockingMode.NON_BLOCKING)
-                    .outcome();
+                    .getEvaluators()
+                    .getEvaluator()
+                    .predictReplay(commit, changedReads, state, BlockingMode.NON_BLOCKING);
             // An error may show pending values, or stem from a pending row without its index entries.
             return outcome instanceof Outcome.Conflict conflict && conflict.error() == null ? conflict : null;
         } catch (WouldBlockException _) {

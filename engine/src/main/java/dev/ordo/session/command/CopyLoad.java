@@ -29,11 +29,11 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
-import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.retry.RetryPolicy;
 import dev.ordo.transaction.statement.ContinuedStatement;
+import dev.ordo.transaction.statement.ReleaseRouting;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -225,8 +225,8 @@ public final class CopyLoad {
                 || hasRows(table, keyspace)) {
             throw createChangedTableError();
         }
-        RowInserter repeated =
-                sqlEngine.openInserter(requireNonNull(copy.table()), copy.columns(), keyspace, sqlContext);
+        RowInserter repeated = ReleaseRouting.openInserter(
+                sqlEngine, requireNonNull(copy.table()), copy.columns(), keyspace, sqlContext);
         if (repeated.getTableOid() != table.oid()
                 || !repeated.canBeStaged()
                 || !repeated.getColumns().equals(columns)) {
@@ -286,7 +286,8 @@ public final class CopyLoad {
         return transaction.runOperation(
                 (keyspace, sqlContext) -> strategy == Strategy.STAGED_PARTS && hasCommittedPart
                         ? sqlEngine.openStagedInserter(stagedLoadOid, copy.columns(), keyspace, sqlContext)
-                        : sqlEngine.openInserter(requireNonNull(copy.table()), copy.columns(), keyspace, sqlContext),
+                        : ReleaseRouting.openInserter(
+                                sqlEngine, requireNonNull(copy.table()), copy.columns(), keyspace, sqlContext),
                 true,
                 mode);
     }
@@ -371,7 +372,7 @@ public final class CopyLoad {
 
     private boolean tryBeginStaging(
             RowInserter partInserter, KeyValueTransaction keyspace, ExecutionContext sqlContext) {
-        if (!partInserter.canBeStaged() || context.engine.getClusterVersion() < ClusterVersion.STAGED_LOADS) {
+        if (!partInserter.canBeStaged()) {
             return false;
         }
         if (isInBlock

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * Checks the rows that have changed since a transaction's snapshot against its new constraints, and replaces their entries
  * in its new indexes.
  */
-public final class IndexCatchUp {
+public final class IndexCatchUp implements SqlEvaluator.IndexCompletion {
     /** The limit on the index entries that one transaction computes on the apply thread. A row counts at least once. */
     public static final int MAX_ENTRY_COUNT = 10_000;
 
@@ -62,8 +62,9 @@ public final class IndexCatchUp {
     private boolean hasUniqueEntries;
     private long entryCount;
     private long byteCount;
+    private @Nullable Outcome failure;
 
-    public IndexCatchUp(SqlEngine sqlEngine, StoreReader state, ReplayContext context) {
+    private IndexCatchUp(SqlEngine sqlEngine, StoreReader state, ReplayContext context) {
         this.sqlEngine = sqlEngine;
         this.state = state;
         this.context = context;
@@ -78,8 +79,24 @@ public final class IndexCatchUp {
         };
     }
 
+    static IndexCatchUp completeIndexes(
+            SqlEngine sqlEngine,
+            StoreReader state,
+            ReplayContext context,
+            Message.Commit commit,
+            Stream<Write> sentWrites) {
+        IndexCatchUp catchUp = new IndexCatchUp(sqlEngine, state, context);
+        catchUp.failure = catchUp.computeEntries(commit, sentWrites);
+        return catchUp;
+    }
+
+    @Override
+    public @Nullable Outcome findFailure() {
+        return failure;
+    }
+
     /** Computes the entries. Returns null, or the outcome of commit if that is impossible or a constraint is violated. */
-    public @Nullable Outcome computeEntries(Message.Commit commit, Stream<Write> sentWrites) {
+    private @Nullable Outcome computeEntries(Message.Commit commit, Stream<Write> sentWrites) {
         byte[] conflictKey = CatalogKeys.getVersionKey();
         Catalog catalog = sqlEngine.getCatalogStore().load(currentEntries);
         ChangedKeys log = new ChangedKeys(state, BlockingMode.BLOCKING);
@@ -162,7 +179,7 @@ public final class IndexCatchUp {
         }
     }
 
-    /** Returns whether write, of the transaction, is the index entry of a row that has changed. */
+    @Override
     public boolean isOutdated(Write write) {
         ChangedRows changed = changedRowsByStorageId.get(TableWatches.getStorageId(write.key()));
         return changed != null
@@ -170,6 +187,7 @@ public final class IndexCatchUp {
                 && changed.keys().contains(changed.members().decodeRowKey(write.key(), write.value()));
     }
 
+    @Override
     public List<Write> getCurrentEntries() {
         return currentEntries.getWrites(0, currentEntries.getWriteCount());
     }

@@ -215,9 +215,8 @@ public final class ReplayContext implements ExecutionContext {
 
     @Override
     public void chargeCost(long cost) {
-        if (clusterVersion >= Replayer.SUBSET_CLUSTER_VERSION) {
-            budget.chargeCost(cost);
-        }
+
+        budget.chargeCost(cost);
     }
 
     @Override

@@ -7,7 +7,6 @@ import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
@@ -32,8 +31,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,84 +45,39 @@ public final class Replayer {
     /** The budget of one transaction's replay, in rows read or written. */
     public static final int MAX_ROW_COUNT = 10_000;
 
-    /** The first cluster version at which every site restricts replay to the subset and to its costs. */
-    static final int SUBSET_CLUSTER_VERSION = 3;
-
-    /** The first cluster version at which the subset has its present results. */
-    private static final int MIN_CLUSTER_VERSION = 2;
-
-    /** The outcome of a replay, and the writes to apply, which are empty unless it is {@link Outcome.Replayed}. */
-    public record Result(Outcome outcome, List<Write> writes) {}
-
     private static final Logger LOGGER = LoggerFactory.getLogger(Replayer.class);
 
     private final SqlEngine sqlEngine;
     private final StatementDictionary dictionary;
 
-    /** The version at the entry being applied. Another thread may see an older one, so its replay is only a prediction. */
-    private final IntSupplier clusterVersion;
+    public Replayer(SqlEngine sqlEngine, StatementDictionary dictionary) {
 
-    public Replayer(SqlEngine sqlEngine, StatementDictionary dictionary, IntSupplier clusterVersion) {
-        this.clusterVersion = clusterVersion;
         this.sqlEngine = sqlEngine;
         this.dictionary = dictionary;
     }
 
-    /**
-     * Predicts the replay of commit on state, which it does not modify. Thread-safe.
-     *
-     * @param changedReads by step: its first read that has changed in state, or null. At least one is not null
-     */
-    public Result replay(Message.Commit commit, @Nullable Read[] changedReads, StoreReader state, BlockingMode mode) {
-        return replay(commit, changedReads, state, mode, new EntryBudget(1), _ -> {});
-    }
-
-    /** Decides commit on the apply thread. It stops the site if a site of an earlier release may have decided otherwise. */
-    public Result decide(Message.Commit commit, @Nullable Read[] changedReads, StoreReader state, EntryBudget budget) {
-        requireClusterVersion(MIN_CLUSTER_VERSION, "the results of SQL have changed");
-        return replay(
-                commit,
-                changedReads,
-                state,
-                BlockingMode.BLOCKING,
-                budget,
-                reason -> requireClusterVersion(SUBSET_CLUSTER_VERSION, reason));
-    }
-
-    private void requireClusterVersion(int minVersion, String reason) {
-        if (clusterVersion.getAsInt() < minVersion) {
-            throw new UndecidableEntryException(
-                    ("cannot replay a transaction as the release of clusterVersion=%d does: %s. Upgrade step: run the previous"
-                                    + " release at this site until it is current, call ordo_set_replay(false), upgrade all sites,"
-                                    + " then call ordo_set_replay(true)")
-                            .formatted(clusterVersion.getAsInt(), reason));
-        }
-    }
-
-    private Result replay(
+    /** changedReads has, by step, its first read that has changed in state, or null. Thread-safe. */
+    SqlEvaluator.ReplayResult replay(
             Message.Commit commit,
             @Nullable Read[] changedReads,
             StoreReader state,
             BlockingMode mode,
-            EntryBudget budget,
-            Consumer<String> denialListener) {
+            EntryBudget budget) {
         budget.beginReplay();
-        ReplayContext context = new ReplayContext(commit.timestamp(), clusterVersion.getAsInt(), budget);
+        ReplayContext context = new ReplayContext(commit.timestamp(), ClusterVersion.SUPPORTED, budget);
         ReplayTransaction transaction = new ReplayTransaction(state, mode, commit, context);
         Execution execution = new Execution(commit, transaction, context);
         execution.conflictKey = findFirstKey(changedReads);
         try {
             Outcome outcome = execution.replaySteps(changedReads);
-            return new Result(outcome, execution.transaction.getWrites(0, execution.transaction.getWriteCount()));
-        } catch (ReplayDeniedException e) {
-            denialListener.accept(String.valueOf(e.getMessage()));
-            return new Result(execution.createConflict(String.valueOf(e.getMessage())), List.of());
-        } catch (ReplayAbortException e) {
-            return new Result(execution.createConflict(String.valueOf(e.getMessage())), List.of());
+            return new SqlEvaluator.ReplayResult(
+                    outcome, execution.transaction.getWrites(0, execution.transaction.getWriteCount()));
+        } catch (ReplayDeniedException | ReplayAbortException e) {
+            return new SqlEvaluator.ReplayResult(execution.createConflict(String.valueOf(e.getMessage())), List.of());
         } catch (SqlException e) {
-            return new Result(execution.createFailure(e), List.of());
+            return new SqlEvaluator.ReplayResult(execution.createFailure(e), List.of());
         } catch (RuntimeException e) {
-            return new Result(handleExecutorFailure(e), List.of());
+            return new SqlEvaluator.ReplayResult(handleExecutorFailure(e), List.of());
         } finally {
             transaction.endReplay();
         }
@@ -190,7 +142,7 @@ public final class Replayer {
     }
 
     private ReplayContext createOracleContext(Message.Commit commit) {
-        return new ReplayContext(commit.timestamp(), clusterVersion.getAsInt(), new EntryBudget(1));
+        return new ReplayContext(commit.timestamp(), ClusterVersion.SUPPORTED, new EntryBudget(1));
     }
 
     private static byte[] encodeWrites(List<Write> writes) {
@@ -285,9 +237,6 @@ public final class Replayer {
 
         /** A step that was not executed again may have a duplicate in a deferrable key that a later one no longer removes. */
         private void checkKeptWrites(@Nullable BufferedResult[] results) {
-            if (context.getClusterVersion() < ClusterVersion.CAPTURED_MODES) {
-                return;
-            }
             BiConsumer<byte[], byte[]> checker = null;
             for (int index = 0; index < results.length; index++) {
                 for (Write write :
@@ -341,10 +290,10 @@ public final class Replayer {
             PreparedSql statement = sqlEngine.prepare(fields.text(), fields.declaredTypes(), transaction, context);
             fields.checkTypesOf(statement);
             @Nullable Object[] parameters = invocation.decodeParameters(statement);
-            if (context.getClusterVersion() >= ClusterVersion.CORRECTIONS) {
-                fields.checkColumnNamesOf(statement);
-                invocation.checkParameterLabels(statement, parameters);
-            }
+
+            fields.checkColumnNamesOf(statement);
+            invocation.checkParameterLabels(statement, parameters);
+
             BufferedResult result;
             try (StatementResult source = statement.execute(parameters, transaction, context)) {
                 List<@Nullable Object[]> rows = statement.returnsRows() ? new ArrayList<>() : List.of();
@@ -363,9 +312,6 @@ public final class Replayer {
             hasRunModification |= context.modifications.hasRunModification(statement.getStatement());
             hasRunProcedure |= !(statement.getStatement() instanceof DmlStatement);
             byte[] expectedDigest = invocation.resultDigest();
-            if (expectedDigest != null && hasNullOfVoid(statement, result)) {
-                context.denyReplayBefore(SUBSET_CLUSTER_VERSION, "the received result of a void SQL function");
-            }
             if (expectedDigest != null
                     && !Arrays.equals(
                             expectedDigest,
@@ -377,18 +323,6 @@ public final class Replayer {
                 escrowReader.checkAllTaken();
             }
             return result;
-        }
-
-        private static boolean hasNullOfVoid(PreparedSql statement, BufferedResult result) {
-            for (int i = 0;
-                    !result.rows().isEmpty() && i < statement.getColumns().size();
-                    i++) {
-                if (result.rows().getFirst()[i] == null
-                        && statement.getColumns().get(i).type().isSameAs(Types.VOID)) {
-                    return true;
-                }
-            }
-            return false;
         }
 
         Outcome createConflict(String reason) {

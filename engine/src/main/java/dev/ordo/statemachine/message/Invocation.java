@@ -131,6 +131,11 @@ public record Invocation(
         }
     }
 
+    public Invocation withInlineDefinition(StatementDefinition definition) {
+        return new Invocation(
+                0, definition, parameters, capturedValues, resultDigest, hasExposedRows, hasUnrecordedReads, escrow);
+    }
+
     public boolean returnsEscrowColumn() {
         return escrow != null && !escrow.resultColumns().isEmpty();
     }

@@ -58,6 +58,20 @@ public sealed interface Message {
                 int chunkCount) {
             this(snapshotSeqno, timestamp, requestKey, steps, chunkGroupId, chunkCount, CommitGuards.NONE);
         }
+
+        public Commit withSteps(List<Step> newSteps) {
+            return new Commit(
+                    snapshotSeqno,
+                    timestamp,
+                    requestKey,
+                    newSteps,
+                    chunkGroupId,
+                    chunkCount,
+                    guards,
+                    indexBuilds,
+                    predicateReads,
+                    sections);
+        }
     }
 
     /**

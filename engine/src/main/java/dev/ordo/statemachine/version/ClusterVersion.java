@@ -13,7 +13,6 @@ public final class ClusterVersion {
     // Release 0.1.0.
     public static final int LEASE_UPTIME = 2;
     public static final int PROGRESS_REQUESTS = 2;
-    public static final int STAGED_LOADS = 2;
 
     // Release 0.2.0.
     /** A cluster rises to this version without a command, because the releases up to it expect that. */
@@ -27,6 +26,10 @@ public final class ClusterVersion {
     public static final int COMMIT_GUARDS = 3;
 
     public static final int HEAP_DECLARATIONS = 3;
+
+    /** Below it, a replay that meets SQL outside the replayable subset stops the site. */
+    public static final int REPLAYABLE_SUBSET = 3;
+
     public static final int REPLICAS = 3;
     public static final int REPLICATION_SLOTS = 3;
     public static final int TABLE_WATCHES = 3;

@@ -1,5 +1,6 @@
 package dev.ordo.transaction.snapshot;
 
+import dev.ordo.release.api.ReleaseEngine;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
@@ -29,6 +30,11 @@ public final class LocalDatabase {
 
     public int getClusterVersion() {
         return stateMachine.getClusterVersion();
+    }
+
+    /** Returns the previous release's SQL engine, or null if a snapshot may be from after the finalization of the upgrade. */
+    public @Nullable ReleaseEngine findReleaseEngine() {
+        return stateMachine.getEvaluators().findReleaseEngine();
     }
 
     public Catalog loadCatalog(KeyValueTransaction transaction) {

@@ -31,7 +31,8 @@ final class OriginTransaction extends RecordingTransaction {
     @Override
     public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {
         KeyValueCursor entries = scan(start, end, reverse);
-        return isRecording() && !isAlwaysReadOnly && database.getClusterVersion() >= ClusterVersion.TABLE_WATCHES
+        // The matches depend on the plan, so only the engine that has made it can use them.
+        return isRecording() && !isAlwaysReadOnly && database.getClusterVersion() >= ClusterVersion.CURRENT_SQL
                 ? FilteredScans.of(this).recordScan(entries, filter)
                 : entries;
     }

@@ -141,7 +141,7 @@ public final class StatementExecutor {
         if (!allowsNewColumns) {
             statement.checkColumns(planned.getStatement().getColumns());
         }
-        return planned;
+        return ReleaseRouting.routeExecution(planned, current, context);
     }
 
     /** Call it inside {@link #runAttempt}. */

@@ -42,10 +42,16 @@ public final class SqlEngine {
 
     private final CatalogStore catalogStore = new CatalogStore(SystemRelations.ALL);
     private final PlanCache plans;
+    private final SiteObjects siteObjects;
 
     /** Creates an engine whose statements can use siteObjects. */
     public SqlEngine(SiteObjects siteObjects) {
         this.plans = new PlanCache(this, siteObjects);
+        this.siteObjects = siteObjects;
+    }
+
+    public SiteObjects getSiteObjects() {
+        return siteObjects;
     }
 
     public CatalogStore getCatalogStore() {

@@ -1,0 +1,53 @@
+package dev.ordo.statemachine.evaluation;
+
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.message.Step;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.StoreReader;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** All SQL that decides an ordered transaction. Only the apply thread calls it, except for {@link #predictReplay}. It modifies no state. */
+public interface SqlEvaluator {
+    /** The outcome of a replay, and the writes to apply, which are empty unless it is {@link Outcome.Replayed}. */
+    record ReplayResult(Outcome outcome, List<Write> writes) {}
+
+    /** The entries that a transaction's new indexes need for the rows that have changed since its snapshot. */
+    interface IndexCompletion {
+        /** Returns null, or the transaction's outcome if they cannot be computed or a row violates a new constraint. */
+        @Nullable
+        Outcome findFailure();
+
+        /** Returns whether write, of the transaction, is the index entry of a row that has changed. */
+        boolean isOutdated(Write write);
+
+        List<Write> getCurrentEntries();
+    }
+
+    /** Starts an entry with messageCount messages, which share one budget. */
+    void beginEntry(int messageCount);
+
+    /**
+     * Computes what commit does when it runs alone on state.
+     *
+     * @param changedReads by step: its first read that has changed in state, or null. At least one is not null
+     */
+    ReplayResult replayTransaction(Message.Commit commit, @Nullable Read[] changedReads, StoreReader state);
+
+    /** Predicts the outcome of {@link #replayTransaction} before commit is ordered. Thread-safe. */
+    Outcome predictReplay(Message.Commit commit, @Nullable Read[] changedReads, StoreReader state, BlockingMode mode);
+
+    /** The oracle: executes a certified transaction again, and throws unless its writes and results are the same. */
+    void verifyTransaction(Message.Commit commit, StoreReader state);
+
+    /** Returns null, or the outcome of commit if a changed row matches one of its predicates. state has the catalog of its snapshot. */
+    @Nullable
+    Outcome validatePredicates(Message.Commit commit, StoreReader state);
+
+    /** Follows {@link #validatePredicates} for the same commit, within the same budget. steps includes its chunks. */
+    IndexCompletion completeIndexes(Message.Commit commit, Stream<Step> steps, StoreReader state);
+}
