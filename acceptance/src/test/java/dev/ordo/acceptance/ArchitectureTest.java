@@ -42,10 +42,12 @@ class ArchitectureTest {
         "checker, bench",
         "log, ''",
         "transport, ''",
-        "statemachine, sql storage broadcast changestream.capture changestream.log",
+        "release, sql",
+        "release.api, ''",
+        "statemachine, sql storage broadcast release changestream.capture changestream.log",
         "memory, sql storage statemachine",
         "coordinator, sql storage broadcast statemachine",
-        "transaction, sql storage broadcast statemachine changestream.capture changestream.recording memory coordinator",
+        "transaction, sql storage broadcast release statemachine changestream.capture changestream.recording memory coordinator",
         "engine, sql storage broadcast statemachine changestream memory coordinator transaction",
         "session, sql storage broadcast statemachine changestream memory coordinator transaction engine",
         "replica, sql storage broadcast statemachine coordinator engine transport server.config",
@@ -71,6 +73,7 @@ class ArchitectureTest {
     @CsvSource({
         "transaction, activity+retry client+participant snapshot record readset+sequence+request escrow+lock statement+commit",
         "session, output+settings copy portal tracking context block command",
+        "statemachine, keyspace+version certification message cluster lock+request chunk+evaluation",
         "engine, system"
     })
     void packageUsesOnlyLowerLayers(String component, String layers) {

@@ -21,6 +21,7 @@ import dev.ordo.memory.SiteMemory;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.statemachine.StateMachine;
+import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
@@ -108,7 +109,7 @@ public final class Engine implements AutoCloseable {
 
     /** Returns the broadcast's state at the seqno of state, or null if state is empty. */
     public static @Nullable OrderState readOrderState(StoreReader state) {
-        return StateMachine.readOrderState(state);
+        return ClusterRecord.readOrderState(state);
     }
 
     /** Returns whether the site has neither its lease nor contact with a majority. */

@@ -36,9 +36,7 @@ import dev.ordo.statemachine.request.RequestTable;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Store;
-import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
-import dev.ordo.storage.VersionedValue;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -84,7 +82,7 @@ public final class StateMachine {
 
         this.writer = store.getWriter();
         this.sequences = new SequenceCounters(writer, catalogStore);
-        this.storedOrderState = readOrderState(writer);
+        this.storedOrderState = ClusterRecord.readOrderState(writer);
         this.record = ClusterRecord.read(writer, BlockingMode.BLOCKING);
         this.dictionary = new StatementDictionary(writer);
         this.evaluators = new SqlEvaluators(
@@ -142,12 +140,6 @@ public final class StateMachine {
                 SystemKeys.ORDER_STATE,
                 OrderState.createFounding(configuration, seqno).encode());
         writer.publish();
-    }
-
-    /** Returns the broadcast's state at the seqno of state, or null if state is empty. */
-    public static @Nullable OrderState readOrderState(StoreReader state) {
-        VersionedValue row = state.get(SystemKeys.ORDER_STATE, BlockingMode.BLOCKING);
-        return row == null ? null : OrderState.decode(row.value());
     }
 
     public StatementDictionary getDictionary() {

@@ -70,7 +70,6 @@ final class TransactionProcessor {
         this.isOracleEnabled = isOracleEnabled;
     }
 
-
     /** Unless earlierRefusal is null, the transaction fails with it. */
     Outcome process(int originSiteId, Message.Commit commit, @Nullable SqlException earlierRefusal) {
         hasWrites = false;

@@ -5,7 +5,6 @@ import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Lsns;
-import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
@@ -25,7 +24,7 @@ final class ReusedPositions {
     /** Returns whether positions after the end of the stream of state may have been those of lost commits. */
     static boolean arePossible(StoreReader state) {
         return ClusterRecord.read(state, BlockingMode.BLOCKING).getClusterVersion() < ClusterVersion.CORRECTIONS
-                && Entry.getGeneration(Objects.requireNonNull(StateMachine.readOrderState(state))
+                && Entry.getGeneration(Objects.requireNonNull(ClusterRecord.readOrderState(state))
                                 .getView())
                         > 0;
     }

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the previous release has decided for a transaction. The fields are those of the state machine's outcomes. */
 public sealed interface PortableOutcome {
-    /** @param encodedWrites a step that holds only the writes to apply */
+    /** encodedWrites is a step that holds only the writes to apply */
     record Replayed(
             byte[] conflictKey, List<@Nullable PortableResult> results, boolean leavesRequestId, byte[] encodedWrites)
             implements PortableOutcome {}

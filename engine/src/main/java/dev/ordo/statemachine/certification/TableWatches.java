@@ -3,7 +3,6 @@ package dev.ordo.statemachine.certification;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.executor.table.TableLayout;
-import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.version.FormatVersions;
 import dev.ordo.storage.BlockingMode;
@@ -75,11 +74,9 @@ public final class TableWatches {
     }
 
     /** Returns whether a commit has to send a {@link dev.ordo.statemachine.message.Message.WatchTable} before it relies on the log of storageId. */
-    public static boolean needsRequest(StoreReader state, int storageId) {
+    public static boolean needsRequest(StoreReader state, int storageId, long orderedTimeMillis) {
         Watch watch = readWatch(state, storageId, BlockingMode.BLOCKING);
-        return watch == null
-                || watch.needsRenewal(
-                        ClusterRecord.read(state, BlockingMode.BLOCKING).getOrderedTimeMillis());
+        return watch == null || watch.needsRenewal(orderedTimeMillis);
     }
 
     /** Returns the keys of storageId that were written after afterSeqno, or null if they are unknown or exceed maxKeyCount. */

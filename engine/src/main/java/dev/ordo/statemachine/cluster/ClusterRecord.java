@@ -1,6 +1,7 @@
 package dev.ordo.statemachine.cluster;
 
 import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.keyspace.Hashes;
@@ -39,6 +40,12 @@ public final class ClusterRecord {
     private final int[] supportedVersionBySite = new int[Configuration.MAX_SITE_ID + 1];
 
     public ClusterRecord() {}
+
+    /** Returns the broadcast's state at the seqno of state, or null if state is empty. */
+    public static @Nullable OrderState readOrderState(StoreReader state) {
+        VersionedValue row = state.get(SystemKeys.ORDER_STATE, BlockingMode.BLOCKING);
+        return row == null ? null : OrderState.decode(row.value());
+    }
 
     /** Reads the record of state, or the initial one if state is empty. */
     public static ClusterRecord read(StoreReader state, BlockingMode mode) {

@@ -5,7 +5,6 @@ import com.google.common.primitives.Longs;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
@@ -50,7 +49,7 @@ public final class HeapSizeTable {
     public static Heap findSmallestHeap(StoreReader state) {
         return findSmallestHeap(
                 state,
-                Objects.requireNonNull(StateMachine.readOrderState(state)).getConfiguration());
+                Objects.requireNonNull(ClusterRecord.readOrderState(state)).getConfiguration());
     }
 
     public static Heap findSmallestHeap(StoreReader state, Configuration configuration) {

@@ -15,7 +15,7 @@ public final class SqlEvaluators {
     /** Null from {@link ClusterVersion#CURRENT_SQL} on. It becomes null before any state of that version is published. */
     private volatile @Nullable ReleaseEvaluator releaseEvaluator;
 
-    /** @throws dev.ordo.release.MissingReleaseException if clusterVersion needs the previous release, and this build lacks it */
+    /** Throws {@link dev.ordo.release.MissingReleaseException} if clusterVersion needs the previous release, and this build lacks it */
     public SqlEvaluators(
             SqlEngine sqlEngine, Replayer replayer, StatementDictionary dictionary, IntSupplier clusterVersion) {
         this.currentEvaluator = new CurrentEvaluator(sqlEngine, replayer);

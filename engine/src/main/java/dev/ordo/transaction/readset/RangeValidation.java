@@ -4,6 +4,7 @@ import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.statemachine.certification.ChangedKeys;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.evaluation.Replayer;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Step;
@@ -80,7 +81,10 @@ public final class RangeValidation {
     public CompletableFuture<Void> requestWatches(Submitter submitter) {
         try (Snapshot latest = store.acquireSnapshot()) {
             return CompletableFuture.allOf(storageIds.stream()
-                    .filter(storageId -> TableWatches.needsRequest(latest, storageId))
+                    .filter(storageId -> TableWatches.needsRequest(
+                            latest,
+                            storageId,
+                            ClusterRecord.read(latest, BlockingMode.BLOCKING).getOrderedTimeMillis()))
                     .map(storageId -> submitter.submit(new Message.WatchTable(storageId)))
                     .toArray(CompletableFuture[]::new));
         }

@@ -9,7 +9,7 @@ import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.LeaseKeeper;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.StateMachine;
+import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.storage.BlockingMode;
@@ -121,7 +121,7 @@ public final class StateConfirmation {
 
     private long getMajoritySeqno() {
         try (Snapshot latest = store.acquireSnapshot()) {
-            long[] seqnos = requireNonNull(StateMachine.readOrderState(latest)).getConfiguration().sites().stream()
+            long[] seqnos = requireNonNull(ClusterRecord.readOrderState(latest)).getConfiguration().sites().stream()
                     .filter(Configuration.Site::isVoter)
                     .mapToLong(voter -> matchedSeqnosBySiteId.getOrDefault(voter.id(), 0L))
                     .sorted()

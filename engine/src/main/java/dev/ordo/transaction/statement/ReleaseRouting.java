@@ -67,8 +67,9 @@ public final class ReleaseRouting {
             List<String> columnNames,
             KeyValueTransaction transaction,
             ExecutionContext context) {
-        if (context instanceof OriginContext origin
-                && origin.environment.database().findReleaseEngine() instanceof ReleaseEngine engine) {
+        OriginContext origin = (OriginContext) context;
+        ReleaseEngine engine = origin.environment.database().findReleaseEngine();
+        if (engine != null) {
             origin.checkRole(sqlEngine.getCatalogStore().load(transaction));
             return new ImportedInserter(engine.openInserter(
                     table.schema(),

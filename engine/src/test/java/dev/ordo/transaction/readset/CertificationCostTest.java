@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
@@ -39,7 +40,11 @@ class CertificationCostTest {
                 .storageId();
         client.commit();
 
-        assertThat(TableWatches.needsRequest(getRecording().getSnapshot(), storageId))
+        assertThat(TableWatches.needsRequest(
+                        getRecording().getSnapshot(),
+                        storageId,
+                        ClusterRecord.read(getRecording().getSnapshot(), BlockingMode.BLOCKING)
+                                .getOrderedTimeMillis()))
                 .isFalse();
     }
 
