@@ -151,9 +151,9 @@ final class TransactionState {
         return needsCertification() || (recording != null && getUsedRequestId() != null);
     }
 
-    /** Returns whether a commit that {@link #needsOrder} needs nothing but its request id. */
+    /** Returns whether a commit that {@link #needsOrder} needs nothing but its request id. DML of no row may find one in replay. */
     boolean isFence() {
-        return !needsCertification() && hasFences();
+        return !hasRunModification && !needsCertification() && hasFences();
     }
 
     /** A lock's holder that read an older snapshot is certified even without writes. */

@@ -4,6 +4,7 @@ import dev.ordo.simulation.TableModel.Operation;
 import dev.ordo.simulation.TableModel.Result;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** One try of a transaction at one site: what the client ran, and what it has been told. */
 final class Attempt {
@@ -36,6 +37,13 @@ final class Attempt {
             results.add((undoesFirstOperation && results.isEmpty() ? model.copy() : model).execute(operation));
         }
         return results;
+    }
+
+    /** Returns whether an execution with results leaves a write. */
+    boolean hasWritten(List<Result> results) {
+        return IntStream.range(undoesFirstOperation ? 1 : 0, results.size())
+                .anyMatch(index -> !operations.get(index).statement().isQuery()
+                        && results.get(index).rowCount() > 0);
     }
 
     @Override

@@ -11,8 +11,10 @@ import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.request.RequestTable;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -25,7 +27,7 @@ final class HistoryChecker {
 
     private record AttemptId(ByteBuffer requestKey, int siteId) {}
 
-    private record Commit(Attempt attempt, long seqno, List<Result> results) {}
+    private record Commit(long seqno, List<Result> results) {}
 
     int replayCount;
     int replicaCommitCount;
@@ -35,7 +37,14 @@ final class HistoryChecker {
 
     private final EventLoop loop;
     private final Map<AttemptId, Attempt> attempts = new HashMap<>();
-    private final Map<String, Commit> commitsByRequestId = new HashMap<>();
+    private final Map<Attempt, Commit> commitsByAttempt = new HashMap<>();
+
+    /** The ids of the commits that have written. */
+    private final Set<String> usedRequestIds = new HashSet<>();
+
+    /** By request id: the seqno of its last commit without a write. */
+    private final Map<String, Long> fenceSeqnos = new HashMap<>();
+
     private final TreeMap<Long, TableModel> modelsBySeqno = new TreeMap<>(Map.of(0L, new TableModel()));
     /** The highest seqno that some site had applied, by time. */
     private final TreeMap<Long, Long> seqnosByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
@@ -76,7 +85,7 @@ final class HistoryChecker {
                 replayCount += outcome instanceof Outcome.Replayed ? 1 : 0;
                 AttemptId id = new AttemptId(ByteBuffer.wrap(commit.requestKey()), entry.getOriginId());
                 replicaCommitCount += ReplicaTable.isReplicaId(id.siteId()) ? 1 : 0;
-                recordCommit(attempts.get(id), entry.getSeqno());
+                recordCommit(attempts.get(id), commit.snapshotSeqno(), entry.getSeqno());
             }
         }
     }
@@ -97,23 +106,22 @@ final class HistoryChecker {
     }
 
     void checkAcknowledged(Attempt attempt, long seqno, List<Result> results) {
-        Commit commit = commitsByRequestId.get(attempt.requestId);
-        check(commit != null && commit.attempt() == attempt && commit.seqno() == seqno, "AcknowledgedCommit", attempt);
+        Commit commit = commitsByAttempt.get(attempt);
+        check(commit != null && commit.seqno() == seqno, "AcknowledgedCommit", attempt);
         checkResults("Serializability", attempt, commit.results(), results);
         acknowledgedSeqno = Math.max(acknowledgedSeqno, seqno);
     }
 
     void checkRefused(Attempt attempt) {
         attempt.isRefused = true;
-        Commit commit = commitsByRequestId.get(attempt.requestId);
-        check(commit == null || commit.attempt() != attempt, "RefusedNeverCommits", attempt);
+        check(!commitsByAttempt.containsKey(attempt), "RefusedNeverCommits", attempt);
     }
 
     void checkDuplicate(Attempt attempt) {
-        check(commitsByRequestId.containsKey(attempt.requestId), "DuplicateHasCommitted", attempt);
+        check(usedRequestIds.contains(attempt.requestId), "DuplicateHasCommitted", attempt);
     }
 
-    private void recordCommit(Attempt attempt, long seqno) {
+    private void recordCommit(Attempt attempt, long snapshotSeqno, long seqno) {
         check(!attempt.isRefused, "RefusedNeverCommits", attempt);
         TableModel model = modelsBySeqno.lastEntry().getValue().copy();
         List<Result> results = attempt.isCheckout
@@ -121,9 +129,16 @@ final class HistoryChecker {
                 : attempt.execute(model, attempt.operations.size());
         modelsBySeqno.put(seqno, model);
         check(
-                commitsByRequestId.put(attempt.requestId, new Commit(attempt, seqno, results)) == null,
+                commitsByAttempt.put(attempt, new Commit(seqno, results)) == null
+                        && !usedRequestIds.contains(attempt.requestId),
                 "AtMostOnce",
                 attempt);
+        check(snapshotSeqno >= fenceSeqnos.getOrDefault(attempt.requestId, 0L), "FencedAttemptNeverCommits", attempt);
+        if (attempt.hasWritten(results)) {
+            usedRequestIds.add(attempt.requestId);
+        } else {
+            fenceSeqnos.put(attempt.requestId, seqno);
+        }
         check(!results.contains(Result.UNIQUE_VIOLATION), "Serializability", attempt);
         checkResults(
                 "Serializability",

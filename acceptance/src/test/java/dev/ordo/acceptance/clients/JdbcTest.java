@@ -151,11 +151,13 @@ class JdbcTest extends SingleSiteFixture {
         try (Connection connection = connect("prepareThreshold=1");
                 Connection migration = connect("");
                 PreparedStatement update = connection.prepareStatement(
-                        "SELECT set_config('ordo.request_id', ?, true); UPDATE fares SET id = id + 1 RETURNING *")) {
+                        "UPDATE fares SET id = id + 1 FROM set_config('ordo.request_id', ?, true) RETURNING fares.*")) {
             execute(connection, "CREATE TABLE fares (id int); INSERT INTO fares VALUES (1)");
-            assertThat(readColumn(executeRequest(update, "first-fare"), "id")).containsExactly("2");
+            update.setString(1, "first-fare");
+            assertThat(readColumn(update.executeQuery(), "id")).containsExactly("2");
             execute(migration, "ALTER TABLE fares ADD price int DEFAULT 5");
-            assertThat(readColumn(executeRequest(update, "fare"), "price")).containsExactly("5");
+            update.setString(1, "fare");
+            assertThat(readColumn(update.executeQuery(), "price")).containsExactly("5");
             assertThat(query(migration, "SELECT ordo_resolve_request('fare') AS value"))
                     .containsExactly("committed");
         }

@@ -36,8 +36,6 @@ public final class ReplayContext implements ExecutionContext {
     private static final long ROW_COST = 500;
     private static final long NOTICE_CHARACTER_COST = 20;
 
-    final ModificationReport modifications = new ModificationReport();
-
     private final long transactionTimestamp;
     private final int clusterVersion;
     private final EntryBudget budget;
@@ -67,7 +65,7 @@ public final class ReplayContext implements ExecutionContext {
         this.definition = definition;
         this.capturedValues = capturedValues;
         nextIndexByTag = null;
-        modifications.beginStatement();
+
         effects = SessionEffects.NONE;
         deferredConstraints.restoreModes(
                 CapturedModes.decodeModes(capturedValues, CapturedValues.INITIAL_CONSTRAINT_MODES));
@@ -191,11 +189,6 @@ public final class ReplayContext implements ExecutionContext {
             throw new ReplayAbortException("replay exceeds maxRowCount=" + Replayer.MAX_ROW_COUNT);
         }
         chargeCost(rowCount * ROW_COST);
-    }
-
-    @Override
-    public void reportModification(boolean isOutermost) {
-        modifications.recordModification(isOutermost);
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.ordo.statemachine.evaluation;
 
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
-import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
@@ -169,12 +168,6 @@ public final class Replayer {
 
         int stepIndex = -1;
 
-        /** Whether the last execution of any step has run DML. */
-        boolean hasRunModification;
-
-        /** Whether such a step is a CALL or DO, whose first execution may have run DML without a write. */
-        boolean hasRunProcedure;
-
         @Nullable
         BufferedResult differingResult;
 
@@ -196,7 +189,7 @@ public final class Replayer {
                 Read changedRead = changedReads[index] != null ? changedReads[index] : findRewrittenRead(step);
                 if (changedRead == null) {
                     step.writes().forEach(transaction::append);
-                    hasRunModification |= step.usesRequestId();
+
                     continue;
                 }
                 conflictKey = changedRead.key();
@@ -220,19 +213,7 @@ public final class Replayer {
                 sqlEngine.checkDeferredConstraints(transaction, context, true);
             }
             checkKeptWrites(results);
-            return new Outcome.Replayed(
-                    Objects.requireNonNull(firstConflictKey), Arrays.asList(results), leavesRequestId());
-        }
-
-        /** Returns whether replay has taken away the writes or the DML for which the origin sent the request id. */
-        private boolean leavesRequestId() {
-            return commit.requestKey() != null
-                    && context.getClusterVersion() >= ClusterVersion.CORRECTIONS
-                    && transaction.getWriteCount() == 0
-                    && !hasRunModification
-                    && (hasRunProcedure
-                            || commit.steps().stream()
-                                    .anyMatch(step -> !step.writes().isEmpty()));
+            return new Outcome.Replayed(Objects.requireNonNull(firstConflictKey), Arrays.asList(results), false);
         }
 
         /** A step that was not executed again may have a duplicate in a deferrable key that a later one no longer removes. */
@@ -309,8 +290,7 @@ public final class Replayer {
             }
             transaction.closeCursors(0);
             context.checkConstraintModes();
-            hasRunModification |= context.modifications.hasRunModification(statement.getStatement());
-            hasRunProcedure |= !(statement.getStatement() instanceof DmlStatement);
+
             byte[] expectedDigest = invocation.resultDigest();
             if (expectedDigest != null
                     && !Arrays.equals(

@@ -7,7 +7,6 @@ import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.statemachine.certification.BufferedTransaction;
-import dev.ordo.statemachine.evaluation.ModificationReport;
 import dev.ordo.statemachine.evaluation.Replayer;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
