@@ -71,21 +71,29 @@ final class PgOutputDecoder {
     }
 
     private Relation readRelation(ByteReader in) {
-        StringBuilder definition = new StringBuilder(readString(in));
+        String schemaName = readString(in);
         String name = readString(in);
-        definition.append(" identity=").append((char) in.readByte());
+        char identity = (char) in.readByte();
         List<String> columnNames = new ArrayList<>();
+        List<String> columns = new ArrayList<>();
         for (int count = in.readShort(); count > 0; count--) {
-            definition.append(in.readBoolean() ? ", key " : ", ");
+            boolean isKey = in.readBoolean();
             columnNames.add(readString(in));
             int typeOid = in.readInt();
-            definition.append("%s %s(%d)"
+            columns.add("%s%s %s(%d)"
                     .formatted(
+                            isKey ? "key " : "",
                             columnNames.getLast(),
                             typeNamesByOid.getOrDefault(typeOid, String.valueOf(typeOid)),
                             in.readInt()));
         }
-        return new Relation(name, columnNames, definition.toString());
+        // Ordo gives the full identity to a table that has none in PostgreSQL, as after CREATE TABLE AS.
+        if (columns.stream().noneMatch(column -> column.startsWith("key "))) {
+            identity = 'f';
+            columns.replaceAll(column -> "key " + column);
+        }
+        return new Relation(
+                name, columnNames, "%s identity=%s, %s".formatted(schemaName, identity, String.join(", ", columns)));
     }
 
     private static String readTuple(ByteReader in, Relation relation) {

@@ -30,11 +30,15 @@ class MigratingSubscriberTest extends ServerFixture {
     private static final int MIGRATION_COUNT = 25;
 
     private Connection subscriber;
+
+    /** The DDL that the subscriber has not run yet. */
+    private String pendingDdl;
+
     private int lastProgressId;
     private int subscriptionCount;
 
     static LongStream listSeeds() {
-        return MigrationGenerator.listSeeds(1);
+        return MigrationGenerator.listSeeds(3);
     }
 
     @ParameterizedTest
@@ -48,16 +52,16 @@ class MigratingSubscriberTest extends ServerFixture {
         MigrationGenerator generator = new MigrationGenerator(new SplittableRandom(seed), false);
         for (int round = 0; round < MIGRATION_COUNT; round++) {
             List<String> statements = runAtPublisher(generator.generateTransaction());
-            String ddl = statements.stream()
+            pendingDdl = statements.stream()
                     .filter(MigrationGenerator::isSchemaChange)
                     .map(statement -> statement.replace("ORDER BY id", "WITH NO DATA"))
                     .collect(Collectors.joining(";"));
-            if (!tryFollowMigration(ddl)) {
+            if (!tryFollowMigration()) {
                 dropSubscription();
                 runAtSubscriber("TRUNCATE "
                         + String.join(
                                 ", ", runAtSubscriber("SELECT tablename FROM pg_tables WHERE schemaname = 'public'"))
-                        + ";" + ddl);
+                        + ";" + pendingDdl);
                 createSubscription();
             }
             for (String table : client.queryRows("SELECT tablename FROM pg_tables WHERE schemaname = 'public'")) {
@@ -96,13 +100,15 @@ class MigratingSubscriberTest extends ServerFixture {
     }
 
     /** Returns false if the operator is left with an error. */
-    private boolean tryFollowMigration(String ddl) throws Exception {
+    private boolean tryFollowMigration() throws Exception {
+        String ddl = pendingDdl;
         String error = awaitProgress();
         if (error != null && error.contains("so copy them")) {
             return false;
         }
         try {
             runAtSubscriber(ddl);
+            pendingDdl = "";
         } catch (SQLException _) {
             return false;
         }

@@ -29,6 +29,7 @@ class StreamStopTest extends StreamFixture {
             UPDATE fares SET price = 3.5; ALTER TABLE fares ALTER price TYPE int       | U fares N(id=1 price=3.5) / STOP | other values
             UPDATE fares SET price = 3.5; ALTER TABLE fares ALTER price TYPE int; DELETE FROM fares | COPY / U fares N(id=1 price=3.5), D fares K(id=1) | other values
             DELETE FROM scans; ALTER TABLE fares ALTER price TYPE int; INSERT INTO scans VALUES (1) | STOP / D scans O(gate=4 hall=2), I scans N(gate=1) | other values
+            DELETE FROM fares / ALTER TABLE fares ALTER id TYPE int USING -id          | D fares K(id=1) / STOP | other values
             ALTER TABLE fares ADD code uuid DEFAULT gen_random_uuid()                  | STOP | a default
             ALTER TABLE fares ADD number serial                                        | STOP | a default
             ALTER TABLE fares ADD added timestamptz DEFAULT now()                      | STOP | a default

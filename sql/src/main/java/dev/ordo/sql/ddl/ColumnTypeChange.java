@@ -68,7 +68,8 @@ final class ColumnTypeChange {
         }
         newTable = rebindMembers(context, newTable);
         if (changes.stream().anyMatch(ColumnTypeChange::needsRewrite)) {
-            ConversionCheck check = new ConversionCheck(context, table, newTable, conversions.keySet());
+            ConversionCheck check = new ConversionCheck(context, table, newTable);
+            changes.forEach(change -> check.addColumn(change.column, change.action.conversion()));
             new TableStorage(context).rewrite(table, newTable, row -> {
                 @Nullable Object[] newRow = row.clone();
                 conversions.forEach((columnIndex, conversion) -> newRow[columnIndex] = conversion.evaluate(row));

@@ -1,5 +1,7 @@
 package dev.ordo.sql.ddl;
 
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.PublishedTable;
@@ -10,7 +12,6 @@ import dev.ordo.sql.type.TextFormat;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +26,31 @@ final class ConversionCheck {
     /** The indexes of the columns in which no value has changed so far. */
     private final List<Integer> unchangedIndexes = new ArrayList<>();
 
-    ConversionCheck(DdlContext context, Table oldTable, Table newTable, Set<Integer> convertedIndexes) {
+    ConversionCheck(DdlContext context, Table oldTable, Table newTable) {
         this.context = context;
         this.oldTable = oldTable;
         this.newTable = newTable;
-        if (!Publication.listByTable(context.getCatalog(), oldTable.oid()).isEmpty()) {
-            convertedIndexes.stream()
-                    .filter(index ->
-                            PublishedTable.isSent(oldTable, oldTable.columns().get(index)))
-                    .forEach(unchangedIndexes::add);
+    }
+
+    /** Adds a converted column with its USING clause. Call it before the rewrite. */
+    void addColumn(Column column, @Nullable SourceExpression conversion) {
+        if (Publication.listByTable(context.getCatalog(), oldTable.oid()).isEmpty()
+                || !PublishedTable.isSent(oldTable, column)) {
+            return;
         }
+        if (conversion == null || isCastOf(column, conversion.expression())) {
+            unchangedIndexes.add(oldTable.getColumnIndex(column.id()));
+        } else {
+            // Even if it changes no row here, a subscriber that runs it later would convert the newer rows.
+            context.execution.reportSchemaEvent(new SchemaEvent.ConvertedValues(oldTable.oid(), column.name()));
+        }
+    }
+
+    private static boolean isCastOf(Column column, Expression expression) {
+        return expression instanceof Expression.Cast cast
+                ? isCastOf(column, cast.operand())
+                : expression instanceof Expression.ColumnReference reference
+                        && reference.name().equals(column.name());
     }
 
     void compareRows(@Nullable Object[] oldRow, @Nullable Object[] newRow) {
