@@ -334,7 +334,7 @@ public final class StateMachine {
                 return applyLease(originSiteId, lease);
             }
             case Message.ResolveRequest resolve -> {
-                return new Outcome.Answer(RequestTable.resolve(writer, record, resolve.requestKey()));
+                return RequestTable.resolve(writer, record, resolve.requestKey());
             }
             case Message.ReserveSequence reserve -> {
                 return sequences.reserveValues(reserve);

@@ -10,6 +10,7 @@ import dev.ordo.coordinator.Scheduler;
 import dev.ordo.engine.Engine;
 import dev.ordo.engine.EngineConfig;
 import dev.ordo.statemachine.cluster.ReplicaTable;
+import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.MessageCodec;
@@ -273,6 +274,14 @@ public final class VirtualCluster {
                 }
             }
             return rows;
+        }
+
+        /** Returns the number of rows of kind, a constant of {@link SystemKeys}. */
+        public long countSystemRows(char kind) {
+            String prefix = HexFormat.of().formatHex(SystemKeys.begin(kind).toByteArray());
+            return dumpRows(store.getPublishedSeqno()).stream()
+                    .filter(row -> row.startsWith(prefix))
+                    .count();
         }
 
         private void startEngine() {

@@ -12,6 +12,7 @@ public final class SystemKeys {
     public static final char REQUEST_FILTER = 'F';
     public static final char GENERATED_REQUEST = 'G';
     public static final char HEAP_SIZE = 'H';
+    public static final char TIMED_REQUEST = 'I';
     public static final char STREAM_PART = 'J';
     public static final char STREAM_TABLE = 'K';
     public static final char STREAM_RECORDING = 'M';

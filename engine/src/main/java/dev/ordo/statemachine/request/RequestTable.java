@@ -9,9 +9,11 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
+import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The final outcomes of request ids. Rows are grouped in generations that each span the retention time, and the
- * generation before the last is deleted as one range. An id is thus remembered for one to two retention times.
+ * generation before the last is deleted as one range. An id is thus remembered for one to two retention times. {@link TimedRequestIds}
+ * have rows of their own.
  */
 public final class RequestTable {
     private static final int MAX_REQUEST_ID_BYTES = 256;
@@ -75,7 +78,8 @@ public final class RequestTable {
             BlockingMode mode) {
         VersionedValue row = findRow(state, record, requestKey, mode);
         if (row == null || row.seqno() > lastSeqno) {
-            return null;
+            // A former name of a role says nothing about the rows under its present one.
+            return lastSeqno == Long.MAX_VALUE ? findExpiryError(state, requestKey, mode) : null;
         }
         if (!isFinal(row)) {
             return row.seqno() <= snapshotSeqno
@@ -104,6 +108,7 @@ public final class RequestTable {
     /** Returns whether requestKey may have committed so long ago that its row is gone. */
     public static boolean mayHaveExpired(StoreReader state, ClusterRecord record, byte[] requestKey) {
         return record.requestGeneration >= 2
+                && findTimedKey(state, requestKey) == null
                 && !isFinal(findRow(state, record, requestKey, BlockingMode.BLOCKING))
                 && RequestFilter.mayContain(state, requestKey);
     }
@@ -123,8 +128,8 @@ public final class RequestTable {
 
     public static void recordCommit(StoreWriter writer, ClusterRecord record, Message.Commit commit) {
         for (byte[] requestKey : getRequestKeys(commit)) {
-            writer.put(getKey(record.requestGeneration, requestKey), COMMITTED);
-            if (record.getClusterVersion() >= ClusterVersion.COMMIT_GUARDS) {
+            if (putRow(writer, record, requestKey, COMMITTED)
+                    && record.getClusterVersion() >= ClusterVersion.COMMIT_GUARDS) {
                 RequestFilter.add(writer, requestKey);
             }
         }
@@ -133,7 +138,7 @@ public final class RequestTable {
     /** Records that commit has ended without a write. */
     public static void recordFence(StoreWriter writer, ClusterRecord record, Message.Commit commit) {
         for (byte[] requestKey : getRequestKeys(commit)) {
-            writer.put(getKey(record.requestGeneration, requestKey), FENCE);
+            putRow(writer, record, requestKey, FENCE);
         }
     }
 
@@ -147,17 +152,45 @@ public final class RequestTable {
         return userKey == null ? List.of() : roleKey == null ? List.of(userKey) : List.of(userKey, roleKey);
     }
 
-    /** Returns whether the request has committed, and bars it otherwise. */
-    public static boolean resolve(StoreWriter writer, ClusterRecord record, byte[] requestKey) {
+    /** Answers whether the request has committed, and bars it otherwise. */
+    public static Outcome resolve(StoreWriter writer, ClusterRecord record, byte[] requestKey) {
         VersionedValue row = findRow(writer, record, requestKey, BlockingMode.BLOCKING);
         if (!isFinal(row)) {
-            writer.put(getKey(record.requestGeneration, requestKey), ABORTED);
+            SqlException expiry = findExpiryError(writer, requestKey, BlockingMode.BLOCKING);
+            if (expiry != null) {
+                return new Outcome.Failed(expiry);
+            }
+            putRow(writer, record, requestKey, ABORTED);
         }
-        return row != null && row.value()[0] == COMMITTED[0];
+        return new Outcome.Answer(row != null && row.value()[0] == COMMITTED[0]);
+    }
+
+    /** Returns whether the id is opaque. */
+    private static boolean putRow(StoreWriter writer, ClusterRecord record, byte[] requestKey, byte[] value) {
+        byte[] timedKey = findTimedKey(writer, requestKey);
+        writer.put(timedKey != null ? timedKey : getKey(record.requestGeneration, requestKey), value);
+        return timedKey == null;
+    }
+
+    private static byte @Nullable [] findTimedKey(StoreReader state, byte[] requestKey) {
+        byte[] key = TimedRequestIds.findRowKey(requestKey);
+        return key != null && TimedRequestIds.read(state, BlockingMode.BLOCKING) != null ? key : null;
+    }
+
+    private static @Nullable SqlException findExpiryError(StoreReader state, byte[] requestKey, BlockingMode mode) {
+        byte[] key = TimedRequestIds.findRowKey(requestKey);
+        TimedRequestIds timedIds = key == null ? null : TimedRequestIds.read(state, mode);
+        return key == null || timedIds == null ? null : timedIds.findExpiryError(key);
     }
 
     /** Starts a new generation if the current one spans the retention time. */
     public static void expire(StoreWriter writer, ClusterRecord record) {
+        TimedRequestIds timedIds = TimedRequestIds.read(writer, BlockingMode.BLOCKING);
+        if (timedIds != null) {
+            timedIds.expireRows(writer, record);
+        } else if (record.getClusterVersion() >= ClusterVersion.TIMED_REQUEST_IDS) {
+            TimedRequestIds.enable(writer, record.requestGeneration);
+        }
         long nowMillis = record.getOrderedTimeMillis();
         if (record.requestGenerationStartMillis == 0) {
             record.requestGenerationStartMillis = nowMillis;
@@ -175,6 +208,15 @@ public final class RequestTable {
 
     public static void prefetch(Store store, int generation, Message.Commit commit) {
         for (byte[] requestKey : getRequestKeys(commit)) {
+            byte[] timedKey = TimedRequestIds.findRowKey(requestKey);
+            if (timedKey != null) {
+                store.prefetch(timedKey);
+                try (Snapshot latest = store.acquireSnapshot()) {
+                    if (!mayHaveOpaqueRow(latest, generation, BlockingMode.BLOCKING)) {
+                        continue;
+                    }
+                }
+            }
             store.prefetch(RequestFilter.getBlockKey(requestKey));
             store.prefetch(getKey(generation, requestKey));
             if (generation > 0) {
@@ -186,8 +228,21 @@ public final class RequestTable {
     private static @Nullable VersionedValue findRow(
             StoreReader state, ClusterRecord record, byte[] requestKey, BlockingMode mode) {
         int generation = record.requestGeneration;
+        byte[] timedKey = TimedRequestIds.findRowKey(requestKey);
+        if (timedKey != null) {
+            VersionedValue timedRow = state.get(timedKey, mode);
+            if (timedRow != null || !mayHaveOpaqueRow(state, generation, mode)) {
+                return timedRow;
+            }
+        }
         VersionedValue row = state.get(getKey(generation, requestKey), mode);
         return row != null || generation == 0 ? row : state.get(getKey(generation - 1, requestKey), mode);
+    }
+
+    /** Returns whether a timed id may have a row from before the upgrade. */
+    private static boolean mayHaveOpaqueRow(StoreReader state, int generation, BlockingMode mode) {
+        TimedRequestIds timedIds = TimedRequestIds.read(state, mode);
+        return timedIds == null || generation <= timedIds.lastOpaqueGeneration();
     }
 
     /** Returns the user names under which state has rows. It takes one seek for each. */

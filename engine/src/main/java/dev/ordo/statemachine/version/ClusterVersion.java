@@ -51,6 +51,7 @@ public final class ClusterVersion {
     public static final int TRANSACTION_REQUEST_IDS = 5;
 
     public static final int GENERATED_REQUEST_IDS = 5;
+    public static final int TIMED_REQUEST_IDS = 5;
     public static final int IDENTITY_WITHOUT_ADDRESS = 5;
     public static final int ROW_CHECKSUMS = 5;
 

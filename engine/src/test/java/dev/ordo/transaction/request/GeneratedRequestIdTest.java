@@ -9,7 +9,6 @@ import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.testkit.VirtualSession;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -169,11 +168,7 @@ class GeneratedRequestIdTest {
         for (int index = 0; index < 20; index++) {
             seller.queryRows("UPDATE sales SET id = id + 1");
         }
-        VirtualCluster.VirtualSite site = cluster.getSite(1);
-        String prefix = HexFormat.of()
-                .formatHex(SystemKeys.begin(SystemKeys.GENERATED_REQUEST).toByteArray());
-        assertThat(site.dumpRows(site.store.getPublishedSeqno()))
-                .filteredOn(row -> row.startsWith(prefix))
-                .hasSize(1);
+        assertThat(cluster.getSite(1).countSystemRows(SystemKeys.GENERATED_REQUEST))
+                .isOne();
     }
 }
