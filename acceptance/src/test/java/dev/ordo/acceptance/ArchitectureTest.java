@@ -74,7 +74,9 @@ class ArchitectureTest {
         "transaction, activity+retry client+participant snapshot record readset+sequence+request escrow+lock statement+commit",
         "session, output+settings copy portal tracking context block command",
         "statemachine, keyspace+version certification message cluster lock+request chunk+evaluation",
-        "engine, system"
+        "broadcast, wire entry+timing site message link+log election+payload rejoin+repair order membership timestamp",
+"recovery, api files+evidence backup+transfer startup+verification+bulkimport",
+"engine, system"
     })
     void packageUsesOnlyLowerLayers(String component, String layers) {
         String prefix = "dev.ordo." + component + ".";

@@ -1,5 +1,8 @@
 package dev.ordo.server;
 
+import dev.ordo.recovery.startup.OfflineSite;
+import dev.ordo.server.status.SiteState;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -23,11 +26,18 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class StoredFormatTest {
     @ParameterizedTest
-    @ValueSource(strings = {"format-1.zip", "format-2.zip"})
-    void opensDataDirectoryOfReleasedFormat(String archiveName, @TempDir Path directory) throws Exception {
+    @CsvSource({"format-1.zip,", "format-2.zip,", "format-3.zip,", "format-1.zip, discard-store", "format-2.zip, quarantine", "format-3.zip, quarantine"})
+    void opensDataDirectoryOfReleasedFormat(String archiveName, String quarantineMarker, @TempDir Path directory) throws Exception {
         try (TestSites sites = new TestSites(directory, 1, Map.of())) {
             replaceData(sites.getConfiguration(1), archiveName);
-            sites.startAll();
+if (quarantineMarker != null) {
+Files.createFile(sites.getConfiguration(1).getDataDirectory().resolve(quarantineMarker));
+sites.startSite(1);
+sites.waitForState(1, SiteState.STATE_TRANSFER);
+sites.stopSite(1);
+OfflineSite.keepStore(sites.getConfiguration(1));
+}
+sites.startAll();
             try (Connection connection = sites.connect(1);
                     Statement statement = connection.createStatement()) {
                 statement.execute("INSERT INTO booking (trip, passenger) VALUES (2, 'new'); SELECT sell_seat(2)");
@@ -42,9 +52,9 @@ class StoredFormatTest {
                         .isEqualTo("t");
             }
             sites.stopSite(1);
-            assertThat(directory.resolve("site-1"))
-                    .as("a release that would leave the file outdated can still run")
-                    .isDirectoryNotContaining("glob:**.clean-stop-*");
+            if (!archiveName.equals("format-3.zip")) {
+assertThat(directory.resolve("site-1")).as("a release that would leave the file outdated can still run").isDirectoryNotContaining("glob:**.clean-stop-*");
+}
         }
     }
 

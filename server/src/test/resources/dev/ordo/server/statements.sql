@@ -1,4 +1,4 @@
--- What the sites in format-1.zip and format-2.zip (commit 13a8d40) ran. Each was restarted cleanly between the two parts, and killed after the second.
+-- What the sites in format-1.zip, format-2.zip (commit 13a8d40) and format-3.zip (commit ad6e011f) ran. Each was restarted cleanly between the two parts, and killed after the second.
 CREATE TABLE trip (
     id int PRIMARY KEY, code text UNIQUE, sold bigint NOT NULL DEFAULT 0 CHECK (sold >= 0), price numeric(8, 2),
     departure timestamptz, is_night boolean, stops text[], details jsonb);

@@ -19,7 +19,10 @@ final class StartupPlanner {
     /** Returns the steps that finish all pending changes. No plan deletes a quarantined store or saved entries. */
     static List<StoreStep> planStoreSteps(StoreEvidence evidence) {
         List<StoreStep> steps = new ArrayList<>(planPendingQuarantine(evidence));
-        boolean isQuarantined = evidence.isQuarantined() || evidence.isQuarantinePending();
+        if (evidence.isMarkedForDiscard()) {
+steps.add(StoreStep.RENAME_DISCARD_MARKER);
+}
+boolean isQuarantined = evidence.isQuarantined() || evidence.isQuarantinePending() || evidence.isMarkedForDiscard();
         if (evidence.hasStore() && !isQuarantined && (evidence.isMarkedForDeletion() || evidence.hasReceivedStore())) {
             steps.add(StoreStep.DELETE_STORE);
         }

@@ -25,7 +25,8 @@ public final class DataDirectory implements Closeable {
     public static final String STORE_DIRECTORY_NAME = "store";
     public static final String FOUNDING_STORE_DIRECTORY_NAME = "founding-store";
     public static final String LOG_DIRECTORY_NAME = "log";
-    private static final String LOCK_FILE_NAME = "lock";
+    public static final String INCARNATION_FILE_NAME = "incarnations";
+private static final String LOCK_FILE_NAME = "lock";
 
     private final Path path;
     private final FileChannel lockFile;
@@ -148,7 +149,7 @@ public final class DataDirectory implements Closeable {
     }
 
     public Path getIncarnationFile() {
-        return path.resolve("incarnations");
+        return path.resolve(INCARNATION_FILE_NAME);
     }
 
     public Path getWatermarkDirectory() {

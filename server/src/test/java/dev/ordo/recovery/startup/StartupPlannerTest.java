@@ -1,5 +1,6 @@
 package dev.ordo.recovery.startup;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
@@ -25,9 +26,7 @@ class StartupPlannerTest {
         RECEIVED,
         SAVED_ENTRIES,
         QUARANTINE,
-        PENDING,
-        DELETION
-    }
+        PENDING, DELETION, DISCARD }
 
     private static final Vote VOTE = new Vote(3, 2, false);
     private static final LogWatermark.Position LOG_END = new LogWatermark.Position(3, 50);
@@ -44,9 +43,9 @@ class StartupPlannerTest {
                         .isEqualTo(steps.subList(index, steps.size()));
                 applyStep(steps.get(index), items);
             }
-            boolean wasQuarantined = initialItems.contains(Item.QUARANTINE) || initialItems.contains(Item.PENDING);
+            boolean wasQuarantined = !Collections.disjoint(initialItems, Set.of(Item.QUARANTINE, Item.PENDING, Item.DISCARD));
             assertThat(wasQuarantined && steps.contains(StoreStep.DELETE_STORE)).isFalse();
-            assertThat(items).doesNotContain(Item.RECEIVED, Item.PENDING, Item.DELETION);
+            assertThat(items).doesNotContain(Item.RECEIVED, Item.PENDING, Item.DELETION, Item.DISCARD);
             assertThat(items.contains(Item.QUARANTINE))
                     .isEqualTo(wasQuarantined && !initialItems.contains(Item.RECEIVED));
         }
@@ -83,7 +82,7 @@ class StartupPlannerTest {
                 items.contains(Item.SAVED_ENTRIES),
                 items.contains(Item.QUARANTINE),
                 items.contains(Item.PENDING),
-                items.contains(Item.DELETION)));
+                items.contains(Item.DELETION), items.contains(Item.DISCARD)));
     }
 
     private static void applyStep(StoreStep step, Set<Item> items) {
@@ -93,7 +92,11 @@ class StartupPlannerTest {
                 items.add(Item.QUARANTINE);
                 yield items.remove(Item.PENDING) && !items.contains(Item.LOG);
             }
-            case SAVE_TRIMMED_LOG -> items.contains(Item.QUARANTINE);
+            case RENAME_DISCARD_MARKER -> {
+items.add(Item.QUARANTINE);
+yield items.remove(Item.DISCARD);
+}
+case SAVE_TRIMMED_LOG -> items.contains(Item.QUARANTINE);
             case BACK_UP_STORE, DELETE_STORE -> items.remove(Item.STORE);
             case RELEASE_QUARANTINE -> items.remove(Item.QUARANTINE) && !items.contains(Item.STORE);
             case CLEAR_DELETION_MARKER -> items.remove(Item.DELETION);
