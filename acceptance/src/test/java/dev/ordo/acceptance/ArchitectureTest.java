@@ -75,8 +75,8 @@ class ArchitectureTest {
         "session, output+settings copy portal tracking context block command",
         "statemachine, keyspace+version certification message cluster lock+request chunk+evaluation",
         "broadcast, wire entry+timing site message link+log election+payload rejoin+repair order membership timestamp",
-"recovery, api files+evidence backup+transfer startup+verification+bulkimport",
-"engine, system"
+        "recovery, api files+evidence backup+transfer startup+verification+bulkimport",
+        "engine, system"
     })
     void packageUsesOnlyLowerLayers(String component, String layers) {
         String prefix = "dev.ordo." + component + ".";

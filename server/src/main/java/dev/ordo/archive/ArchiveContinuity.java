@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Detects that a site's archive directory is not the one that it has written to before, as below the mount point of an
- * absent volume. The site's data directory records the last segment that it has started.
+ * absent volume. The site's data directory records the last segment that it has started, and its last gap.
  */
 final class ArchiveContinuity {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveContinuity.class);
@@ -21,6 +21,7 @@ final class ArchiveContinuity {
     private final Path directory;
     private final Path stateFile;
     private final Path markerFile;
+    private volatile long lastMissingSeqno;
     private @Nullable ArchiveSegment lastSegment;
 
     /** @param directory the site's own directory in the archive */
@@ -31,6 +32,7 @@ final class ArchiveContinuity {
         try {
             ByteReader in = new ByteReader(StateFile.read(stateFile).bytes());
             lastSegment = new ArchiveSegment(Path.of(in.readString()), in.readLong());
+            lastMissingSeqno = in.hasRemaining() ? in.readLong() : 0;
         } catch (IOException exception) {
             LOGGER.debug("No archive segment is recorded: {}", exception.getMessage());
         }
@@ -39,6 +41,15 @@ final class ArchiveContinuity {
     @Nullable
     ArchiveSegment getLastSegment() {
         return lastSegment;
+    }
+
+    long getLastMissingSeqno() {
+        return lastMissingSeqno;
+    }
+
+    /** Records the end of a gap. It becomes durable with the next segment. */
+    void recordGap(long lastSeqno) {
+        lastMissingSeqno = lastSeqno;
     }
 
     /** A full data disk does not stop the archive. */
@@ -50,6 +61,7 @@ final class ArchiveContinuity {
                     new ByteWriter()
                             .writeString(segment.file().toString())
                             .writeLong(segment.firstSeqno())
+                            .writeLong(lastMissingSeqno)
                             .toByteArray());
         } catch (IOException exception) {
             LOGGER.warn("Cannot write file={}: {}", stateFile, exception.toString());

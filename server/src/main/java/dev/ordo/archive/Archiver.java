@@ -46,7 +46,7 @@ public final class Archiver implements Closeable {
     private final Thread thread;
     private long nextSeqno;
     private volatile long archivedSeqno;
-    private volatile long lastMissingSeqno;
+
     private volatile @Nullable String failure;
 
     /** When the archive last held all entries of the log. A hung or slow volume reports no error. */
@@ -92,7 +92,7 @@ public final class Archiver implements Closeable {
         if (reason == null && lag.compareTo(STALL_TIMEOUT) > 0) {
             reason = "it has been behind the log for %d s".formatted(lag.toSeconds());
         }
-        return new ArchiveStatus(archivedSeqno, lastMissingSeqno, reason);
+        return new ArchiveStatus(archivedSeqno, continuity.getLastMissingSeqno(), reason);
     }
 
     private void runArchiver() {
@@ -206,7 +206,7 @@ public final class Archiver implements Closeable {
                     "This site's archive lacks seqno={} through {}, which its log does not retain. Take a new backup, unless another site has archived them",
                     nextSeqno,
                     lastSeqno);
-            lastMissingSeqno = lastSeqno;
+            continuity.recordGap(lastSeqno);
             nextSeqno = lastSeqno + 1;
         }
         if (entries == null || entries.isEmpty()) {

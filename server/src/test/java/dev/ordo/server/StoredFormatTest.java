@@ -1,12 +1,11 @@
 package dev.ordo.server;
 
-import dev.ordo.recovery.startup.OfflineSite;
-import dev.ordo.server.status.SiteState;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import dev.ordo.recovery.startup.OfflineSite;
 import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.server.status.SiteState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +16,7 @@ import java.sql.Statement;
 import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Opens the data directory of each released format. Each archive is of a single site that was killed after it had run
@@ -26,18 +25,26 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class StoredFormatTest {
     @ParameterizedTest
-    @CsvSource({"format-1.zip,", "format-2.zip,", "format-3.zip,", "format-1.zip, discard-store", "format-2.zip, quarantine", "format-3.zip, quarantine"})
-    void opensDataDirectoryOfReleasedFormat(String archiveName, String quarantineMarker, @TempDir Path directory) throws Exception {
+    @CsvSource({
+        "format-1.zip,",
+        "format-2.zip,",
+        "format-3.zip,",
+        "format-1.zip, discard-store",
+        "format-2.zip, quarantine",
+        "format-3.zip, quarantine"
+    })
+    void opensDataDirectoryOfReleasedFormat(String archiveName, String quarantineMarker, @TempDir Path directory)
+            throws Exception {
         try (TestSites sites = new TestSites(directory, 1, Map.of())) {
             replaceData(sites.getConfiguration(1), archiveName);
-if (quarantineMarker != null) {
-Files.createFile(sites.getConfiguration(1).getDataDirectory().resolve(quarantineMarker));
-sites.startSite(1);
-sites.waitForState(1, SiteState.STATE_TRANSFER);
-sites.stopSite(1);
-OfflineSite.keepStore(sites.getConfiguration(1));
-}
-sites.startAll();
+            if (quarantineMarker != null) {
+                Files.createFile(sites.getConfiguration(1).getDataDirectory().resolve(quarantineMarker));
+                sites.startSite(1);
+                sites.waitForState(1, SiteState.STATE_TRANSFER);
+                sites.stopSite(1);
+                OfflineSite.keepStore(sites.getConfiguration(1));
+            }
+            sites.startAll();
             try (Connection connection = sites.connect(1);
                     Statement statement = connection.createStatement()) {
                 statement.execute("INSERT INTO booking (trip, passenger) VALUES (2, 'new'); SELECT sell_seat(2)");
@@ -53,8 +60,10 @@ sites.startAll();
             }
             sites.stopSite(1);
             if (!archiveName.equals("format-3.zip")) {
-assertThat(directory.resolve("site-1")).as("a release that would leave the file outdated can still run").isDirectoryNotContaining("glob:**.clean-stop-*");
-}
+                assertThat(directory.resolve("site-1"))
+                        .as("a release that would leave the file outdated can still run")
+                        .isDirectoryNotContaining("glob:**.clean-stop-*");
+            }
         }
     }
 

@@ -66,16 +66,17 @@ public record StoreDirectories(Path dataDirectory) {
     }
 
     /** The quarantine marker of release 0.1.0. */
-public Path getDiscardMarker() {
-return dataDirectory.resolve("discard-store");
-}
+    public Path getDiscardMarker() {
+        return dataDirectory.resolve("discard-store");
+    }
 
-/** Releases 0.2.0 and 0.3.0, which record incarnations, ignore that marker. After a run of theirs it may describe another store. */
-public boolean isMarkedForDiscard() {
-return Files.exists(getDiscardMarker()) && !Files.exists(dataDirectory.resolve(DataDirectory.INCARNATION_FILE_NAME));
-}
+    /** Releases 0.2.0 and 0.3.0, which record incarnations, ignore that marker. After a run of theirs it may describe another store. */
+    public boolean isMarkedForDiscard() {
+        return Files.exists(getDiscardMarker())
+                && !Files.exists(dataDirectory.resolve(DataDirectory.INCARNATION_FILE_NAME));
+    }
 
-/** Holds the log entries that continue a quarantined store. */
+    /** Holds the log entries that continue a quarantined store. */
     public Path getQuarantinedLog() {
         return dataDirectory.resolve("quarantined-log");
     }

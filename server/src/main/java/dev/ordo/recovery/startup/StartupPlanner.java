@@ -20,9 +20,10 @@ final class StartupPlanner {
     static List<StoreStep> planStoreSteps(StoreEvidence evidence) {
         List<StoreStep> steps = new ArrayList<>(planPendingQuarantine(evidence));
         if (evidence.isMarkedForDiscard()) {
-steps.add(StoreStep.RENAME_DISCARD_MARKER);
-}
-boolean isQuarantined = evidence.isQuarantined() || evidence.isQuarantinePending() || evidence.isMarkedForDiscard();
+            steps.add(StoreStep.RENAME_DISCARD_MARKER);
+        }
+        boolean isQuarantined =
+                evidence.isQuarantined() || evidence.isQuarantinePending() || evidence.isMarkedForDiscard();
         if (evidence.hasStore() && !isQuarantined && (evidence.isMarkedForDeletion() || evidence.hasReceivedStore())) {
             steps.add(StoreStep.DELETE_STORE);
         }

@@ -11,7 +11,8 @@ record StoreEvidence(
         boolean hasSavedEntries,
         boolean isQuarantined,
         boolean isQuarantinePending,
-        boolean isMarkedForDeletion, boolean isMarkedForDiscard) {
+        boolean isMarkedForDeletion,
+        boolean isMarkedForDiscard) {
     static StoreEvidence readFrom(StoreDirectories directories) {
         return new StoreEvidence(
                 Files.exists(directories.getStore()),
@@ -20,6 +21,7 @@ record StoreEvidence(
                 Files.exists(directories.getQuarantinedLog()),
                 directories.isQuarantined(),
                 Files.exists(directories.getPendingQuarantineMarker()),
-                Files.exists(directories.getDeletionMarker()), directories.isMarkedForDiscard());
+                Files.exists(directories.getDeletionMarker()),
+                directories.isMarkedForDiscard());
     }
 }

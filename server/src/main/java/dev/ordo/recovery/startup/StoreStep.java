@@ -6,8 +6,8 @@ enum StoreStep {
     DISCARD_LOG,
     /** Turns the pending marker into the quarantine marker. */
     BEGIN_QUARANTINE,
-/** Turns the marker of release 0.1.0 into the quarantine marker. */
-RENAME_DISCARD_MARKER,
+    /** Turns the marker of release 0.1.0 into the quarantine marker. */
+    RENAME_DISCARD_MARKER,
     /** Copies a log that is unreadable without its quarantined store, and that a state transfer will reset. */
     SAVE_TRIMMED_LOG,
     /** Applies the saved entries to the quarantined store, and moves it to the discarded files, as a backup. */

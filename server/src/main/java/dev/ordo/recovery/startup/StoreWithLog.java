@@ -77,8 +77,8 @@ public final class StoreWithLog {
             StoreDirectories.moveDurably(directories.getReceived(), directories.getIncoming());
         }
         directories.deleteMarker(directories.getDiscardMarker());
-if (directories.isQuarantined()) {
-executeSteps(List.of(StoreStep.CLEAR_DELETION_MARKER, StoreStep.RELEASE_QUARANTINE));
+        if (directories.isQuarantined()) {
+            executeSteps(List.of(StoreStep.CLEAR_DELETION_MARKER, StoreStep.RELEASE_QUARANTINE));
         }
     }
 
@@ -102,8 +102,9 @@ executeSteps(List.of(StoreStep.CLEAR_DELETION_MARKER, StoreStep.RELEASE_QUARANTI
                 case BEGIN_QUARANTINE ->
                     StoreDirectories.moveDurably(
                             directories.getPendingQuarantineMarker(), directories.getQuarantineMarker());
-                case RENAME_DISCARD_MARKER -> StoreDirectories.moveDurably(directories.getDiscardMarker(), directories.getQuarantineMarker());
-case SAVE_TRIMMED_LOG -> savedLog.saveTrimmedLog();
+                case RENAME_DISCARD_MARKER ->
+                    StoreDirectories.moveDurably(directories.getDiscardMarker(), directories.getQuarantineMarker());
+                case SAVE_TRIMMED_LOG -> savedLog.saveTrimmedLog();
                 case BACK_UP_STORE -> backUpStore();
                 case RELEASE_QUARANTINE -> directories.deleteMarker(directories.getQuarantineMarker());
                 case DELETE_STORE -> StoreDirectories.deleteRecursively(directories.getStore());

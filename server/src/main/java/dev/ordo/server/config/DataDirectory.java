@@ -26,7 +26,7 @@ public final class DataDirectory implements Closeable {
     public static final String FOUNDING_STORE_DIRECTORY_NAME = "founding-store";
     public static final String LOG_DIRECTORY_NAME = "log";
     public static final String INCARNATION_FILE_NAME = "incarnations";
-private static final String LOCK_FILE_NAME = "lock";
+    private static final String LOCK_FILE_NAME = "lock";
 
     private final Path path;
     private final FileChannel lockFile;

@@ -1,6 +1,5 @@
 package dev.ordo.recovery.startup;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
@@ -10,6 +9,7 @@ import dev.ordo.recovery.evidence.LastRunFile;
 import dev.ordo.recovery.evidence.LogWatermark;
 import dev.ordo.recovery.evidence.VolatileWatermark;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +26,10 @@ class StartupPlannerTest {
         RECEIVED,
         SAVED_ENTRIES,
         QUARANTINE,
-        PENDING, DELETION, DISCARD }
+        PENDING,
+        DELETION,
+        DISCARD
+    }
 
     private static final Vote VOTE = new Vote(3, 2, false);
     private static final LogWatermark.Position LOG_END = new LogWatermark.Position(3, 50);
@@ -43,7 +46,8 @@ class StartupPlannerTest {
                         .isEqualTo(steps.subList(index, steps.size()));
                 applyStep(steps.get(index), items);
             }
-            boolean wasQuarantined = !Collections.disjoint(initialItems, Set.of(Item.QUARANTINE, Item.PENDING, Item.DISCARD));
+            boolean wasQuarantined =
+                    !Collections.disjoint(initialItems, Set.of(Item.QUARANTINE, Item.PENDING, Item.DISCARD));
             assertThat(wasQuarantined && steps.contains(StoreStep.DELETE_STORE)).isFalse();
             assertThat(items).doesNotContain(Item.RECEIVED, Item.PENDING, Item.DELETION, Item.DISCARD);
             assertThat(items.contains(Item.QUARANTINE))
@@ -82,7 +86,8 @@ class StartupPlannerTest {
                 items.contains(Item.SAVED_ENTRIES),
                 items.contains(Item.QUARANTINE),
                 items.contains(Item.PENDING),
-                items.contains(Item.DELETION), items.contains(Item.DISCARD)));
+                items.contains(Item.DELETION),
+                items.contains(Item.DISCARD)));
     }
 
     private static void applyStep(StoreStep step, Set<Item> items) {
@@ -93,10 +98,10 @@ class StartupPlannerTest {
                 yield items.remove(Item.PENDING) && !items.contains(Item.LOG);
             }
             case RENAME_DISCARD_MARKER -> {
-items.add(Item.QUARANTINE);
-yield items.remove(Item.DISCARD);
-}
-case SAVE_TRIMMED_LOG -> items.contains(Item.QUARANTINE);
+                items.add(Item.QUARANTINE);
+                yield items.remove(Item.DISCARD);
+            }
+            case SAVE_TRIMMED_LOG -> items.contains(Item.QUARANTINE);
             case BACK_UP_STORE, DELETE_STORE -> items.remove(Item.STORE);
             case RELEASE_QUARANTINE -> items.remove(Item.QUARANTINE) && !items.contains(Item.STORE);
             case CLEAR_DELETION_MARKER -> items.remove(Item.DELETION);

@@ -3,6 +3,7 @@ package dev.ordo.server.status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.server.TestSites;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,6 +52,26 @@ class ProtectionStatusTest {
         sites.stopSite(1);
         sites.startAll();
         await().atMost(TestSites.TIMEOUT).until(() -> sites.readMetric(1, "ordo_last_backup_timestamp_seconds") > 0);
+        waitForNoWarning();
+    }
+
+    @Test
+    void reportsGapAfterRestartUntilNextBackup() throws Exception {
+        sites = new TestSites(directory, 3, Map.of("archive.directory", "archive", "backup.max_age", "none"));
+        sites.startAll();
+        await().atMost(TestSites.TIMEOUT).until(() -> sites.readMetric(3, "ordo_archived_seqno") > 0);
+        sites.stopSite(3);
+        StoreDirectories.deleteRecursively(sites.getConfiguration(3).getDataDirectory());
+        long laterSeqno = sites.getServer(1).getStatus().appliedSeqno() + 20;
+        await().atMost(TestSites.TIMEOUT)
+                .until(() -> sites.getServer(1).getStatus().appliedSeqno() > laterSeqno);
+        sites.startAll();
+        await().atMost(TestSites.TIMEOUT).until(() -> sites.readMetric(3, "ordo_archived_seqno") > laterSeqno);
+        sites.stopSite(3);
+        sites.startAll();
+        await().atMost(TestSites.TIMEOUT).until(() -> sites.readMetric(3, "ordo_archive_gap") == 1);
+        waitForWarning("The archive lacks entries");
+        sites.execute(1, "SELECT ordo_backup('monday')");
         waitForNoWarning();
     }
 
