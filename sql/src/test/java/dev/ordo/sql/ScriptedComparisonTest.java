@@ -38,7 +38,8 @@ class ScriptedComparisonTest {
                 "stored_definitions",
                 "volatile_evaluation",
                 "side_effects",
-                "names_and_records"
+                "names_and_records",
+                "analysis"
             })
     void scriptAgreesWithPostgres(String name) throws Exception {
         String script =

@@ -91,6 +91,28 @@ public final class StatementBenchmark {
                     i -> "UPDATE seat_inventory SET sold = sold + " + ++counter[0] + " WHERE inventory_id = "
                             + (i + roundNumber),
                     i -> new Object[0]);
+            // A new comment gives a text and a template that no cache has.
+            benchmark.measure(
+                    "point select with a new plan",
+                    20,
+                    i -> "SELECT * FROM seats WHERE trip_id = $1 AND seat_no = $2 -- " + ++counter[0],
+                    i -> new Object[] {7L, (long) i});
+            benchmark.measure(
+                    "point select of literals with a new plan",
+                    20,
+                    i -> "SELECT * FROM seats WHERE trip_id = 7 AND seat_no = 1 -- " + ++counter[0],
+                    i -> new Object[0]);
+            benchmark.measure(
+                    "point update with a new plan",
+                    20,
+                    i -> "UPDATE seat_inventory SET sold = sold + 1 WHERE inventory_id = 1 AND sold < capacity -- "
+                            + ++counter[0],
+                    i -> new Object[0]);
+            benchmark.measure(
+                    "insert with a new plan",
+                    20,
+                    i -> "INSERT INTO bookings VALUES ($1, 1, 7, 'x') -- " + ++counter[0],
+                    i -> new Object[] {(long) i});
         }
     }
 
