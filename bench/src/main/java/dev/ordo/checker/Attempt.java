@@ -58,6 +58,10 @@ final class Attempt {
     @Nullable
     CounterAccess counter;
 
+    /** If not null, the attempt has locked the list of its first operation. */
+    @Nullable
+    LockPeriod lock;
+
     boolean isUpdate;
     boolean isMarkedStale;
     /** The attempt whose {@code ordo.seqno} was this one's {@code ordo.min_seqno}, or 0. */
@@ -81,7 +85,7 @@ final class Attempt {
 
     @Override
     public String toString() {
-        return "id=%d client=%s site=%d %s %s %s %s start=%s end=%s%s%s%s%s %s%s"
+        return "id=%d client=%s site=%d %s %s %s %s start=%s end=%s%s%s%s%s %s%s%s"
                 .formatted(
                         id,
                         client,
@@ -97,6 +101,6 @@ final class Attempt {
                         resolution == null ? "" : " resolution=" + resolution,
                         sqlState == null ? "" : " " + sqlState + " (" + errorMessage + ")",
                         operations,
-                        counter == null ? "" : " " + counter);
+                        counter == null ? "" : " " + counter, lock == null ? "" : " " + lock);
     }
 }

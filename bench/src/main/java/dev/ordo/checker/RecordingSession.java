@@ -1,5 +1,8 @@
 package dev.ordo.checker;
 
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.base.Throwables;
 import dev.ordo.bench.Endpoint;
 import dev.ordo.checker.Attempt.Outcome;
@@ -23,7 +26,10 @@ final class RecordingSession implements AutoCloseable {
     private static final String TIMEOUT_PARAMETERS = "connectTimeout=10&socketTimeout=10";
     private static final Pattern REPORTED_REQUEST_ID = Pattern.compile("request_id=(\\S+)");
 
-    private interface Call {
+    private static final int ROW_LOCK_CLUSTER_VERSION = 5;
+private static final int MAX_LOCK_MILLIS = 100;
+
+private interface Call {
         void run() throws SQLException;
     }
 
@@ -74,6 +80,31 @@ final class RecordingSession implements AutoCloseable {
                 attempt,
                 () -> executeInteractively(
                         attempt, List.of(step), () -> accessCounter(attempt, step.key(), difference)));
+    }
+
+    /** Runs {@code lock} and {@code append}, and holds the lock for a moment before it commits. */
+    void executeWithLock(Attempt attempt, Step lock, Step append) {
+        attempt.isUpdate = true;
+        record(attempt, () -> executeInteractively(attempt, List.of(lock), () -> {
+            long startMicros = HistoryClock.getMicros();
+            boolean isLocked = !attempt.operations.isEmpty() && attempt.operations.getFirst().length() > 0;
+            executeSteps(attempt, append.kind().sql, List.of(append));
+            if (isLocked) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(ThreadLocalRandom.current().nextInt(MAX_LOCK_MILLIS)));
+                attempt.lock = new LockPeriod(lock.key(), startMicros, HistoryClock.getMicros());
+            }
+        }));
+    }
+
+    /** Returns whether the site answers, and belongs to an Ordo cluster whose locking clauses exclude. */
+    boolean hasRowLocks() {
+        try (var statement = open().createStatement();
+                var row = statement.executeQuery("SELECT value FROM ordo_statistics WHERE name = 'cluster_version'")) {
+            return row.next() && row.getLong(1) >= ROW_LOCK_CLUSTER_VERSION;
+        } catch (SQLException _) {
+            close();
+            return false;
+        }
     }
 
     private void accessCounter(Attempt attempt, long key, long difference) throws SQLException {

@@ -9,9 +9,9 @@ final class SqlStates {
     static final String DUPLICATE_REQUEST = "OD001";
     static final String REQUEST_ABORTED = "OD002";
 
-    /** Conflicts (40P01 is PostgreSQL's deadlock), overload, and used request ids. */
+    /** Conflicts, deadlocks, lock timeouts, overload, and used request ids. */
     private static final Set<String> NORMAL_ABORTS =
-            Set.of("40001", "40P01", OVERLOAD, DUPLICATE_REQUEST, REQUEST_ABORTED);
+            Set.of("40001", "40P01", "55P03", OVERLOAD, DUPLICATE_REQUEST, REQUEST_ABORTED);
 
     private static final Set<String> REFUSALS = Set.of("25006", "57P03", "53100");
     /** A lost majority, and a shutdown. */

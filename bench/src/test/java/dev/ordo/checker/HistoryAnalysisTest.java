@@ -54,6 +54,23 @@ class HistoryAnalysisTest {
     }
 
     @Test
+    void findsTwoHoldersOfOneRowLock() {
+        addAttempt(0, append(X, 1)).lock = new LockPeriod(X, 10, 50);
+        Attempt second = addAttempt(0, append(X, 2));
+        second.lock = new LockPeriod(X, 60, 90);
+        setList(X, 1, 2);
+        assertFailures();
+        second.lock = new LockPeriod(X, 40, 90);
+        assertFailures(Check.LOCK_EXCLUSION);
+        setList(X, 1);
+        setError(second, "40001");
+        second.errorMessage = "transaction aborted: it has lost its row locks";
+        assertFailures();
+        second.errorMessage = "could not serialize access";
+        assertFailures(Check.LOCK_EXCLUSION, Check.LOCKED_ROW_CHANGE);
+    }
+
+    @Test
     void findsLostAbortedAndPartialCommits() {
         Attempt attempt = addAttempt(0, append(X, 1), append(Y, 2));
         assertFailures(Check.LOST_COMMIT);
