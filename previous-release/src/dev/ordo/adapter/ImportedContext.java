@@ -241,7 +241,7 @@ final class ImportedContext implements ExecutionContext {
 
     @Override
     public boolean acquireUnqueuedLock(@Nullable Object[] key, boolean isShared, boolean waits) {
-        return host.acquireUnqueuedLock(key, isShared, waits);
+        return host.acquireTransactionLock(key, isShared, waits);
     }
 
     @Override

@@ -101,6 +101,7 @@ final class Attempt {
                         resolution == null ? "" : " resolution=" + resolution,
                         sqlState == null ? "" : " " + sqlState + " (" + errorMessage + ")",
                         operations,
-                        counter == null ? "" : " " + counter, lock == null ? "" : " " + lock);
+                        counter == null ? "" : " " + counter,
+                        lock == null ? "" : " " + lock);
     }
 }

@@ -41,8 +41,10 @@ public final class HistoryAnalysis {
         answerCounts.put(
                 "commit, interactive, after a change of its escrow counter",
                 new CounterChecks(history, violations).run(sites));
-        answerCounts.put("holder of a row lock", LockChecks.run(this.attempts, versions, clockSkew.toNanos() / 1000, violations));
-figures = new FaultFigures(faults);
+        answerCounts.put(
+                "holder of a row lock",
+                LockChecks.run(this.attempts, versions, clockSkew.toNanos() / 1000, violations));
+        figures = new FaultFigures(faults);
         new AvailabilityChecks(
                         history,
                         sites.stream().map(SiteLists::site).collect(Collectors.toCollection(TreeSet::new)),

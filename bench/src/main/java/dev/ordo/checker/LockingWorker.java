@@ -1,4 +1,5 @@
 package dev.ordo.checker;
+
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -8,7 +9,8 @@ final class LockingWorker implements Worker {
     private static final int KEY_OFFSET = 600_000;
 
     private static final int KEY_COUNT = 3;
-    private static final List<Step.Kind> FIRST_STEP_KINDS = List.of(Step.Kind.LOCK, Step.Kind.LOCK_OR_WAIT, Step.Kind.LOCK_OR_SKIP, Step.Kind.APPEND);
+    private static final List<Step.Kind> FIRST_STEP_KINDS =
+            List.of(Step.Kind.LOCK, Step.Kind.LOCK_OR_WAIT, Step.Kind.LOCK_OR_SKIP, Step.Kind.APPEND);
     private static final long PROBE_INTERVAL_MICROS = 1_000_000;
 
     private final Recording recording;
@@ -35,7 +37,8 @@ final class LockingWorker implements Worker {
         if (kind == Step.Kind.APPEND) {
             session.execute(recording.createAttempt(Attempt.Style.AUTOCOMMIT), List.of(append));
         } else {
-            session.executeWithLock(recording.createAttempt(Attempt.Style.INTERACTIVE), new Step(kind, append.key(), 0), append);
+            session.executeWithLock(
+                    recording.createAttempt(Attempt.Style.INTERACTIVE), new Step(kind, append.key(), 0), append);
         }
     }
 

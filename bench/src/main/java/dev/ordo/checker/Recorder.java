@@ -77,9 +77,9 @@ public final class Recorder implements AutoCloseable {
             var checkoutSession = new RecordingSession(recording, endpoint, site, client);
             connectTasks.add(checkoutSession::open);
             workers.add(new CheckoutWorker(recording, checkoutSession));
-var lockingSession = new RecordingSession(recording, endpoint, site, client);
-connectTasks.add(lockingSession::open);
-workers.add(new LockingWorker(recording, lockingSession));
+            var lockingSession = new RecordingSession(recording, endpoint, site, client);
+            connectTasks.add(lockingSession::open);
+            workers.add(new LockingWorker(recording, lockingSession));
         }
         for (int index = 0; index < settings.roamingClientCount(); index++) {
             workers.add(new RoamingWorker(recording, settings.endpoints(), settings.siteIds()));

@@ -1,9 +1,7 @@
 package dev.ordo.checker;
 
-import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.bench.Endpoint;
 import dev.ordo.checker.Attempt.Outcome;
 import dev.ordo.checker.Attempt.ReadMode;
@@ -12,10 +10,12 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -27,9 +27,9 @@ final class RecordingSession implements AutoCloseable {
     private static final Pattern REPORTED_REQUEST_ID = Pattern.compile("request_id=(\\S+)");
 
     private static final int ROW_LOCK_CLUSTER_VERSION = 5;
-private static final int MAX_LOCK_MILLIS = 100;
+    private static final int MAX_LOCK_MILLIS = 100;
 
-private interface Call {
+    private interface Call {
         void run() throws SQLException;
     }
 
@@ -85,15 +85,19 @@ private interface Call {
     /** Runs {@code lock} and {@code append}, and holds the lock for a moment before it commits. */
     void executeWithLock(Attempt attempt, Step lock, Step append) {
         attempt.isUpdate = true;
-        record(attempt, () -> executeInteractively(attempt, List.of(lock), () -> {
-            long startMicros = HistoryClock.getMicros();
-            boolean isLocked = !attempt.operations.isEmpty() && attempt.operations.getFirst().length() > 0;
-            executeSteps(attempt, append.kind().sql, List.of(append));
-            if (isLocked) {
-                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(ThreadLocalRandom.current().nextInt(MAX_LOCK_MILLIS)));
-                attempt.lock = new LockPeriod(lock.key(), startMicros, HistoryClock.getMicros());
-            }
-        }));
+        record(
+                attempt,
+                () -> executeInteractively(attempt, List.of(lock), () -> {
+                    long startMicros = HistoryClock.getMicros();
+                    boolean isLocked = !attempt.operations.isEmpty()
+                            && attempt.operations.getFirst().length() > 0;
+                    executeSteps(attempt, append.kind().sql, List.of(append));
+                    if (isLocked) {
+                        Uninterruptibles.sleepUninterruptibly(
+                                Duration.ofMillis(ThreadLocalRandom.current().nextInt(MAX_LOCK_MILLIS)));
+                        attempt.lock = new LockPeriod(lock.key(), startMicros, HistoryClock.getMicros());
+                    }
+                }));
     }
 
     /** Returns whether the site answers, and belongs to an Ordo cluster whose locking clauses exclude. */

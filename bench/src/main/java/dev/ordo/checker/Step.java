@@ -20,9 +20,10 @@ record Step(Kind kind, long key, long element) {
         /** An append inside a savepoint that is rolled back. Its element must never be seen. */
         DISCARDED_APPEND("SAVEPOINT discarded; " + APPEND_SQL + "; ROLLBACK TO SAVEPOINT discarded"),
         READ(SELECT_SQL + "id = ?"),
-LOCK(SELECT_SQL + "id = ? FOR UPDATE"),
-LOCK_OR_WAIT("SET LOCAL ordo.row_locks = 'wait'; SET LOCAL lock_timeout = '1s'; " + SELECT_SQL + "id = ? FOR UPDATE"),
-LOCK_OR_SKIP(SELECT_SQL + "id = ? FOR UPDATE SKIP LOCKED"),
+        LOCK(SELECT_SQL + "id = ? FOR UPDATE"),
+        LOCK_OR_WAIT("SET LOCAL ordo.row_locks = 'wait'; SET LOCAL lock_timeout = '1s'; " + SELECT_SQL
+                + "id = ? FOR UPDATE"),
+        LOCK_OR_SKIP(SELECT_SQL + "id = ? FOR UPDATE SKIP LOCKED"),
         READ_RANGE(SELECT_SQL + "id BETWEEN ? AND ?"),
         READ_BY_INDEX(SELECT_SQL + "bucket = ?");
 
@@ -68,9 +69,9 @@ LOCK_OR_SKIP(SELECT_SQL + "id = ? FOR UPDATE SKIP LOCKED"),
             }
         }
         var reads = new ArrayList<Operation>();
-if (kind == Kind.LOCK_OR_SKIP && lists.isEmpty()) {
-return reads; // A skipped row is not an absent one.
-}
+        if (kind == Kind.LOCK_OR_SKIP && lists.isEmpty()) {
+            return reads; // A skipped row is not an absent one.
+        }
         for (long readKey = getFirstKey(); readKey <= getLastKey(); readKey++) {
             reads.add(Operation.createRead(readKey, lists.getOrDefault(readKey, new long[0])));
         }

@@ -131,6 +131,7 @@ public final class Engine implements AutoCloseable {
                     isClosed = true;
                     site.submitter.close();
                     site.seqnoWaiters.close();
+                    site.locks.close();
                 },
                 0);
     }
@@ -450,6 +451,7 @@ public final class Engine implements AutoCloseable {
         site.replicas.tick(site.lease.isCurrent(), nowNanos);
         site.admission.tick(nowNanos);
         site.intents.tick(nowNanos);
+        site.locks.tick(nowNanos);
         site.schemaChanges.tick(nowNanos);
         site.requestBackfill.tick();
         site.hotRows.tick(nowNanos);

@@ -84,6 +84,7 @@ final class EngineWiring {
     final ReplicaRuns replicas;
     final AdmissionControl admission;
     final RowIntents intents;
+    final LockManager locks;
     final SchemaChangeQueue schemaChangeQueue;
     final SequenceBlocks sequences;
     final SeqnoWaiters seqnoWaiters;
@@ -159,13 +160,14 @@ final class EngineWiring {
                 new ClusterAdministration(database, scheduler, changes, lease, orphanedRequests),
                 new ReplicaAdministration(siteId, database, changes, replicas, progress),
                 new SlotAdministration(slots));
+        locks = new LockManager(database, scheduler, timeouts, submitter, lease, seqnoWaiters, intents, random);
         StatementEnvironment environment = new StatementEnvironment(
                 database,
                 scheduler,
                 random,
                 rowIds,
                 new SiteSequences(database, sequences, submitter, scheduler),
-                new LockManager(database, scheduler, timeouts, submitter, lease, seqnoWaiters, intents, random),
+                locks,
                 memory,
                 config.spillSpace(),
                 functions.bindHandlers(handlers));

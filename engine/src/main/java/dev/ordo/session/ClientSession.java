@@ -263,7 +263,8 @@ public final class ClientSession implements AutoCloseable {
     }
 
     /** Handles Execute. {@code isFollowedBySync} ignores Close, and may be false if the next message has not arrived. */
-    public void execute(String portalName, long maxRowCount, boolean isFollowedBySync) {
+    public void execute(String portalName, long maxRowCount, boolean isFollowedBySync, PipelineEnd pipelineEnd) {
+        runner.pipelineEnd = pipelineEnd;
         try {
             Portal portal = objects.getPortal(portalName);
             portal.isLastOfRequest = isFollowedBySync;
@@ -271,6 +272,11 @@ public final class ClientSession implements AutoCloseable {
         } catch (SqlException e) {
             rejectMessage(e, false);
         }
+    }
+
+    /** As {@link PipelineEnd#ofStatement}, for a prepared statement. */
+    public @Nullable PipelineEnd findPipelineEnd(String statementName) {
+        return PipelineEnd.ofCommand(objects.getStatement(statementName).command());
     }
 
     /** Returns whether the portal is executed differently if Sync follows, and its client need not await a response first. */

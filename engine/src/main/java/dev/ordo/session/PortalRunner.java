@@ -23,6 +23,7 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.activity.HeapEstimates;
+import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.record.QueryResult;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -44,6 +45,9 @@ final class PortalRunner {
 
     /** The position from which the running portal's response is still held. */
     private long responseStart;
+
+    /** That of the next portal. */
+    PipelineEnd pipelineEnd = PipelineEnd.OPEN;
 
     private @Nullable Portal runningPortal;
     private @Nullable OnlineSchemaChange schemaChange;
@@ -67,6 +71,7 @@ final class PortalRunner {
         if (runningPortal == null) {
             block.checkNotFailed(portal.statement.command());
             portal.checkNotFailed();
+            context.hasSentTransactionEnd = false;
             Suspension opening = boundQueries.openOtherQueries(portal, mode);
             if (opening != null) {
                 return opening;
@@ -124,6 +129,7 @@ final class PortalRunner {
             block.markResultsReceived();
         }
         portal.isAloneInTransaction = portal.isLastOfRequest && block.canCommitInParts();
+        context.hasSentTransactionEnd = hasSentTransactionEnd(portal);
         runningPortal = portal;
         block.commitReport.reset();
         context.tracker.beginStatement(portal.statement);
@@ -132,6 +138,16 @@ final class PortalRunner {
         portal.rowCount = 0;
         responseStart = writer.getPosition();
         context.beginStatement();
+    }
+
+    /** Only a sole statement can run again after its commit has met a row lock, so in a longer transaction those that must wait reserve their rows. */
+    private boolean hasSentTransactionEnd(Portal portal) {
+        if (context.getRowLockPolicy() == RowLockPolicy.WAIT) {
+            return portal.isLastOfRequest && !block.isOpen();
+        }
+        return pipelineEnd == PipelineEnd.COMMIT
+                || (pipelineEnd == PipelineEnd.SYNC && block.getState() == TransactionBlock.State.IMPLICIT)
+                || portal.statement.command() instanceof SessionStatement.Commit;
     }
 
     private @Nullable Suspension start(Portal portal, long maxRowCount, BlockingMode mode) {

@@ -27,6 +27,10 @@ final class SimpleQuery {
     private final PortalRunner runner;
     private @Nullable List<ScriptStatement> statements;
     private int statementIndex;
+
+    /** The index of the first statement after the running one that has a {@link PipelineEnd}, or the number of statements. */
+    private int pipelineEndIndex;
+
     private @Nullable Portal portal;
 
     /** Whether the statements so far are DDL with constant results, and make up the whole transaction. */
@@ -63,6 +67,7 @@ final class SimpleQuery {
             }
         }
         while (statementIndex < statements.size()) {
+            runner.pipelineEnd = findPipelineEnd(statements);
             Suspension suspension =
                     runStatement(statements.get(statementIndex), statementIndex == statements.size() - 1, mode);
             if (suspension != null) {
@@ -82,6 +87,18 @@ final class SimpleQuery {
             }
         }
         return null;
+    }
+
+    private PipelineEnd findPipelineEnd(List<ScriptStatement> script) {
+        for (pipelineEndIndex = Math.max(pipelineEndIndex, statementIndex + 1);
+                pipelineEndIndex < script.size();
+                pipelineEndIndex++) {
+            PipelineEnd end = PipelineEnd.ofCommand(script.get(pipelineEndIndex).command());
+            if (end != null) {
+                return end;
+            }
+        }
+        return PipelineEnd.SYNC;
     }
 
     private @Nullable Suspension runStatement(ScriptStatement parsed, boolean isLast, BlockingMode mode) {

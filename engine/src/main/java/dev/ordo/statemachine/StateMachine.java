@@ -26,6 +26,7 @@ import dev.ordo.statemachine.evaluation.StatementDictionary;
 import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.lock.LockTable;
+import dev.ordo.statemachine.lock.RowLockCertifier;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.GeneratedRequestId;
 import dev.ordo.statemachine.message.Message;
@@ -85,9 +86,13 @@ public final class StateMachine {
         this.storedOrderState = ClusterRecord.readOrderState(writer);
         this.record = ClusterRecord.read(writer, BlockingMode.BLOCKING);
         this.dictionary = new StatementDictionary(writer);
+        this.locks = new LockTable(
+                writer,
+                () -> HeapSizeTable.findSmallestHeap(writer, getOrderState().getConfiguration())
+                        .byteCount());
         this.evaluators = new SqlEvaluators(
-                sqlEngine, new Replayer(sqlEngine, dictionary), dictionary, record::getClusterVersion);
-        this.locks = new LockTable(writer);
+                sqlEngine, new Replayer(sqlEngine, dictionary, locks), dictionary, record::getClusterVersion);
+
         this.chunks = new ChunkTable(writer);
         this.watches = new TableWatches(writer);
         this.changes = new ChangeCapture(writer, record, catalogStore);
@@ -97,7 +102,18 @@ public final class StateMachine {
         this.rows = new RowVerifier(writer);
         this.generatedRequests = new GeneratedRequestTable(writer);
         this.transactions = new TransactionProcessor(
-                writer, rows, record, locks, chunks, watches, changes, evaluators, isOracleEnabled);
+                writer,
+                rows,
+                record,
+                locks,
+                new RowLockCertifier(
+                        writer, locks, () -> catalogStore.load(new BufferedTransaction(writer, BlockingMode.BLOCKING))),
+                chunks,
+                watches,
+                changes,
+                evaluators,
+                isOracleEnabled);
+
         this.isReplayEnabled = record.isReplayEnabled;
         this.clusterVersion = record.getClusterVersion();
         this.requestGeneration = record.requestGeneration;
@@ -125,8 +141,14 @@ public final class StateMachine {
         long seqno = store.getPublishedSeqno() + 1;
         StoreWriter writer = store.getWriter();
         writer.beginEntry(seqno);
-        for (char kind :
-                new char[] {SystemKeys.ATTACHMENT, SystemKeys.CHUNK, SystemKeys.ADVISORY_LOCK, SystemKeys.REPLICA}) {
+        for (char kind : new char[] {
+            SystemKeys.ATTACHMENT,
+            SystemKeys.CHUNK,
+            SystemKeys.ADVISORY_LOCK,
+            SystemKeys.ROW_LOCKS,
+            SystemKeys.ROW_LOCK_WAIT,
+            SystemKeys.REPLICA
+        }) {
             writer.deleteRange(SystemKeys.begin(kind).toByteArray(), SystemKeys.getEnd(kind));
         }
         SlotTable.dropRestoredSlots(writer, restoreTime);
@@ -236,10 +258,11 @@ public final class StateMachine {
                 if (view.reason() == View.Reason.FORCED) {
                     changes.handleForcedView();
                 }
-                locks.releaseSites(
+                locks.handleView(
                         entry.getSeqno(),
                         siteId -> !ReplicaTable.isReplicaId(siteId)
-                                && !view.memberSiteIds().contains(siteId));
+                                && !view.memberSiteIds().contains(siteId),
+                        record.getOrderedTimeMillis());
             }
             case Configuration configuration ->
                 previousConfiguration.sites().stream()
@@ -345,7 +368,10 @@ public final class StateMachine {
                 return new Outcome.Answer(locks.change(getOrderState().getSeqno(), originSiteId, change));
             }
             case Message.AcquireLock request -> {
-                return locks.acquire(originSiteId, request);
+                return locks.acquire(getOrderState().getSeqno(), originSiteId, request);
+            }
+            case Message.AcquireRowLocks request -> {
+                return locks.acquireRows(getOrderState().getSeqno(), originSiteId, request);
             }
             case Message.ReleaseLocks release -> locks.release(getOrderState().getSeqno(), release.tickets());
             case Message.SetReplicaMembership change -> {
@@ -420,6 +446,7 @@ public final class StateMachine {
             generatedRequests.expireOutcomes(writer, getOrderState().getSeqno(), record.getOrderedTimeMillis());
         }
         changes.expireSlots();
+        locks.expireAbsentSites(getOrderState().getSeqno(), record.getOrderedTimeMillis());
         chunks.releaseIdleGroups(record.getOrderedTimeMillis());
         watches.expireWatches(record.getOrderedTimeMillis());
         if (lease.isStarting()) {

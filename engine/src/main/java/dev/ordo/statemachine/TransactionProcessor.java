@@ -15,6 +15,7 @@ import dev.ordo.statemachine.evaluation.SqlEvaluator;
 import dev.ordo.statemachine.evaluation.SqlEvaluators;
 import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.statemachine.lock.LockTable;
+import dev.ordo.statemachine.lock.RowLockCertifier;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.message.Step;
@@ -35,6 +36,7 @@ final class TransactionProcessor {
     private final RowVerifier rows;
     private final ClusterRecord record;
     private final LockTable locks;
+    private final RowLockCertifier rowLocks;
     private final ChunkTable chunks;
     private final TableWatches watches;
     private final ChangeCapture changes;
@@ -53,6 +55,7 @@ final class TransactionProcessor {
             RowVerifier rows,
             ClusterRecord record,
             LockTable locks,
+            RowLockCertifier rowLocks,
             ChunkTable chunks,
             TableWatches watches,
             ChangeCapture changes,
@@ -62,6 +65,7 @@ final class TransactionProcessor {
         this.rows = rows;
         this.record = record;
         this.locks = locks;
+        this.rowLocks = rowLocks;
         this.chunks = chunks;
         this.watches = watches;
         this.changes = changes;
@@ -80,6 +84,9 @@ final class TransactionProcessor {
                 earlierRefusal != null ? earlierRefusal : RequestTable.findRefusal(writer, record, commit);
         if (refusal == null) {
             refusal = locks.findRefusal(commit.guards().lockTickets());
+        }
+        if (refusal == null) {
+            refusal = rowLocks.findRefusal(commit);
         }
         indexCatchUp = null;
         Outcome failure =
@@ -170,8 +177,24 @@ final class TransactionProcessor {
             changedReads = changedReads != null ? changedReads : new Read[steps.size()];
             changedReads[index] = changedRead;
         }
+        for (int index = 0; index < commit.guards().rowLocks().unreservedLocks().size(); index++) {
+            Outcome.Conflict conflict = rowLocks.findUnreservedConflict(commit, index);
+            if (conflict != null) {
+                if (!record.isReplayEnabled
+                        || index >= steps.size()
+                        || steps.get(index).invocation() == null) {
+                    return conflict;
+                }
+                changedReads = changedReads != null ? changedReads : new Read[steps.size()];
+                changedReads[index] = Read.ofKey(Read.Kind.CLAIM, conflict.key()); // SKIP LOCKED may find another row.
+            }
+        }
         if (changedReads != null) {
             return replay(commit, changedReads);
+        }
+        Outcome lockConflict = rowLocks.findWriteConflict(commit, steps);
+        if (lockConflict != null) {
+            return lockConflict;
         }
         if (isOracleEnabled) {
             evaluators.getEvaluator().verifyTransaction(commit, writer);
@@ -183,8 +206,14 @@ final class TransactionProcessor {
     }
 
     private Outcome replay(Message.Commit commit, @Nullable Read[] changedReads) {
+
         SqlEvaluator.ReplayResult result = evaluators.getEvaluator().replayTransaction(commit, changedReads, writer);
+        Outcome lockConflict = rowLocks.findForbiddenWrite(commit, result.writes());
+        if (lockConflict != null) {
+            return lockConflict;
+        }
         applyComputedWrites(result.writes());
+
         return result.outcome();
     }
 
@@ -203,6 +232,14 @@ final class TransactionProcessor {
                     SqlState.SERIALIZATION_FAILURE,
                     "transaction aborted: only %d of its %d chunks were delivered; retry"
                             .formatted(chunkCount, commit.chunkCount())));
+        }
+        Outcome lockConflict = rowLocks.findUnreservedConflict(commit, 0);
+        for (int index = 0; lockConflict == null && locks.hasRowLocks() && index < chunkCount; index++) {
+            lockConflict = rowLocks.findForbiddenWrite(
+                    commit, chunks.readChunk(originSiteId, commit, index).writes());
+        }
+        if (lockConflict != null) {
+            return lockConflict;
         }
         StagedChunks staged = chunks.findStaged(originSiteId, commit);
         // An index build drops some writes.

@@ -55,7 +55,7 @@ public final class Connection implements AutoCloseable {
         session.getParameterLabels().recordLabels(types, parameters, catalog);
     }
 
-    /** Returns whether the session holds an advisory lock of either scope. */
+    /** Returns whether the session holds an advisory lock or a row lock. */
     public boolean holdsLocks() {
         return session.holdsLocks();
     }

@@ -10,9 +10,11 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.commit.DiskFullGuard;
 import dev.ordo.transaction.lock.LockParticipant;
 import dev.ordo.transaction.lock.RowClaims;
+import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.record.StatementAttempt;
@@ -20,7 +22,6 @@ import dev.ordo.transaction.retry.RetryPolicy;
 import dev.ordo.transaction.retry.StatementRestart;
 import dev.ordo.transaction.retry.StatementSuspension;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * caller has moved to a worker ({@link WouldBlockException}) or has waited ({@link StatementSuspension}), and calls again.
  */
 final class StatementLoop {
-    private static final long INTERRUPT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final TransactionState state;
 
@@ -113,6 +113,12 @@ final class StatementLoop {
         attempt.setStatement(planned.getStatement());
         attempt.enterStatementLoop(RetryPolicy.STATEMENT_RESTART.allowsRetry(restartCount + 1), call.forbidsEffects());
         state.addStatement(planned.getStatement());
+        RowLockParticipant rowLocks = isUpdate && state.context.client.getRowLockPolicy() != RowLockPolicy.FAIL
+                ? state.context.getRowLocks()
+                : state.findRowLocks();
+        if (rowLocks != null) {
+            rowLocks.beginAttempt(attempt);
+        }
         QueryResult result = state.executor.runStatement(planned, call.parameters(), current);
         if (needsCurrentCandidates(attempt, current)) {
             hasRefreshedCandidates = true;
@@ -138,20 +144,17 @@ final class StatementLoop {
     private void prepareRestart(StatementRestart restart, boolean maySuspend, BlockingMode mode) {
         while (!restart.condition.isDone()) {
             state.context.client.checkInterrupted();
-            CompletableFuture<?> wakeUp = CompletableFuture.anyOf(
-                    restart.condition,
-                    Futures.createTimed(
-                            state.services.environment().scheduler(),
-                            state.services.getNanoTime() + INTERRUPT_CHECK_NANOS));
+            CompletableFuture<?> wakeUp = Futures.awaitOrPoll(
+                    restart.condition, state.services.environment().scheduler());
             if (maySuspend) {
                 throw new StatementSuspension(wakeUp);
             }
-            WorkerWaits.runWait(() -> wakeUp.handle((_, _) -> true).join());
+            WorkerWaits.runWait(wakeUp::join);
         }
         Futures.getResult(restart.condition);
         LockParticipant locks = state.context.participants.find(LockParticipant.class);
         if (restart.advancesSnapshot) {
-            state.advanceSnapshot(requireNonNull(state.recording), mode);
+            state.advanceForRestart(mode);
         } else if (locks != null) {
             locks.visibility.requireCatchUp();
         }

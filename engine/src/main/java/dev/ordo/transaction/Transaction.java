@@ -16,7 +16,9 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.client.ReadConsistency;
+import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.client.TransactionOptions;
+import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.participant.RollbackCause;
 import dev.ordo.transaction.readset.NameLookups;
@@ -206,6 +208,10 @@ public final class Transaction {
 
     /** Throws unless the site may send more rows of an earlier result. It marks them if they are stale. */
     public void checkFetchAllowed() {
+        RowLockParticipant rowLocks = state.findRowLocks();
+        if (rowLocks != null) {
+            rowLocks.checkHeld();
+        }
         if (state.gate.checkOpen(state.options, true, false) || state.isSnapshotStale) {
             sendStaleWarning(getSnapshotSeqno());
         }
@@ -375,6 +381,18 @@ public final class Transaction {
     /** Ends a statement that was to be called again, because its caller has failed meanwhile. */
     public void cancelStatement() {
         statements.endStatement();
+    }
+
+    /** Reserves all rows of query, which has a locking clause, for a cursor that would otherwise wait for each. It may block. */
+    public void reserveRows(PreparedSql query, @Nullable Object[] parameters) {
+        if (RowLockParticipant.getPolicy(
+                        state.context.client, state.services.getDatabase().getClusterVersion())
+                != RowLockPolicy.OFF) {
+            QueryResult result = tryExecuteWithoutEffects(query, parameters, true, BlockingMode.BLOCKING);
+            if (result != null) {
+                result.close();
+            }
+        }
     }
 
     /** Returns what lets plainResult, that of the last statement, replace a cursor on the same query in replay. */

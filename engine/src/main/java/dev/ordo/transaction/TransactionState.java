@@ -12,6 +12,7 @@ import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.transaction.client.TransactionOptions;
 import dev.ordo.transaction.lock.LockParticipant;
+import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.readset.NamedObjects;
 import dev.ordo.transaction.record.RecordingTransaction;
@@ -162,7 +163,11 @@ final class TransactionState {
             return false;
         }
         LockParticipant locks = context.participants.find(LockParticipant.class);
-        return hasWrites() || (locks != null && !options.isReadOnly() && locks.needsCertification(recording));
+
+        RowLockParticipant rowLocks = findRowLocks();
+        return hasWrites()
+                || (rowLocks != null && rowLocks.mayHaveLostLocks())
+                || (locks != null && !options.isReadOnly() && locks.needsCertification(recording));
     }
 
     /** Adds the participant for the locks that the session has taken outside this transaction. */
@@ -258,6 +263,27 @@ final class TransactionState {
                 checkRequestUnused(current, mode);
             }
         }
+    }
+
+    /** Moves the snapshot before the next attempt of a statement, unless its row locks need the present one. */
+    void advanceForRestart(BlockingMode mode) {
+        Runnable advance = () -> advanceSnapshot(requireNonNull(recording), mode);
+        RowLockParticipant rowLocks = findRowLocks();
+        try {
+            if (rowLocks == null) {
+                advance.run();
+            } else {
+                rowLocks.prepareRestart(advance, mode);
+            }
+        } catch (SnapshotExpiredException e) {
+            throw LocalDatabase.createSnapshotExpiredError(e);
+        }
+        lastAdvanceNanos = services.getNanoTime();
+    }
+
+    @Nullable
+    RowLockParticipant findRowLocks() {
+        return context.participants.find(RowLockParticipant.class);
     }
 
     /** Notes statement, whose attempt is about to run. */

@@ -72,7 +72,7 @@ final class SessionBenchmark {
                     long key = name.equals("insert") ? ++requestCount : ++requestCount % ROW_COUNT;
                     byte[][] parameters = {Long.toString(key).getBytes(StandardCharsets.US_ASCII)};
                     session.bind("", name, Formats.TEXT, parameters, Formats.TEXT);
-                    session.execute("", Long.MAX_VALUE, name.equals(statementNames.getLast()));
+                    session.execute("", Long.MAX_VALUE, name.equals(statementNames.getLast()), PipelineEnd.OPEN);
                 });
             }
             runInAllSessions(ClientSession::sync);

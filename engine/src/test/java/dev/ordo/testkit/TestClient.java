@@ -13,12 +13,14 @@ import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.CommitLoop;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.Transaction;
+import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.client.SystemClient;
 import dev.ordo.transaction.client.TransactionOptions;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.request.RequestResolver;
+import dev.ordo.transaction.retry.StatementSuspension;
 import dev.ordo.transaction.statement.OriginContext;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +45,8 @@ public final class TestClient extends SystemClient {
     public IntervalStyle intervalStyle = IntervalStyle.POSTGRES;
     public DateOrder dateOrder = DateOrder.MDY;
 
+    public RowLockPolicy rowLockPolicy;
+
     private final VirtualCluster cluster;
     private final Engine engine;
     private final Connection connection;
@@ -51,6 +55,7 @@ public final class TestClient extends SystemClient {
     TestClient(VirtualCluster cluster, Engine engine, String identity) {
         super(identity);
         this.cluster = cluster;
+        this.rowLockPolicy = cluster.rowLockPolicy;
         this.engine = engine;
         this.connection = engine.openConnection(this);
     }
@@ -89,6 +94,11 @@ public final class TestClient extends SystemClient {
     }
 
     @Override
+    public RowLockPolicy getRowLockPolicy() {
+        return rowLockPolicy;
+    }
+
+    @Override
     public IntervalStyle getIntervalStyle() {
         return intervalStyle;
     }
@@ -113,8 +123,15 @@ public final class TestClient extends SystemClient {
                 .map(value -> value instanceof Integer number ? (Object) number.longValue() : value)
                 .toArray();
         PreparedSql statement = transaction.prepare(sql, List.of(), BlockingMode.BLOCKING);
+        return executeUntilDone(statement, values);
+    }
+
+    private QueryResult executeUntilDone(PreparedSql statement, Object[] values) {
         try {
             return transaction.execute(statement, values, BlockingMode.NON_BLOCKING);
+        } catch (StatementSuspension suspension) {
+            cluster.await(suspension.future);
+            return executeUntilDone(statement, values);
         } catch (WouldBlockException _) {
             if (!statement.isDdl()) {
                 cluster.settle(); // A reservation of sequence values arrives, for which this thread cannot block.

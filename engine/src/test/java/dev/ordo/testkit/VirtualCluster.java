@@ -21,6 +21,7 @@ import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.FrozenLog;
+import dev.ordo.transaction.client.RowLockPolicy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -62,6 +63,8 @@ public final class VirtualCluster {
 
     private long view;
 
+    RowLockPolicy rowLockPolicy = RowLockPolicy.FAIL;
+
     public VirtualCluster(int siteCount) {
         this(siteCount, ClusterVersion.SUPPORTED);
     }
@@ -96,6 +99,12 @@ public final class VirtualCluster {
         }
         store.getWriter().publish();
         return store;
+    }
+
+    /** Makes later clients use {@code ordo.row_locks = off}, and returns this cluster. */
+    public VirtualCluster disableRowLocks() {
+        rowLockPolicy = RowLockPolicy.OFF;
+        return this;
     }
 
     public VirtualSite getSite(int siteId) {

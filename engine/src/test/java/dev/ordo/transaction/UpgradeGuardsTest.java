@@ -14,7 +14,7 @@ import dev.ordo.transaction.client.TransactionOptions;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** Request ids and locks of cluster version 2 hold after the upgrade. */
+/** Request ids of cluster version 2 hold after the upgrade. */
 class UpgradeGuardsTest {
     private final VirtualCluster cluster = new VirtualCluster(2, 2);
     private final TestClient client = cluster.connect(1);
@@ -30,22 +30,11 @@ class UpgradeGuardsTest {
     }
 
     @Test
-    void exclusiveLockExcludesLaterRequests() throws Exception {
+    void advisoryLocksNeedTheUpgradeOfAllSites() throws Exception {
         String query = "SELECT pg_try_advisory_xact_lock(7)";
-        assertThat(client.queryOnWorker(query)).containsExactly("true");
+        assertThat(catchError(() -> client.execute(query)).code()).isEqualTo("0A000");
         upgradeLastSite();
-
-        assertThat(cluster.connect(2).queryOnWorker(query)).containsExactly("false");
-        client.commit();
-    }
-
-    @Test
-    void holderOfASharedLockAborts() {
-        client.execute("SELECT pg_advisory_xact_lock_shared(7)");
-        client.execute("CREATE TABLE sales (id int)");
-        upgradeLastSite();
-
-        assertThat(catchError(client::commit).code()).isEqualTo("40001");
+        assertThat(cluster.connect(2).queryOnWorker(query)).containsExactly("true");
     }
 
     @Test

@@ -101,7 +101,10 @@ final class MessageDispatcher {
                 int maxRowCount = reader.readInt();
                 reader.checkMessageEnd();
                 session.execute(
-                        portalName, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, reader.peekTypeAfterClose() == 'S');
+                        portalName,
+                        maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE,
+                        reader.peekTypeAfterClose() == 'S',
+                        reader.lookahead.findEnd(reader, session));
             }
             case 'S' -> session.sync();
             case 'P' -> dispatchParse(reader, session);

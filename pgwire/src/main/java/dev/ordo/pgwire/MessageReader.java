@@ -16,6 +16,8 @@ final class MessageReader {
     private static final int LARGE_MESSAGE_BYTES = 256 << 10;
     private static final int MAX_LOOKAHEAD_BYTES = 1 << 10;
 
+    final PipelineLookahead lookahead = new PipelineLookahead();
+
     private final Semaphore largeMessageBudget;
 
     /** The part of the budget that is held, from a large message's header until the message has been handled. */
@@ -177,6 +179,15 @@ final class MessageReader {
             index += 1 + length;
         }
         return index < end ? (char) (buffer[index] & 0xff) : 0;
+    }
+
+    /** Returns a reader of the later messages that have arrived. It is valid as long as the current message, and refuses large ones. */
+    MessageReader openLookahead() {
+        MessageReader later = new MessageReader(new Semaphore(0));
+        later.buffer = buffer;
+        later.end = end;
+        later.messageEnd = messageEnd;
+        return later;
     }
 
     char getMessageType() {

@@ -153,7 +153,7 @@ final class HistoryChecker {
         }
     }
 
-    private static void check(boolean holds, String property, Object subject) {
+    static void check(boolean holds, String property, Object subject) {
         if (!holds) {
             throw new AssertionError(property + ": " + subject);
         }

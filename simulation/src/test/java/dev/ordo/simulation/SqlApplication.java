@@ -5,6 +5,7 @@ import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.engine.EngineConfig;
+import dev.ordo.transaction.client.RowLockPolicy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,11 +16,13 @@ import org.rocksdb.Checkpoint;
 /** The whole database: an {@link EngineReplica} at each site, and {@link SqlClient}s that move between the sites. */
 final class SqlApplication implements Application {
     final HistoryChecker checker;
+    final LockChecker lockChecker;
     final SimulatedReplicas replicas;
     final Map<Long, Entry> entriesBySeqno = new HashMap<>();
 
     private final SimulatedCluster cluster;
     private final List<SqlClient> clients = new ArrayList<>();
+    private final List<LockingClient> lockingClients = new ArrayList<>();
     private final long batchIntervalNanos;
     private final boolean isEarlyAbortEnabled;
     private final boolean isOracleEnabled;
@@ -35,6 +38,7 @@ final class SqlApplication implements Application {
         EventLoop loop = cluster.loop;
         this.cluster = cluster;
         this.checker = new HistoryChecker(loop);
+        this.lockChecker = new LockChecker(loop);
         this.replicas = new SimulatedReplicas(cluster, this);
         this.batchIntervalNanos = loop.drawDuration(MILLISECOND, 30 * MILLISECOND);
         this.isEarlyAbortEnabled = loop.drawChance(0.7);
@@ -60,6 +64,7 @@ final class SqlApplication implements Application {
                 entry -> {
                     entriesBySeqno.putIfAbsent(entry.getSeqno(), entry.getEntry());
                     checker.recordApplied(process.site.id, entry);
+                    lockChecker.recordApplied(entry.getEntry());
                 },
                 createConfig(process.site.id),
                 (EngineReplica.StoreCheckpoint) checkpoint);
@@ -73,16 +78,29 @@ final class SqlApplication implements Application {
     @Override
     public void stopLoad() {
         clients.forEach(SqlClient::stop);
+        lockingClients.forEach(LockingClient::stop);
     }
 
     @Override
     public boolean isIdle() {
-        return clients.stream().allMatch(SqlClient::isIdle);
+        return clients.stream().allMatch(SqlClient::isIdle)
+                && lockingClients.stream().allMatch(LockingClient::isIdle);
     }
 
     static SqlApplication createWithReplicas(SimulatedCluster cluster) {
         SqlApplication application = new SqlApplication(cluster, cluster.loop.drawChance(0.2));
         application.replicas.scheduleStep();
+        return application;
+    }
+
+    /** Adds three clients with each of policies, which lock the rows of another table. */
+    static SqlApplication createWithRowLocks(SimulatedCluster cluster, RowLockPolicy... policies) {
+        SqlApplication application = new SqlApplication(cluster);
+        for (int index = 0; index < 3 * policies.length; index++) {
+            LockingClient client = new LockingClient(application, cluster.loop, policies[index % policies.length]);
+            application.lockingClients.add(client);
+            client.scheduleTransaction();
+        }
         return application;
     }
 

@@ -3,7 +3,7 @@ package dev.ordo.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.sql.catalog.CatalogKeys;
-import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.lock.RowLocker;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -44,7 +44,7 @@ class AccessPathTest {
     @AfterEach
     void rollBack() {
         DATABASE.execute("ROLLBACK");
-        DATABASE.getTransaction().setClaimPolicy((_, _) -> KeyValueTransaction.ClaimResult.CLAIMED);
+        DATABASE.setRowLocker(RowLocker.UNCONTENDED);
     }
 
     @ParameterizedTest
@@ -131,7 +131,7 @@ class AccessPathTest {
 
     @Test
     void skipLockedRecordsOnlyTheClaimedRow() {
-        setClaimResults(KeyValueTransaction.ClaimResult.CONTENDED, 1992);
+        setDecisions(RowLocker.Decision.SKIP, 1992);
         assertThat(claimSeats(1)).containsExactly("1993");
         assertThat(getDataReads().stream().map(read -> describeKey(read.start())))
                 .containsExactly("(trip, number)=(1, 1993)");
@@ -139,7 +139,7 @@ class AccessPathTest {
 
     @Test
     void deferredRowsAreClaimedOnlyIfTooFewOthersRemain() {
-        setClaimResults(KeyValueTransaction.ClaimResult.DEFERRED, 1998);
+        setDecisions(RowLocker.Decision.DEFER, 1998);
         assertThat(claimSeats(1)).containsExactly("1999");
         assertThat(claimSeats(4)).containsExactly("1999", "2000", "1990", "1991");
     }
@@ -162,12 +162,11 @@ class AccessPathTest {
     }
 
     /** Answers the claims of the seats up to lastNumber with result. */
-    private static void setClaimResults(KeyValueTransaction.ClaimResult result, int lastNumber) {
-        DATABASE.getTransaction()
-                .setClaimPolicy((key, allowDeferral) ->
-                        allowDeferral && describeKey(key).compareTo("(trip, number)=(1, " + lastNumber + ")") <= 0
-                                ? result
-                                : KeyValueTransaction.ClaimResult.CLAIMED);
+    private static void setDecisions(RowLocker.Decision result, int lastNumber) {
+        DATABASE.setRowLocker(() -> (locks, allowDeferral) -> allowDeferral
+                        && describeKey(locks.getFirst().key()).compareTo("(trip, number)=(1, " + lastNumber + ")") <= 0
+                ? result
+                : RowLocker.Decision.TAKE);
     }
 
     private static List<String> claimSeats(int seatCount) {

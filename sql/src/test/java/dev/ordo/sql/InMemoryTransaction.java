@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 
 /** A keyspace in memory with one transaction on it, which records its reads and writes. */
 public final class InMemoryTransaction implements KeyValueTransaction {
@@ -27,7 +26,7 @@ public final class InMemoryTransaction implements KeyValueTransaction {
     private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
     private final List<Undo> undoLog = new ArrayList<>();
     private final List<Read> reads = new ArrayList<>();
-    private BiFunction<byte[], Boolean, ClaimResult> claimPolicy = (_, _) -> ClaimResult.CLAIMED;
+
     private int openCursorCount;
 
     /** Makes the writes permanent and forgets the reads. */
@@ -50,10 +49,6 @@ public final class InMemoryTransaction implements KeyValueTransaction {
 
     public int getOpenCursorCount() {
         return openCursorCount;
-    }
-
-    public void setClaimPolicy(BiFunction<byte[], Boolean, ClaimResult> policy) {
-        claimPolicy = policy;
     }
 
     @Override
@@ -97,11 +92,6 @@ public final class InMemoryTransaction implements KeyValueTransaction {
     @Override
     public void deleteRange(byte[] start, byte[] end) {
         List.copyOf(entries.subMap(start, end).keySet()).forEach(this::delete);
-    }
-
-    @Override
-    public ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral) {
-        return claimPolicy.apply(rowKey, allowDeferral);
     }
 
     @Override

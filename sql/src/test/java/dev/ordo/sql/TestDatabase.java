@@ -9,6 +9,7 @@ import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.TextFormat;
@@ -38,6 +39,7 @@ public final class TestDatabase implements ExecutionContext {
     private boolean isInTransactionBlock;
     private SpillSpace spillSpace = new InMemorySpillSpace(Long.MAX_VALUE);
     private long lastRowId;
+    private RowLocker rowLocker = RowLocker.UNCONTENDED;
     private int clusterVersion = ExecutionContext.super.getClusterVersion();
     private long snapshotSeqno;
     private long chargedRowCount;
@@ -145,6 +147,15 @@ public final class TestDatabase implements ExecutionContext {
                 .as("open cursors after %s", text)
                 .isEqualTo(openCursorCount);
         return new Result(columns, rows, result.getCommandTag());
+    }
+
+    public void setRowLocker(RowLocker locker) {
+        rowLocker = locker;
+    }
+
+    @Override
+    public RowLocker getRowLocker() {
+        return rowLocker;
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.message.Outcome;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,6 +17,8 @@ public final class Futures {
     public static final CompletableFuture<Void> DONE = CompletableFuture.allOf();
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Futures.class);
+
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private Futures() {}
 
@@ -29,6 +32,12 @@ public final class Futures {
         CompletableFuture<Void> future = new CompletableFuture<>();
         scheduler.schedule(() -> complete(future), Math.max(0, deadlineNanos - scheduler.getNanoTime()));
         return future;
+    }
+
+    /** Returns a future that completes with future, or when its waiter should check for an interruption. It never fails. */
+    public static CompletableFuture<?> awaitOrPoll(CompletableFuture<?> future, Scheduler scheduler) {
+        return CompletableFuture.anyOf(future, createTimed(scheduler, scheduler.getNanoTime() + POLL_INTERVAL_NANOS))
+                .handle((_, _) -> true);
     }
 
     /** Runs action when future completes, and logs an exception that would otherwise be lost. */

@@ -3,7 +3,7 @@ package dev.ordo.coordinator.contention;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.catalog.CatalogKeys;
-import dev.ordo.sql.keyspace.KeyValueTransaction.ClaimResult;
+import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
@@ -68,15 +68,15 @@ public final class RowIntents {
     }
 
     /** Tries to claim the row at key for the SKIP LOCKED of owner. */
-    public ClaimResult tryClaim(byte[] key, Object owner, boolean allowDeferral) {
+    public RowLocker.Decision tryClaim(byte[] key, Object owner, boolean allowDeferral) {
         if (getIntent(key).claimOwner() != null) {
-            return ClaimResult.CONTENDED;
+            return RowLocker.Decision.SKIP;
         }
         if (allowDeferral && !shares.isInOwnShare(key)) {
-            return ClaimResult.DEFERRED;
+            return RowLocker.Decision.DEFER;
         }
         updateIntent(key, intent -> intent.claimOwner() == null ? intent.withClaimOwner(owner) : intent);
-        return isClaimedBy(key, owner) ? ClaimResult.CLAIMED : ClaimResult.CONTENDED;
+        return isClaimedBy(key, owner) ? RowLocker.Decision.TAKE : RowLocker.Decision.SKIP;
     }
 
     public void releaseClaim(byte[] key, Object owner) {
@@ -98,7 +98,7 @@ public final class RowIntents {
         addLocalCommit(commit, owner);
         for (byte[] key : commit.claimedKeys()) {
             shares.recordContender(key, originSiteId);
-            if (tryClaim(key, owner, false) != ClaimResult.CLAIMED) {
+            if (tryClaim(key, owner, false) != RowLocker.Decision.TAKE) {
                 shares.handleConflict(key);
             }
         }

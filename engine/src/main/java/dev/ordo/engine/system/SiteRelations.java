@@ -173,6 +173,8 @@ public record SiteRelations(
                 createRow("unknown_outcomes", counters.unknownOutcomes.sum()),
                 createRow("attachment_waits", counters.attachmentWaits.sum()),
                 createRow("in_flight", admission.getInFlightCount()),
+                createRow("lock_waiters", database.stateMachine.getLocks().countWaiters()),
+                createRow("row_lock_bytes", database.stateMachine.getLocks().getRowLockBytes()),
                 createRow("cluster_version", record.getClusterVersion()),
                 createRow("replay_enabled", record.isReplayEnabled() ? 1 : 0),
                 createRow("request_retention_seconds", record.getRequestRetentionSeconds()));

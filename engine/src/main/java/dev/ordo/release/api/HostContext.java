@@ -106,8 +106,6 @@ public interface HostContext {
 
     boolean acquireTransactionLock(@Nullable Object[] key, boolean isShared, boolean waits);
 
-    boolean acquireUnqueuedLock(@Nullable Object[] key, boolean isShared, boolean waits);
-
     /** Returns the columns of the relation that are called columnNames. */
     List<@Nullable Object[]> readSiteRelation(String name, List<String> columnNames);
 

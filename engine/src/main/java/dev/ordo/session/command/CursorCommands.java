@@ -47,7 +47,7 @@ final class CursorCommands {
                 new PreparedStatement(query, null, query.getParameterTypes(), 0, query.getText(), null),
                 portal.parameters,
                 Formats.TEXT);
-        if (LockingCursors.hasLockingClause(query) && !declaration.withHold()) {
+        if (LockingCursors.hasLockingClause(query)) {
             LockingCursors.openCursor(cursor, transaction, mode);
         } else if (query.isReadOnly()) {
             QueryResult result = transaction.executeOrSuspend(query, portal.parameters, true, mode);
@@ -66,6 +66,9 @@ final class CursorCommands {
     }
 
     private static void checkHoldAllowed(DeclareCursor declaration, PreparedSql query, Portal portal) {
+        if (declaration.withHold() && LockingCursors.hasLockingClause(query)) {
+            throw SqlException.unsupported("DECLARE CURSOR WITH HOLD with a locking clause");
+        }
         if (declaration.withHold() && !(query.isReadOnly() && portal.isAloneInTransaction)) {
             throw SqlException.unsupported("DECLARE CURSOR WITH HOLD that writes or shares its transaction");
         }

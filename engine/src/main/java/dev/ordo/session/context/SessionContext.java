@@ -24,6 +24,7 @@ import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.client.RowLockPolicy;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,10 @@ public final class SessionContext implements ClientContext {
     public final Engine engine;
     public final ResponseWriter writer;
     public final SessionSettings settings;
+
+    /** See {@link #hasSentTransactionEnd()}. */
+    public boolean hasSentTransactionEnd;
+
     public final SessionObjects objects;
 
     public final SessionActivity activity;
@@ -344,6 +349,21 @@ public final class SessionContext implements ClientContext {
     @Override
     public long getLockTimeoutNanos() {
         return settings.getValues().parseNanos(Setting.LOCK_TIMEOUT);
+    }
+
+    @Override
+    public RowLockPolicy getRowLockPolicy() {
+        return settings.getValues().getRowLockPolicy();
+    }
+
+    @Override
+    public long getRowLockIdleTimeoutNanos() {
+        return settings.getValues().getRowLockIdleTimeoutNanos();
+    }
+
+    @Override
+    public boolean hasSentTransactionEnd() {
+        return hasSentTransactionEnd;
     }
 
     public void sendWarning(SqlState state, String message) {

@@ -9,6 +9,7 @@ import dev.ordo.sql.ast.LockingSources;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.WithClause;
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.statement.ReplayableCursor;
@@ -30,6 +31,9 @@ public final class LockingCursors {
 
     /** Starts the query of cursor. Its own locking clause adds the versions of the locked rows as a hidden last column. */
     public static void openCursor(Portal cursor, Transaction transaction, BlockingMode mode) {
+        if (mode == BlockingMode.NON_BLOCKING) {
+            throw WouldBlockException.INSTANCE; // It may wait for its locks.
+        }
         PreparedSql query = requireNonNull(cursor.statement.sql());
         PreparedSql declaration =
                 transaction.prepare("DECLARE portal CURSOR FOR " + query.getText(), query.getParameterTypes(), mode);
@@ -40,6 +44,9 @@ public final class LockingCursors {
                 || query.readsLockingView()
                 || new LockingSources(syntax).hasInnerLock();
         ReplayableCursor replayable = cursor.replayableCursor;
+        if (isLazy && replayable == null) {
+            transaction.reserveRows(query, cursor.parameters);
+        }
         Supplier<@Nullable QueryResult> execution =
                 () -> isLazy ? null : transaction.tryExecuteWithoutEffects(declaration, cursor.parameters, true, mode);
         QueryResult eager =

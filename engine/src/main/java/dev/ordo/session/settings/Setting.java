@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ImmutableEnumChecker") // The parsers are stateless.
 public enum Setting {
     READ_MODE("ordo.read_mode", "session", chooseFrom("session", "strict", "stale")),
+    ROW_LOCKS("ordo.row_locks", "fail", chooseFrom("fail", "wait", "off")),
+    ROW_LOCK_IDLE_TIMEOUT("ordo.row_lock_idle_timeout", "30s", SettingParsers::parseDuration),
     CLIENT_ID("ordo.client_id", "", SettingParsers::parseIdentifier),
     REQUEST_ID("ordo.request_id", "", SettingParsers::parseIdentifier),
     MIN_SEQNO("ordo.min_seqno", "0", SettingParsers::parseNonNegativeLong),

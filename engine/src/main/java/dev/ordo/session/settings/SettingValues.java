@@ -9,6 +9,7 @@ import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.transaction.client.ReadConsistency;
+import dev.ordo.transaction.client.RowLockPolicy;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +43,8 @@ public final class SettingValues {
     private final DateOrder dateOrder;
     private final List<String> searchPath;
     private final ReadConsistency readConsistency;
+    private final RowLockPolicy rowLockPolicy;
+    private final long rowLockIdleTimeoutNanos;
     private final int extraFloatDigits;
     private final long minSeqno;
     private final long byteCount;
@@ -68,6 +71,8 @@ public final class SettingValues {
         timeZone = derive(Setting.TIME_ZONE, SqlTimeZone::parse, base, SettingValues::getTimeZone);
         searchPath = derive(Setting.SEARCH_PATH, SettingParsers::splitSearchPath, base, SettingValues::getSearchPath);
         readConsistency = ReadConsistency.valueOf(get(Setting.READ_MODE).toUpperCase(Locale.ROOT));
+        rowLockPolicy = RowLockPolicy.valueOf(get(Setting.ROW_LOCKS).toUpperCase(Locale.ROOT));
+        rowLockIdleTimeoutNanos = parseNanos(Setting.ROW_LOCK_IDLE_TIMEOUT);
         intervalStyle = IntervalStyle.valueOf(get(Setting.INTERVAL_STYLE).toUpperCase(Locale.ROOT));
         dateOrder = DateOrder.valueOf(get(Setting.DATE_STYLE));
         extraFloatDigits = Objects.requireNonNullElse(Ints.tryParse(get(Setting.EXTRA_FLOAT_DIGITS)), 1);
@@ -164,6 +169,14 @@ public final class SettingValues {
 
     public List<String> getSearchPath() {
         return searchPath;
+    }
+
+    public RowLockPolicy getRowLockPolicy() {
+        return rowLockPolicy;
+    }
+
+    public long getRowLockIdleTimeoutNanos() {
+        return rowLockIdleTimeoutNanos;
     }
 
     public ReadConsistency getReadConsistency() {

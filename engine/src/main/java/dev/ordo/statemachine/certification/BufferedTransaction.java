@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A write buffer over a stored state. First execution and replay both use it, so they see the same rows in the same
- * order. It records no reads and grants every claim; the origin's subclass does both differently.
+ * order. Only the origin's subclass records the reads.
  */
 public class BufferedTransaction implements KeyValueTransaction {
     private StoreReader state;
@@ -131,11 +131,6 @@ public class BufferedTransaction implements KeyValueTransaction {
         MergeCursor cursor = new MergeCursor(start, orderedEnd, reverse, isRecorded);
         openCursors.add(cursor);
         return cursor;
-    }
-
-    @Override
-    public ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral) {
-        return ClaimResult.CLAIMED;
     }
 
     @Override

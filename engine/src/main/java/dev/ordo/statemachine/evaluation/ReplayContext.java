@@ -7,6 +7,7 @@ import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives replayed statements the inputs that the origin captured, and enforces the replay budget. */
@@ -53,6 +55,9 @@ public final class ReplayContext implements ExecutionContext {
     /** Those of the current statement. */
     @Nullable
     EscrowWrites escrowWrites;
+
+    /** That of the current statement. */
+    Supplier<RowLocker> rowLocker = () -> RowLocker.UNCONTENDED;
 
     public ReplayContext(long transactionTimestamp, int clusterVersion, EntryBudget budget) {
         this.budget = budget;
@@ -239,6 +244,11 @@ public final class ReplayContext implements ExecutionContext {
     public DeferredConstraints getDeferredConstraints() {
 
         return deferredConstraints;
+    }
+
+    @Override
+    public RowLocker getRowLocker() {
+        return rowLocker.get();
     }
 
     @Override

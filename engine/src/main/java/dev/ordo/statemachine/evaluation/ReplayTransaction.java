@@ -1,16 +1,16 @@
 package dev.ordo.statemachine.evaluation;
 
+import com.google.common.base.Suppliers;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.ChangedKeys;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
-import dev.ordo.statemachine.lock.ReplayClaims;
+import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.ReplayAbortException;
 import dev.ordo.statemachine.message.Step;
-import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import java.util.Arrays;
@@ -43,44 +43,29 @@ final class ReplayTransaction extends BufferedTransaction {
     private final StoreReader state;
     private @Nullable Step step;
     private @Nullable Set<byte[]> residentKeys;
-    private int stepIndex;
-    private @Nullable ReplayClaims claims;
+    private final LockTable locks;
     private int readCount;
     private long readByteCount;
     private boolean isEnded;
 
-    ReplayTransaction(StoreReader state, BlockingMode mode, Message.Commit commit, ReplayContext context) {
+    ReplayTransaction(
+            StoreReader state, BlockingMode mode, Message.Commit commit, ReplayContext context, LockTable locks) {
         super(state, mode);
+        this.locks = locks;
         this.commit = commit;
         this.context = context;
         this.state = state;
     }
 
-    void beginStep(int replayedStepIndex) {
-        stepIndex = replayedStepIndex;
-        step = commit.steps().get(stepIndex);
-        claims = null;
-    }
-
-    @Override
-    public ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral) {
-        if (context.getClusterVersion() < ClusterVersion.CORRECTIONS || isWritten(rowKey)) {
-            return ClaimResult.CLAIMED;
-        }
-        if (claims == null) {
-            claims = new ReplayClaims(
-                    commit.steps(),
-                    stepIndex,
-                    key -> Read.ofKey(Read.Kind.VALUE, key).isUnchanged(state, commit.snapshotSeqno(), getReadMode()));
-        }
-        return claims.tryClaim(rowKey) ? ClaimResult.CLAIMED : ClaimResult.CONTENDED;
-    }
-
-    @Override
-    public void reportEndOfCandidates() {
-        if (claims != null) {
-            claims.checkNoRowSkipped();
-        }
+    void beginStep(int stepIndex) {
+        Step replayed = commit.steps().get(stepIndex);
+        step = replayed;
+        context.rowLocker = Suppliers.memoize(() -> new ReplayLocker(
+                locks,
+                commit.guards().rowLocks(),
+                replayed,
+                this,
+                key -> Read.ofKey(Read.Kind.VALUE, key).isUnchanged(state, commit.snapshotSeqno(), getReadMode())));
     }
 
     /** Closes the cursors that a failed statement has left open, without a charge that could throw. */

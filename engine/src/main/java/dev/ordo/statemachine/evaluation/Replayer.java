@@ -9,6 +9,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.message.BufferedResult;
 import dev.ordo.statemachine.message.EscrowCapture;
 import dev.ordo.statemachine.message.Invocation;
@@ -48,8 +49,10 @@ public final class Replayer {
 
     private final SqlEngine sqlEngine;
     private final StatementDictionary dictionary;
+    private final LockTable locks;
 
-    public Replayer(SqlEngine sqlEngine, StatementDictionary dictionary) {
+    public Replayer(SqlEngine sqlEngine, StatementDictionary dictionary, LockTable locks) {
+        this.locks = locks;
 
         this.sqlEngine = sqlEngine;
         this.dictionary = dictionary;
@@ -63,8 +66,10 @@ public final class Replayer {
             BlockingMode mode,
             EntryBudget budget) {
         budget.beginReplay();
+
         ReplayContext context = new ReplayContext(commit.timestamp(), ClusterVersion.SUPPORTED, budget);
-        ReplayTransaction transaction = new ReplayTransaction(state, mode, commit, context);
+        ReplayTransaction transaction = new ReplayTransaction(state, mode, commit, context, locks);
+
         Execution execution = new Execution(commit, transaction, context);
         execution.conflictKey = findFirstKey(changedReads);
         try {

@@ -7,7 +7,9 @@ public final class SystemKeys {
     private static final byte SYSTEM_PREFIX = 0;
 
     public static final char ATTACHMENT = 'A';
+    public static final char ROW_LOCKS = 'B';
     public static final char CHUNK = 'C';
+    public static final char ROW_LOCK_WAIT = 'E';
     public static final char DEFINITION = 'D';
     public static final char REQUEST_FILTER = 'F';
     public static final char GENERATED_REQUEST = 'G';
@@ -25,6 +27,7 @@ public final class SystemKeys {
     public static final char CHANGE_LOG = 'X';
 
     public static final byte[] REQUEST_BACKFILL = begin('Q').toByteArray();
+    public static final byte[] ABSENT_LOCK_HOLDERS = begin(ROW_LOCKS).toByteArray();
     public static final byte[] ORDER_STATE = begin('O').toByteArray();
     public static final byte[] SLOT_TABLE = begin('S').toByteArray();
     public static final byte[] CLUSTER_RECORD = begin('V').toByteArray();

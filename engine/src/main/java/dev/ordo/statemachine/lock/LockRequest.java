@@ -1,52 +1,97 @@
 package dev.ordo.statemachine.lock;
 
-import dev.ordo.sql.codec.ByteReader;
-import dev.ordo.sql.codec.ByteWriter;
-import dev.ordo.statemachine.keyspace.SystemKeys;
-import java.nio.ByteBuffer;
+import dev.ordo.sql.lock.RowLock;
+import dev.ordo.sql.lock.RowLockMode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A granted or queued request for an advisory lock, and its row.
- *
- * @param position increases along the lock's queue. It is 0 for a {@link dev.ordo.statemachine.message.Message.ChangeLock}, whose row has neither
- *     the ticket in its key nor the fields after the ticket in its value
- */
-record LockRequest(
-        long lockId, int siteId, long ticket, long sessionId, boolean isShared, long position, boolean isGranted) {
-    private static final int KEY_PREFIX_BYTES = 2;
+/** A session's request for one advisory lock, or for the row locks of one statement. It takes its entries in order, and waits for at most one. */
+final class LockRequest {
+    /** Estimates of the heap. The limit on their sum decides outcomes. */
+    private static final int REQUEST_BYTES = 256;
 
-    static LockRequest createUnqueued(long lockId, int siteId, long ticket) {
-        return new LockRequest(lockId, siteId, ticket, ticket, false, 0, true);
+    private static final int ROW_BYTES = 256;
+
+    final int siteId;
+    final long ticket;
+    final long sessionId;
+
+    /** Null for row locks. */
+    final @Nullable Long advisoryLockId;
+
+    final List<RowLock> rowLocks = new ArrayList<>(0);
+    final List<LockQueue.Entry> entries = new ArrayList<>(2);
+
+    /** The number of leading entries that it holds. */
+    int grantedCount;
+
+    /** Increases along the queue in which it waits. It is 0 for a {@code ChangeLock} message. */
+    long position;
+
+    volatile boolean isGranted;
+
+    /** The entries on tables. */
+    private final List<LockQueue.Entry> intentions = new ArrayList<>(1);
+
+    private LockRequest(int siteId, long ticket, long sessionId, @Nullable Long advisoryLockId) {
+        this.siteId = siteId;
+        this.ticket = ticket;
+        this.sessionId = sessionId;
+        this.advisoryLockId = advisoryLockId;
     }
 
-    LockRequest grant() {
-        return new LockRequest(lockId, siteId, ticket, sessionId, isShared, position, true);
+    static LockRequest forAdvisoryLock(int siteId, long ticket, long sessionId, long lockId, boolean isShared) {
+        LockRequest request = new LockRequest(siteId, ticket, sessionId, lockId);
+        request.entries.add(new LockQueue.Entry(
+                request,
+                LockKeys.getAdvisoryKey(lockId),
+                LockModes.getDirectMode(isShared ? RowLockMode.SHARE : RowLockMode.UPDATE)));
+        return request;
     }
 
-    byte[] encodeKey() {
-        ByteWriter out = SystemKeys.begin(SystemKeys.ADVISORY_LOCK).writeLong(lockId);
-        return (position == 0 ? out : out.writeLong(ticket)).toByteArray();
+    static LockRequest forRowLocks(int siteId, long ticket, long sessionId, List<RowLock> locks) {
+        LockRequest request = new LockRequest(siteId, ticket, sessionId, null);
+        locks.forEach(request::addRowLock);
+        return request;
     }
 
-    byte[] encodeValue() {
-        ByteWriter out = new ByteWriter().writeByte(siteId).writeLong(ticket);
-        if (position != 0) {
-            out.writeLong(sessionId)
-                    .writeBoolean(isShared)
-                    .writeVarLong(position)
-                    .writeBoolean(isGranted);
+    /** Appends lock, after the intention on its table. */
+    void addRowLock(RowLock lock) {
+        rowLocks.add(lock);
+        byte[] tableKey = LockKeys.getTableKey(lock.key());
+        int intentionMode = LockModes.getIntentionMode(lock.mode());
+        if (tableKey.length < lock.key().length && !hasIntention(tableKey, intentionMode)) {
+            intentions.add(new LockQueue.Entry(this, tableKey, intentionMode));
+            entries.add(intentions.getLast());
         }
-        return out.toByteArray();
+        entries.add(new LockQueue.Entry(this, lock.key(), LockModes.getDirectMode(lock.mode())));
     }
 
-    static LockRequest decode(byte[] key, byte[] value) {
-        long lockId = ByteBuffer.wrap(key).getLong(KEY_PREFIX_BYTES);
-        ByteReader in = new ByteReader(value);
-        int siteId = in.readByte();
-        long ticket = in.readLong();
-        return in.hasRemaining()
-                ? new LockRequest(
-                        lockId, siteId, ticket, in.readLong(), in.readBoolean(), in.readVarLong(), in.readBoolean())
-                : createUnqueued(lockId, siteId, ticket);
+    private boolean hasIntention(byte[] tableKey, int mode) {
+        for (LockQueue.Entry intention : intentions) {
+            if (intention.mode == mode && Arrays.equals(intention.key, tableKey)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    List<LockQueue.Entry> getGrantedEntries() {
+        return entries.subList(0, grantedCount);
+    }
+
+    /** Returns the first entry that it does not hold. */
+    LockQueue.Entry getAwaitedEntry() {
+        return entries.get(grantedCount);
+    }
+
+    static long estimateHeapBytes(List<RowLock> locks) {
+        long byteCount = REQUEST_BYTES;
+        for (RowLock lock : locks) {
+            byteCount += ROW_BYTES + lock.key().length;
+        }
+        return byteCount;
     }
 }

@@ -2,72 +2,73 @@ package dev.ordo.statemachine.lock;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.lock.RowLock;
+import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.keyspace.Hashes;
-import dev.ordo.statemachine.keyspace.SystemKeys;
+import dev.ordo.statemachine.message.CommitRowLocks;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.message.RowLockRequest;
 import dev.ordo.storage.BlockingMode;
-import dev.ordo.storage.Cursor;
 import dev.ordo.storage.StoreWriter;
-import java.util.ArrayDeque;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntPredicate;
-import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster's advisory locks: a FIFO queue of requests for each lock. Each request is a row, and all are kept in
- * memory too. The public methods are thread-safe; the others run on the apply thread.
+ * The cluster's advisory locks and row locks. Each request is a row, and all are kept in memory too. Methods run on the apply
+ * thread unless they say otherwise. Other threads may see an entry before its publication.
  */
 public final class LockTable {
+    /** Why a request has stopped waiting. */
+    public enum WaitEnd {
+        GRANTED,
+        RELEASED,
+        DEADLOCK
+    }
+
+    /** Runs on the apply thread, and must not block. */
+    @FunctionalInterface
+    public interface WaitListener {
+        void handleWaitEnd(long ticket, WaitEnd cause, long seqno);
+    }
+
     /** Bounds the memory, and the work of one message. */
-    private static final int MAX_REQUEST_COUNT = 20_000;
+    private static final int MAX_ADVISORY_REQUEST_COUNT = 20_000;
 
     /** The last requests are left to the sessions that hold few locks. */
-    private static final int RESERVED_REQUEST_COUNT = 1000;
+    private static final int RESERVED_ADVISORY_REQUEST_COUNT = 1000;
 
     private static final int MAX_LOCK_COUNT_IN_RESERVE = 8;
 
-    private static final int RELEASE_SLOT_COUNT = 1 << 15;
+    /** Row locks take at most this fraction of the smallest heap. Large requests leave half of that to the others. */
+    private static final int ROW_LOCK_HEAP_DIVISOR = 8;
+
+    private static final int MAX_SMALL_REQUEST_ROW_COUNT = 100;
 
     private final StoreWriter writer;
-    private final Map<Long, LockRequest> requestsByTicket = new ConcurrentHashMap<>();
+    private final LockQueues queues;
+    private final AbsentSites absentSites;
+    private final LongSupplier smallestHeapBytes;
+    private long maxRowLockBytes;
+    private long maxRowLockBytesSeqno;
 
-    /** By lock id: its requests by ticket, in the order of their arrival. */
-    private final Map<Long, LinkedHashMap<Long, LockRequest>> queues = new HashMap<>();
-
-    /** The seqno of the last release, by a hash of the lock id and by mode. No outcome depends on it. */
-    private final AtomicLongArray releaseSeqnos = new AtomicLongArray(2 * RELEASE_SLOT_COUNT);
-
-    private volatile long changeSeqno;
-    private volatile LongConsumer ticketListener = _ -> {};
-
-    public LockTable(StoreWriter writer) {
+    public LockTable(StoreWriter writer, LongSupplier smallestHeapBytes) {
         this.writer = writer;
-        byte[] start = SystemKeys.begin(SystemKeys.ADVISORY_LOCK).toByteArray();
-        List<LockRequest> requests = new ArrayList<>();
-        try (Cursor rows =
-                writer.scan(start, SystemKeys.getEnd(SystemKeys.ADVISORY_LOCK), false, BlockingMode.BLOCKING)) {
-            while (rows.next()) {
-                requests.add(LockRequest.decode(rows.getKey(), rows.getValue()));
-            }
-        }
-        requests.sort(Comparator.comparingLong(LockRequest::position));
-        requests.forEach(this::indexRequest);
+        this.queues = new LockQueues(writer);
+        this.absentSites = new AbsentSites(writer);
+        this.smallestHeapBytes = smallestHeapBytes;
     }
 
     /** Returns the lock that the arguments of an advisory lock function name: one bigint or two integers. */
@@ -76,214 +77,247 @@ public final class LockTable {
         return key.length == 1 ? first : Hashes.chain(first, (Long) requireNonNull(key[1]));
     }
 
-    /** Returns whether the request is granted. That is published at {@link #getChangeSeqno} at the latest. */
+    /** Thread-safe. */
     public boolean isGranted(long ticket) {
-        LockRequest request = requestsByTicket.get(ticket);
-        return request != null && request.isGranted();
+        LockRequest request = queues.findRequest(ticket);
+        return request != null && request.isGranted;
     }
 
-    /** Throws 53200 if a session that holds heldCount locks must leave the remaining requests to others. */
+    /** Thread-safe. */
+    public boolean isQueued(long ticket) {
+        LockRequest request = queues.findRequest(ticket);
+        return request != null && !request.isGranted;
+    }
+
+    /** Returns the row locks that the request holds or awaits, or null if it has ended. Thread-safe. */
+    public @Nullable List<RowLock> findRowLocks(long ticket) {
+        LockRequest request = queues.findRequest(ticket);
+        return request == null ? null : request.rowLocks;
+    }
+
+    /** Returns whether any session holds a lock that conflicts with lock. Thread-safe. */
+    public boolean isLocked(RowLock lock) {
+        return queues.testQueues(lock, LockQueue::isHeldAgainst);
+    }
+
+    /** As {@link #isLocked}, but it ignores the locks of ownSessionId. Thread-safe only for {@link CommitRowLocks#NO_SESSION_ID}. */
+    public boolean isLockedByOther(RowLock lock, long ownSessionId) {
+        return ownSessionId == CommitRowLocks.NO_SESSION_ID
+                ? isLocked(lock)
+                : queues.testQueues(lock, (queue, mode) -> queue.hasConflictingHolder(mode, ownSessionId));
+    }
+
+    /** Returns the estimated heap of all row locks. Thread-safe. */
+    public long getRowLockBytes() {
+        return queues.getRowLockBytes();
+    }
+
+    /** Returns the number of queued requests. Thread-safe. */
+    public long countWaiters() {
+        return queues.getRequests().stream()
+                .filter(request -> !request.isGranted)
+                .count();
+    }
+
+    public boolean hasRowLocks() {
+        return queues.getRowLockBytes() > 0;
+    }
+
+    /** Returns an upper bound on the seqno of the last release of key, since this site's start, that conflicts with a request. Thread-safe. */
+    public long getReleaseSeqno(byte[] key, boolean isShared) {
+        return Math.max(queues.getReleaseSeqno(key, false), isShared ? 0 : queues.getReleaseSeqno(key, true));
+    }
+
+    /** Thread-safe. */
+    public void setWaitListener(WaitListener listener) {
+        queues.waitListener = listener;
+    }
+
+    /** Throws 53200 if a session that holds heldCount advisory locks must leave the remaining requests to others. Any thread may call it. */
     public void checkSessionShare(int heldCount) {
         if (heldCount >= MAX_LOCK_COUNT_IN_RESERVE
-                && requestsByTicket.size() >= MAX_REQUEST_COUNT - RESERVED_REQUEST_COUNT) {
+                && queues.getAdvisoryRequestCount() >= MAX_ADVISORY_REQUEST_COUNT - RESERVED_ADVISORY_REQUEST_COUNT) {
             throw new SqlException(
                     SqlState.OUT_OF_MEMORY,
                     "the session holds lockCount=%d advisory locks, and the cluster is near maxAdvisoryLockCount=%d"
-                            .formatted(heldCount, MAX_REQUEST_COUNT));
+                            .formatted(heldCount, MAX_ADVISORY_REQUEST_COUNT));
         }
-    }
-
-    public boolean isQueued(long ticket) {
-        LockRequest request = requestsByTicket.get(ticket);
-        return request != null && !request.isGranted();
-    }
-
-    /** Returns the seqno of the last entry that released a lock. */
-    public long getChangeSeqno() {
-        return changeSeqno;
-    }
-
-    /** Returns an upper bound on the seqno of the last release, since this site's start, that conflicts with a request. */
-    public long getReleaseSeqno(long lockId, boolean isShared) {
-        return Math.max(
-                releaseSeqnos.get(getReleaseIndex(lockId, false)),
-                isShared ? 0 : releaseSeqnos.get(getReleaseIndex(lockId, true)));
-    }
-
-    private static int getReleaseIndex(long lockId, boolean isShared) {
-        return 2 * Math.floorMod(Hashes.chain(0, lockId), RELEASE_SLOT_COUNT) + (isShared ? 1 : 0);
-    }
-
-    /** Sets the listener that gets the ticket of each request that stops waiting. It must not block. */
-    public void setTicketListener(LongConsumer listener) {
-        ticketListener = listener;
     }
 
     /** Answers whether the request is granted at once. */
-    public Outcome acquire(int siteId, Message.AcquireLock message) {
-        if (requestsByTicket.size() >= MAX_REQUEST_COUNT) {
+    public Outcome acquire(long seqno, int siteId, Message.AcquireLock message) {
+        if (queues.getAdvisoryRequestCount() >= MAX_ADVISORY_REQUEST_COUNT) {
             return new Outcome.Failed(new SqlException(
                     SqlState.OUT_OF_MEMORY,
-                    "the cluster's sessions hold or await maxAdvisoryLockCount=%d locks".formatted(MAX_REQUEST_COUNT)));
+                    "the cluster's sessions hold or await maxAdvisoryLockCount=%d locks"
+                            .formatted(MAX_ADVISORY_REQUEST_COUNT)));
         }
-        boolean isHolder = false;
-        boolean hasConflictingHolder = false;
-        boolean hasWaiter = false;
-        long lastPosition = 0;
-        for (LockRequest other : getQueue(message.lockId())) {
-            lastPosition = other.position();
-            if (!other.isGranted()) {
-                hasWaiter = true;
-            } else if (other.sessionId() == message.sessionId()) {
-                isHolder = true;
-            } else {
-                hasConflictingHolder |= !(other.isShared() && message.isShared());
+        LockRequest request = LockRequest.forAdvisoryLock(
+                siteId, message.ticket(), message.sessionId(), message.lockId(), message.isShared());
+        LockQueue queue = queues.findQueue(request.getAwaitedEntry().key);
+        if (queue != null) {
+            if (!message.waits() && queues.mustWait(queue, request.getAwaitedEntry().mode, request.sessionId)) {
+                return new Outcome.Answer(false);
+            }
+            for (LockQueue.Entry other : Iterables.concat(queue.listHolders(), queue.getWaiters())) {
+                request.position = Math.max(request.position, other.request.position);
             }
         }
-        boolean isGranted = !hasConflictingHolder && (isHolder || !hasWaiter);
-        if (!isGranted && message.waits() && closesCycle(message)) {
-            return new Outcome.Failed(new SqlException(SqlState.DEADLOCK_DETECTED, "deadlock detected")
-                    .withDetail("A holder of advisory lock %d waits for a lock that this session holds."
-                            .formatted(message.lockId())));
+        request.position++;
+        return queues.addRequest(seqno, request, List.of())
+                ? new Outcome.Answer(request.isGranted)
+                : new Outcome.Failed(createDeadlockError("advisory lock " + message.lockId()));
+    }
+
+    /** Answers whether the request is granted at once. It is a {@link Outcome.Conflict} if a lock for which it does not wait is taken. */
+    public Outcome acquireRows(long seqno, int siteId, Message.AcquireRowLocks message) {
+        RowLockRequest rows = message.request();
+        boolean mustWait = false;
+        for (int index = 0; index < rows.locks().size(); index++) {
+            if (mustWait(rows.locks().get(index), message.sessionId())) {
+                if (rows.nowaitIndexes().get(index)) {
+                    return RowLockCertifier.createConflict(
+                            rows.locks().get(index).key());
+                }
+                mustWait = true;
+            }
         }
-        if (isGranted || message.waits()) {
-            storeRequest(new LockRequest(
-                    message.lockId(),
-                    siteId,
-                    message.ticket(),
-                    message.sessionId(),
-                    message.isShared(),
-                    lastPosition + 1,
-                    isGranted));
+        List<RowLock> locks = new ArrayList<>(rows.locks());
+        if (!mustWait) {
+            chooseCandidates(rows, message.sessionId(), locks); // After a wait, the statement has other candidates.
         }
-        return new Outcome.Answer(isGranted);
+        long maxBytes = getMaxRowLockBytes(seqno) / (locks.size() > MAX_SMALL_REQUEST_ROW_COUNT ? 2 : 1);
+        if (queues.getRowLockBytes() + LockRequest.estimateHeapBytes(locks) > maxBytes) {
+            return new Outcome.Failed(new SqlException(
+                            SqlState.OUT_OF_MEMORY,
+                            "cannot lock rowCount=%d rows: the cluster's row locks would exceed maxRowLockBytes=%d"
+                                    .formatted(locks.size(), maxBytes))
+                    .withHint("Lock fewer rows, or raise memory.budget at the site with the smallest one."));
+        }
+        LockRequest request = LockRequest.forRowLocks(siteId, message.ticket(), message.sessionId(), locks);
+        return queues.addRequest(seqno, request, message.replacedTickets())
+                ? new Outcome.Answer(request.isGranted)
+                : new Outcome.Failed(createDeadlockError("the row"));
+    }
+
+    private long getMaxRowLockBytes(long seqno) {
+        if (maxRowLockBytesSeqno != seqno) {
+            maxRowLockBytesSeqno = seqno;
+            maxRowLockBytes = smallestHeapBytes.getAsLong() / ROW_LOCK_HEAP_DIVISOR;
+        }
+        return maxRowLockBytes;
+    }
+
+    private boolean mustWait(RowLock lock, long sessionId) {
+        return queues.testQueues(lock, (queue, mode) -> queues.mustWait(queue, mode, sessionId));
+    }
+
+    private void chooseCandidates(RowLockRequest rows, long sessionId, List<RowLock> chosenLocks) {
+        Set<ByteBuffer> chosenKeys = new HashSet<>();
+        for (RowLockRequest.Choice choice : rows.choices()) {
+            int missingCount = choice.rowCount();
+            for (int index = 0; missingCount > 0 && index < choice.candidates().size(); index++) {
+                List<RowLock> candidate = choice.candidates().get(index);
+                if (isAvailable(candidate, sessionId, rows.snapshotSeqno())
+                        && chosenKeys.addAll(Lists.transform(candidate, lock -> ByteBuffer.wrap(lock.key())))) {
+                    chosenLocks.addAll(candidate);
+                    missingCount--;
+                }
+            }
+        }
+    }
+
+    private boolean isAvailable(List<RowLock> candidate, long sessionId, long snapshotSeqno) {
+        for (RowLock lock : candidate) {
+            if (mustWait(lock, sessionId)
+                    || (writer.mayHaveChanged(lock.key(), snapshotSeqno)
+                            && !Read.ofKey(Read.Kind.VALUE, lock.key())
+                                    .isUnchanged(writer, snapshotSeqno, BlockingMode.BLOCKING))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public static SqlException createDeadlockError(String lockName) {
+        return new SqlException(SqlState.DEADLOCK_DETECTED, "deadlock detected")
+                .withDetail("A holder of %s waits for a lock that this session holds.".formatted(lockName));
     }
 
     /** Returns whether the lock was free or the owner's, so that the change took effect. */
     public boolean change(long seqno, int siteId, Message.ChangeLock change) {
-        if (queues.containsKey(change.lockId()) && !isGranted(change.ownerId())) {
+        boolean isOwner = isGranted(change.ownerId());
+        if (!isOwner && queues.findQueue(LockKeys.getAdvisoryKey(change.lockId())) != null) {
             return false;
         }
-        if (change.isAcquire()) {
-            storeRequest(LockRequest.createUnqueued(change.lockId(), siteId, change.ownerId()));
-        } else {
+        if (!change.isAcquire()) {
             release(seqno, List.of(change.ownerId()));
+        } else if (!isOwner) {
+            queues.addRequest(
+                    seqno,
+                    LockRequest.forAdvisoryLock(siteId, change.ownerId(), change.ownerId(), change.lockId(), false),
+                    List.of());
         }
         return true;
     }
 
     /** Removes the requests of the sessions at the sites that isLostSite accepts. */
     public void releaseSites(long seqno, IntPredicate isLostSite) {
+        releaseMatching(seqno, request -> isLostSite.test(request.siteId));
+    }
+
+    /** Ends the waits and the advisory locks of the sites outside a new view. Their row locks expire later. */
+    public void handleView(long seqno, IntPredicate isAbsentSite, long nowMillis) {
+        releaseMatching(
+                seqno,
+                request -> isAbsentSite.test(request.siteId) && (request.advisoryLockId != null || !request.isGranted));
+        absentSites.setSites(
+                queues.getRequests().stream()
+                        .map(request -> request.siteId)
+                        .filter(isAbsentSite::test)
+                        .collect(Collectors.toSet()),
+                nowMillis);
+    }
+
+    public void expireAbsentSites(long seqno, long nowMillis) {
+        Set<Integer> siteIds = absentSites.removeExpiredSites(nowMillis);
+        if (!siteIds.isEmpty()) {
+            releaseSites(seqno, siteIds::contains);
+        }
+    }
+
+    private void releaseMatching(long seqno, Predicate<LockRequest> condition) {
         release(
                 seqno,
-                requestsByTicket.values().stream()
-                        .filter(request -> isLostSite.test(request.siteId()))
-                        .map(LockRequest::ticket)
+                queues.getRequests().stream()
+                        .filter(condition)
+                        .map(request -> request.ticket)
                         .sorted()
                         .toList());
     }
 
     public void release(long seqno, List<Long> tickets) {
-        if (tickets.isEmpty()) {
-            return;
-        }
-        changeSeqno = seqno;
-        Set<Long> lockIds = new LinkedHashSet<>();
-        for (long ticket : tickets) {
-            LockRequest request = requestsByTicket.remove(ticket);
-            if (request != null) {
-                releaseSeqnos.set(getReleaseIndex(request.lockId(), request.isShared()), seqno);
-                writer.delete(request.encodeKey());
-                queues.computeIfPresent(request.lockId(), (_, queue) -> {
-                    queue.remove(ticket);
-                    return queue.isEmpty() ? null : queue;
-                });
-                lockIds.add(request.lockId());
-                ticketListener.accept(ticket);
-            }
-        }
-        lockIds.forEach(this::grantWaiters);
+        queues.removeRequests(seqno, tickets);
     }
 
-    /** Returns the error for a commit whose session has lost one of its locks, or null. */
-    public @Nullable SqlException findRefusal(List<Long> tickets) {
+    /** Thread-safe. */
+    public boolean areGranted(List<Long> tickets) {
         for (int index = 0; index < tickets.size(); index++) {
             if (!isGranted(tickets.get(index))) {
-                return new SqlException(
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the error for a commit whose session has lost one of its advisory locks, or null. Thread-safe. */
+    public @Nullable SqlException findRefusal(List<Long> tickets) {
+        return areGranted(tickets)
+                ? null
+                : new SqlException(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                                 "transaction aborted: the session lost an advisory lock while this site was out of contact")
                         .withHint(
                                 "Retry the transaction. If it is a session-level lock, unlock it and take it again first.");
-            }
-        }
-        return null;
-    }
-
-    /** Grants requests in the order of the queue. A session that holds the lock already overtakes the others. */
-    private void grantWaiters(long lockId) {
-        List<LockRequest> requests = List.copyOf(getQueue(lockId));
-        Set<Long> holderIds = new HashSet<>();
-        boolean isExclusive = false;
-        for (LockRequest request : requests) {
-            if (request.isGranted()) {
-                holderIds.add(request.sessionId());
-                isExclusive |= !request.isShared();
-            }
-        }
-        boolean hasEarlierWaiter = false;
-        for (LockRequest request : requests) {
-            if (request.isGranted()) {
-                continue;
-            }
-            boolean isHolder = holderIds.contains(request.sessionId());
-            boolean conflicts = holderIds.size() > (isHolder ? 1 : 0) && (isExclusive || !request.isShared());
-            if (conflicts || (hasEarlierWaiter && !isHolder)) {
-                hasEarlierWaiter = true;
-            } else {
-                storeRequest(request.grant());
-                holderIds.add(request.sessionId());
-                isExclusive |= !request.isShared();
-                ticketListener.accept(request.ticket());
-            }
-        }
-    }
-
-    /** A queued request waits, directly or through an earlier one, for every other session that holds its lock. */
-    private boolean closesCycle(Message.AcquireLock message) {
-        Map<Long, Long> awaitedLockIdsBySession = new HashMap<>();
-        for (LockRequest request : requestsByTicket.values()) {
-            if (!request.isGranted()) {
-                awaitedLockIdsBySession.merge(request.sessionId(), request.lockId(), Math::max);
-            }
-        }
-        awaitedLockIdsBySession.remove(message.sessionId());
-        Set<Long> reachedLockIds = new HashSet<>();
-        Deque<Long> pendingLockIds = new ArrayDeque<>(List.of(message.lockId()));
-        while (!pendingLockIds.isEmpty()) {
-            for (LockRequest request : getQueue(pendingLockIds.remove())) {
-                Long awaitedLockId = request.isGranted() ? awaitedLockIdsBySession.get(request.sessionId()) : null;
-                if (awaitedLockId != null && reachedLockIds.add(awaitedLockId)) {
-                    pendingLockIds.add(awaitedLockId);
-                }
-            }
-        }
-        return reachedLockIds.stream()
-                .flatMap(lockId -> getQueue(lockId).stream())
-                .anyMatch(request -> request.isGranted() && request.sessionId() == message.sessionId());
-    }
-
-    private Collection<LockRequest> getQueue(long lockId) {
-        Map<Long, LockRequest> queue = queues.get(lockId);
-        return queue == null ? List.of() : queue.values();
-    }
-
-    private void storeRequest(LockRequest request) {
-        writer.put(request.encodeKey(), request.encodeValue());
-        indexRequest(request);
-    }
-
-    private void indexRequest(LockRequest request) {
-        queues.computeIfAbsent(request.lockId(), _ -> new LinkedHashMap<>()).put(request.ticket(), request);
-        requestsByTicket.put(request.ticket(), request);
     }
 }

@@ -169,7 +169,15 @@ public sealed interface Message {
      */
     record AcquireLock(long lockId, long ticket, long sessionId, boolean isShared, boolean waits) implements Message {}
 
-    /** Removes requests for advisory locks, whether they are granted or queued. */
+    /**
+     * Requests the row locks of one statement. The first two fields are those of {@link AcquireLock}.
+     *
+     * @param replacedTickets the statement's earlier requests, which end once this one is granted or queued
+     */
+    record AcquireRowLocks(long ticket, long sessionId, List<Long> replacedTickets, RowLockRequest request)
+            implements Message {}
+
+    /** Removes requests for locks, whether they are granted or queued. */
     record ReleaseLocks(List<Long> tickets) implements Message {}
 
     /** Below cluster version 3: takes an exclusive advisory lock if it is free, or releases it. ownerId is the ticket. */

@@ -64,6 +64,8 @@ public final class MessageCodec {
     private static final int BAR_GENERATED_REQUEST = 80;
     private static final int IDENTIFIED_CHANGE = 81;
 
+    private static final int ACQUIRE_ROW_LOCKS = 70;
+
     private static final int NEEDS_ROW_IDS = 1;
     private static final int IS_STARTING = 2;
     private static final int HAS_UPTIME = 4;
@@ -173,6 +175,13 @@ public final class MessageCodec {
                         .writeLong(request.sessionId())
                         .writeBoolean(request.isShared())
                         .writeBoolean(request.waits());
+            case Message.AcquireRowLocks rows ->
+                rows.request()
+                        .encode(CommitGuards.encodeTickets(
+                                rows.replacedTickets(),
+                                out.writeByte(ACQUIRE_ROW_LOCKS)
+                                        .writeLong(rows.ticket())
+                                        .writeLong(rows.sessionId())));
             case Message.ReleaseLocks release ->
                 CommitGuards.encodeTickets(release.tickets(), out.writeByte(RELEASE_LOCKS));
             case Message.ChangeLock lock ->
@@ -228,6 +237,9 @@ public final class MessageCodec {
             case ACQUIRE_LOCK ->
                 new Message.AcquireLock(
                         in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), in.readBoolean());
+            case ACQUIRE_ROW_LOCKS ->
+                new Message.AcquireRowLocks(
+                        in.readLong(), in.readLong(), CommitGuards.decodeTickets(in), RowLockRequest.decode(in));
             case RELEASE_LOCKS -> new Message.ReleaseLocks(CommitGuards.decodeTickets(in));
             case CHANGE_LOCK -> new Message.ChangeLock(in.readLong(), in.readLong(), in.readBoolean());
             case SET_REPLICA_MEMBERSHIP -> new Message.SetReplicaMembership(in.readByte(), in.readBoolean());

@@ -55,5 +55,8 @@ public final class ClusterVersion {
     public static final int IDENTITY_WITHOUT_ADDRESS = 5;
     public static final int ROW_CHECKSUMS = 5;
 
+    /** Locking clauses reserve their rows, and commits are checked against those locks. */
+    public static final int ROW_LOCKS = 5;
+
     private ClusterVersion() {}
 }

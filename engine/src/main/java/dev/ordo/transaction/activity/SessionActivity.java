@@ -21,6 +21,7 @@ public final class SessionActivity {
         public static final WaitEvent CLIENT_READ = new WaitEvent("Client", "ClientRead");
         public static final WaitEvent CLIENT_WRITE = new WaitEvent("Client", "ClientWrite");
         public static final WaitEvent ADVISORY_LOCK = new WaitEvent("Lock", "advisory");
+        public static final WaitEvent ROW_LOCK = new WaitEvent("Lock", "tuple");
 
         /** A commit, a lease or an attachment. */
         public static final WaitEvent ORDER = new WaitEvent("IPC", "TotalOrder");

@@ -98,4 +98,19 @@ public interface ClientContext extends MemoryOwner {
     default long getLockTimeoutNanos() {
         return 0;
     }
+
+    /** Returns {@code ordo.row_locks}. */
+    default RowLockPolicy getRowLockPolicy() {
+        return RowLockPolicy.FAIL;
+    }
+
+    /** Returns {@code ordo.row_lock_idle_timeout}, or 0 if there is none. */
+    default long getRowLockIdleTimeoutNanos() {
+        return 0;
+    }
+
+    /** Returns whether the client has already sent the commit of the running statement's transaction, so that it cannot act on its row locks. */
+    default boolean hasSentTransactionEnd() {
+        return false;
+    }
 }

@@ -9,12 +9,14 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.type.TypeKind;
+import dev.ordo.statemachine.lock.RowLockCertifier;
 import dev.ordo.statemachine.message.BufferedResult;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.activity.StatementTexts;
 import dev.ordo.transaction.escrow.EscrowReads;
+import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.record.CapturedStatement;
 import dev.ordo.transaction.record.NonReplayableSteps;
 import dev.ordo.transaction.record.RecordedStep;
@@ -61,7 +63,8 @@ final class ConflictReport {
         boolean isUnreplayable = conflict.reason().equals(Outcome.Conflict.NOT_REPLAYABLE);
         detail.append(isUnreplayable ? ": " + describeNonReplayableReason(conflict.key()) : "");
         detail.append(cause == null ? "." : ": " + cause.getMessage() + ".");
-        String hint = RETRY;
+        boolean isLocked = conflict.reason().equals(RowLockCertifier.LOCKED_REASON);
+        String hint = isLocked ? RowLockParticipant.WAIT_HINT : RETRY;
         RecordedStep step = findStep(conflict.stepIndex(), conflict.key());
         if (isUnreplayable) {
             hint += transaction.isReplayable()
@@ -83,8 +86,8 @@ final class ConflictReport {
         }
         return new SqlException(
                         SqlState.SERIALIZATION_FAILURE,
-                        "could not serialize access due to a concurrent update of " + key.tableName()
-                                + (keys.canSeeKey(roleName, key) ? " at " + key.keyText() : ""))
+                        "could not serialize access due to a " + (isLocked ? "row lock on " : "concurrent update of ")
+                                + key.tableName() + (keys.canSeeKey(roleName, key) ? " at " + key.keyText() : ""))
                 .withDetail(detail.toString())
                 .withHint(hint)
                 .withTable(key.tableName());

@@ -89,10 +89,17 @@ final class PendingCommit {
         this.clientIdentity = committer.context().getClientIdentity();
 
         this.message = message;
+
         this.receipt = commit.getReceipt();
         this.affectsLogins = commit.affectsLogins();
-        this.intents =
-                path.isEarlyAbortEnabled() && CommitIntents.hasExposedRows(message) ? CommitIntents.of(message) : null;
+
+        // The writes in flight of a locked row are bound to abort, and no other site has a turn on it.
+        this.intents = path.isEarlyAbortEnabled()
+                        && message.guards().rowLocks().tickets().isEmpty()
+                        && CommitIntents.hasExposedRows(message)
+                ? CommitIntents.of(message)
+                : null;
+
         this.deadlineNanos = gate.getAnswerStartNanos() + path.timeouts().getAnswerNanos();
     }
 

@@ -2,18 +2,26 @@ package dev.ordo.transaction.lock;
 
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.Timeouts;
+import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.LeaseKeeper;
 import dev.ordo.coordinator.consistency.SeqnoWaiters;
 import dev.ordo.coordinator.contention.RowIntents;
+import dev.ordo.statemachine.lock.LockTable;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.transaction.snapshot.LocalDatabase;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** What the sessions of a site share to take locks through the order. Thread-safe. */
 public final class LockManager {
+    private static final long RELEASE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long IDLE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     final LocalDatabase database;
     final Scheduler scheduler;
     final Timeouts timeouts;
@@ -23,8 +31,14 @@ public final class LockManager {
     final RowIntents intents;
     final RandomGenerator random;
 
-    /** The workers that wait for an advisory lock. */
-    final Map<Long, Thread> waitersByTicket = new ConcurrentHashMap<>();
+    final LockTable table;
+    final SpareCandidates spareCandidates = new SpareCandidates();
+
+    /** By session id. */
+    final Map<Long, HeldRowLocks> rowLockHolders = new ConcurrentHashMap<>();
+
+    private final Map<Long, LockWait> waitsByTicket = new ConcurrentHashMap<>();
+    private long nextIdleCheckNanos;
 
     /** random must be thread-safe. */
     public LockManager(
@@ -44,6 +58,56 @@ public final class LockManager {
         this.seqnoWaiters = seqnoWaiters;
         this.intents = intents;
         this.random = random;
-        database.stateMachine.getLocks().setTicketListener(ticket -> LockSupport.unpark(waitersByTicket.get(ticket)));
+        this.table = database.stateMachine.getLocks();
+        this.nextIdleCheckNanos = scheduler.getNanoTime();
+        table.setWaitListener((ticket, cause, seqno) -> {
+            LockWait wait = waitsByTicket.get(ticket);
+            if (wait != null) {
+                wait.handleWaitEnd(cause, seqno);
+            }
+        });
+    }
+
+    /** Submits request, which has the ticket of wait, and returns wait. */
+    LockWait submitRequest(LockWait wait, Message request) {
+        waitsByTicket.put(wait.ticket, wait);
+        var _ = wait.answer.whenComplete((_, _) -> waitsByTicket.remove(wait.ticket));
+        Futures.whenDone(submitter.submit(request), wait::handleDelivery);
+        return wait;
+    }
+
+    /** Ends a request, whether it is granted, queued or still on its way. The order keeps the release after it. */
+    void withdrawRequest(LockWait wait) {
+        wait.answer.cancel(false);
+        var _ = submitRelease(List.of(wait.ticket));
+    }
+
+    /** Repeats the release until it is applied, and returns the future of the first attempt. */
+    CompletableFuture<?> submitRelease(List<Long> tickets) {
+        CompletableFuture<Submitter.Delivery> attempt = submitter.submit(new Message.ReleaseLocks(tickets));
+        Futures.whenDone(attempt, delivery -> {
+            if (!(delivery instanceof Submitter.Applied) && !lease.isRevoked()) {
+                scheduler.schedule(
+                        () -> {
+                            var _ = submitRelease(tickets);
+                        },
+                        RELEASE_RETRY_NANOS);
+            }
+        });
+        return attempt;
+    }
+
+    /** Ends the waits that have timed out, and releases the row locks of idle transactions. It runs on the scheduler. */
+    public void tick(long nowNanos) {
+        waitsByTicket.values().forEach(wait -> wait.tick(nowNanos));
+        if (nowNanos - nextIdleCheckNanos >= 0) {
+            nextIdleCheckNanos = nowNanos + IDLE_CHECK_INTERVAL_NANOS;
+            rowLockHolders.values().forEach(holder -> holder.expireIfIdle(nowNanos));
+        }
+    }
+
+    /** Ends all waits. */
+    public void close() {
+        waitsByTicket.values().forEach(LockWait::abandonWait);
     }
 }

@@ -3,10 +3,8 @@ package dev.ordo.transaction.lock;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.message.CapturedValues;
-import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.participant.CommitBuilder;
 import dev.ordo.transaction.participant.CommitResult;
@@ -42,9 +40,6 @@ public final class LockParticipant implements TransactionParticipant {
     /** The locks of earlier attempts that this one has not asked for yet. */
     private final List<AdvisoryLocks.Lock> inheritedLocks = new ArrayList<>();
 
-    /** Whether it has a lock that only certification enforces, as below cluster version 3. */
-    private boolean hasCertifiedLock;
-
     public LockParticipant(
             LockManager manager, AdvisoryLocks locks, Function<Snapshot, @Nullable SqlException> requestIdCheck) {
         this.manager = manager;
@@ -57,19 +52,8 @@ public final class LockParticipant implements TransactionParticipant {
         return visibility.missesPredecessor(recording) && locks.getTransactionLockCount() > 0;
     }
 
-    /** Implements {@link dev.ordo.sql.ExecutionContext#acquireUnqueuedLock}. */
-    public boolean acquireUnqueuedLock(
-            @Nullable Object[] key, boolean isShared, boolean waits, StatementAttempt attempt) {
-        AdvisoryLocks.Lock lock =
-                new AdvisoryLocks.Lock(LockTable.computeLockId(key), false, AdvisoryLocks.Scope.TRANSACTION);
-        // The lock table of that version has no shared mode, and no sessions.
-        if (isShared || locks.hasSessionLock(lock.id())) {
-            hasCertifiedLock = true;
-            return true;
-        }
-        attempt.disableReplay("it takes an advisory lock before the upgrade of the cluster");
-        attempt.recordSideEffect();
-        return acquireLock(lock, waits, attempt);
+    LockSession getSession() {
+        return locks.session;
     }
 
     public boolean acquireTransactionLock(
@@ -97,9 +81,9 @@ public final class LockParticipant implements TransactionParticipant {
         }
         int lockCount = locks.getTransactionLockCount();
         long startNanos = manager.scheduler.getNanoTime();
-        AdvisoryLocks.Grant grant = locks.acquire(lock, waits);
+        LockWait.Status grant = locks.acquire(lock, waits);
         attempt.excludeWait(manager.scheduler.getNanoTime() - startNanos);
-        if (grant == AdvisoryLocks.Grant.REFUSED) {
+        if (grant == LockWait.Status.REFUSED) {
             return false;
         }
         if (attempt.isInStatementLoop()
@@ -112,7 +96,7 @@ public final class LockParticipant implements TransactionParticipant {
             visibility.handleGrant(
                     recording,
                     lock,
-                    grant == AdvisoryLocks.Grant.AFTER_WAIT,
+                    grant == LockWait.Status.GRANTED_AFTER_WAIT,
                     catalog -> attempt.hasQueriedCatalog()
                             || statement == null
                             || !BuiltInQueries.usesNoObject(statement, catalog));
@@ -125,12 +109,14 @@ public final class LockParticipant implements TransactionParticipant {
         return true;
     }
 
-    /** As {@link AdvisoryLocks#release}. */
+    /** As {@link AdvisoryLocks#release}, but it blocks until other sessions can take the lock. */
     public boolean releaseLock(AdvisoryLocks.Lock lock) {
         if (!acquiredLocks.remove(lock)) {
             inheritedLocks.remove(lock);
         }
-        return locks.release(lock);
+        boolean wasHeld = locks.release(lock);
+        locks.getLastRelease().join();
+        return wasHeld;
     }
 
     /** Returns whether an earlier attempt has acquired lock, which then counts as acquired by this one. */
@@ -172,12 +158,6 @@ public final class LockParticipant implements TransactionParticipant {
 
     @Override
     public void prepareCommit(CommitBuilder commit) {
-        if (hasCertifiedLock && manager.database.getClusterVersion() >= ClusterVersion.COMMIT_GUARDS) {
-            throw new SqlException(
-                            SqlState.SERIALIZATION_FAILURE,
-                            "transaction aborted: it took an advisory lock before the upgrade of the cluster")
-                    .withHint("Retry the transaction.");
-        }
         locks.addGuards(commit);
     }
 

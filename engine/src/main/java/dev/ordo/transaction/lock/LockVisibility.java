@@ -3,6 +3,7 @@ package dev.ordo.transaction.lock;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.lock.LockKeys;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
@@ -17,7 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
- * Shows a transaction the writes of the previous holders of its advisory locks. Its snapshot moves past them if its results
+ * Shows a transaction the writes of the previous holders of its locks. Its snapshot moves past them if its results
  * so far allow it. Until then, each read is compared with the state at the grant, and a difference aborts the statement.
  */
 public final class LockVisibility {
@@ -48,19 +49,29 @@ public final class LockVisibility {
                 .getSeqno();
         if (transaction.tryMoveSnapshot(BlockingMode.BLOCKING)
                 || (!isAfterWait
-                        && transaction.database.stateMachine.getLocks().getReleaseSeqno(lock.id(), lock.isShared())
+                        && transaction
+                                        .database
+                                        .stateMachine
+                                        .getLocks()
+                                        .getReleaseSeqno(LockKeys.getAdvisoryKey(lock.id()), lock.isShared())
                                 <= visibleSeqno)) {
             return;
         }
-        Snapshot latest = transaction.database.store.acquireSnapshot();
-        transaction.setGrantSnapshot(latest);
-        isCatchUpDue = true;
+        Snapshot latest = compareWithLatestState(transaction);
         if (!Read.isCatalogUnchanged(latest, transaction.getSnapshotSeqno(), BlockingMode.BLOCKING)) {
             requireCatchUp();
             if (dependsOnCatalog.test(transaction.loadCommittedCatalog()) || transaction.hasStructuralWrites()) {
                 throw StatementRestart.forOutdatedSnapshot();
             }
         }
+    }
+
+    /** Has the later reads of transaction compared with the latest state, and returns that. */
+    Snapshot compareWithLatestState(RecordingTransaction transaction) {
+        Snapshot latest = transaction.database.store.acquireSnapshot();
+        transaction.setGrantSnapshot(latest);
+        isCatchUpDue = true;
+        return latest;
     }
 
     /** Makes the next {@link #catchUp} fail unless the snapshot moves. */

@@ -1,7 +1,9 @@
 package dev.ordo.transaction.participant;
 
 import dev.ordo.coordinator.commit.RequestReceipt;
+import dev.ordo.sql.lock.RowLock;
 import dev.ordo.statemachine.message.CommitGuards;
+import dev.ordo.statemachine.message.CommitRowLocks;
 import dev.ordo.statemachine.message.CommitSections;
 import dev.ordo.statemachine.message.IndexBuild;
 import dev.ordo.statemachine.message.Message;
@@ -9,6 +11,7 @@ import dev.ordo.statemachine.message.PredicateRead;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.statemachine.version.ClusterVersion;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects what the participants add to a commit besides its steps. */
@@ -23,6 +26,7 @@ public final class CommitBuilder {
     private byte @Nullable [] roleRequestKey;
     private List<Long> lockTickets = List.of();
     private List<Long> releasedLockTickets = List.of();
+    private CommitRowLocks rowLocks = CommitRowLocks.NONE;
     private List<IndexBuild> indexBuilds = List.of();
     private List<PredicateRead> predicateReads = List.of();
     private CommitSections sections = CommitSections.NONE;
@@ -74,7 +78,23 @@ public final class CommitBuilder {
         return affectsLogins;
     }
 
+    /** Sets the row locks that the session must still hold, and that end with the transaction. */
+    public void setRowLocks(boolean isOff, long sessionId, List<Long> tickets) {
+        rowLocks = new CommitRowLocks(
+                isOff,
+                tickets.isEmpty() ? CommitRowLocks.NO_SESSION_ID : sessionId,
+                tickets,
+                rowLocks.unreservedLocks(),
+                rowLocks.skippedKeys());
+    }
+
+    public void setUnreservedRows(List<List<RowLock>> locksByStep, List<byte[]> skippedKeys) {
+        rowLocks = new CommitRowLocks(
+                rowLocks.isOff(), rowLocks.sessionId(), rowLocks.tickets(), locksByStep, skippedKeys);
+    }
+
     public void setIndexBuilds(List<IndexBuild> builds) {
+
         indexBuilds = builds;
     }
 
@@ -93,7 +113,14 @@ public final class CommitBuilder {
 
     public Message.Commit buildMessage(long snapshotSeqno, List<Step> steps, long chunkGroupId, int chunkCount) {
         CommitGuards guards = clusterVersion >= ClusterVersion.COMMIT_GUARDS
-                ? new CommitGuards(roleRequestKey, lockTickets, releasedLockTickets)
+                ? new CommitGuards(
+                        roleRequestKey,
+                        lockTickets,
+                        keepsLocks || rowLocks.tickets().isEmpty()
+                                ? releasedLockTickets
+                                : Stream.concat(releasedLockTickets.stream(), rowLocks.tickets().stream())
+                                        .toList(),
+                        clusterVersion >= ClusterVersion.ROW_LOCKS ? rowLocks : CommitRowLocks.NONE)
                 : CommitGuards.NONE;
         return new Message.Commit(
                 snapshotSeqno,

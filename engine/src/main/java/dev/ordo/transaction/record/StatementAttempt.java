@@ -8,11 +8,14 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.evaluation.Replayer;
+import dev.ordo.statemachine.message.CapturedValues;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.WouldBlockException;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.PrimitiveIterator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,13 @@ public final class StatementAttempt {
 
     private boolean isInStatementLoop;
     private boolean isRestartable;
+    private boolean isRestartExpected;
+    private boolean isStreaming;
+    private boolean isReexecution;
+
+    /** Null, or the random values of an undone attempt that this one has not drawn yet. */
+    private PrimitiveIterator.@Nullable OfLong repeatedRandomValues;
+
     private boolean areEffectsForbidden;
     private boolean hasSideEffects;
     private boolean hasQueriedCatalog;
@@ -114,6 +124,7 @@ public final class StatementAttempt {
 
     /** Lets a streaming result compute more rows on a worker, after the statement has ended. */
     public void continueStreaming() {
+        isStreaming = true;
         statement = null;
         mode = BlockingMode.BLOCKING;
     }
@@ -137,6 +148,20 @@ public final class StatementAttempt {
     /** Returns whether a {@link dev.ordo.transaction.retry.StatementRestart} would now run the statement again. */
     public boolean isRestartable() {
         return isRestartable;
+    }
+
+    /** Notes that it will be undone at its end, because it has used row locks that are not reserved yet. */
+    public void expectRestart() {
+        isRestartExpected = true;
+    }
+
+    public boolean isRestartExpected() {
+        return isRestartExpected && isRestartable;
+    }
+
+    /** Returns whether it has ended, and each row that its result now computes goes to the client. */
+    public boolean isStreaming() {
+        return isStreaming;
     }
 
     public void forbidRestart() {
@@ -214,6 +239,20 @@ public final class StatementAttempt {
     /** Makes it take the captured values of an earlier execution, as far as its calls are the same. */
     public void repeatValues(long[] values) {
         repeatedValues = values;
+        isReexecution = true;
+    }
+
+    public boolean isReexecution() {
+        return isReexecution;
+    }
+
+    /** Makes it draw the random values of undone again. */
+    public void repeatRandomValues(StatementAttempt undone) {
+        long[] values = undone.copyCapturedValues();
+        repeatedRandomValues = IntStream.range(0, values.length / 2)
+                .filter(index -> values[2 * index] == CapturedValues.RANDOM_BITS)
+                .mapToLong(index -> values[2 * index + 1])
+                .iterator();
     }
 
     /** Returns the next value of the execution that is being repeated if it has tag, and otherwise defaultValue. */
@@ -225,7 +264,9 @@ public final class StatementAttempt {
 
     /** Captures and returns freshValue, or else the value of the execution that is being repeated. */
     public long captureInput(long tag, long freshValue) {
-        long value = getRepeatedValue(tag, freshValue);
+        long value = tag == CapturedValues.RANDOM_BITS && repeatedRandomValues != null && repeatedRandomValues.hasNext()
+                ? repeatedRandomValues.nextLong()
+                : getRepeatedValue(tag, freshValue);
         captureValue(tag, value);
         return value;
     }

@@ -19,14 +19,14 @@ public final class StatementRestart extends StatementAbort {
         this.advancesSnapshot = advancesSnapshot;
     }
 
-    /** Creates the restart of a statement whose snapshot lacks a write that precedes one of its advisory locks. */
+    /** Creates the restart of a statement whose snapshot lacks a write that precedes one of its locks. */
     public static StatementRestart forOutdatedSnapshot() {
         return new StatementRestart(
                 Futures.DONE,
                 false,
                 new SqlException(
                                 SqlState.SERIALIZATION_FAILURE,
-                                "could not serialize access: the transaction read rows before it got an advisory lock, and they may have changed")
+                                "could not serialize access: the transaction read rows before it got a lock, and they may have changed")
                         .withHint("Retry the transaction. Take the lock before the first read to avoid this."));
     }
 }

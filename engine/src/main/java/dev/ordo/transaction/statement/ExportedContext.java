@@ -16,6 +16,9 @@ import dev.ordo.sql.catalog.CatalogCodec;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.lock.RowLock;
+import dev.ordo.sql.lock.RowLockMode;
+import dev.ordo.sql.lock.RowLocker;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -36,6 +39,10 @@ final class ExportedContext implements HostContext {
     private static final AtomicLong DEFERRED_CHECK_COUNT = new AtomicLong();
 
     private final OriginContext context;
+
+    /** The release does not tell its scans with SKIP LOCKED apart. */
+    private RowLocker.@Nullable Selection selection;
+
     private final KeyValueTransaction transaction;
 
     ExportedContext(OriginContext context, KeyValueTransaction transaction) {
@@ -213,22 +220,27 @@ final class ExportedContext implements HostContext {
 
     @Override
     public ClaimResult tryClaim(byte[] rowKey, boolean allowsDeferral) {
-        return ClaimResult.valueOf(transaction.tryClaim(rowKey, allowsDeferral).name());
+        return switch (getSelection()
+                .offerCandidate(List.of(new RowLock(rowKey, RowLockMode.UPDATE)), allowsDeferral)) {
+            case TAKE -> ClaimResult.CLAIMED;
+            case SKIP -> ClaimResult.CONTENDED;
+            case DEFER -> ClaimResult.DEFERRED;
+        };
     }
 
     @Override
     public void reportEndOfCandidates() {
-        transaction.reportEndOfCandidates();
+        getSelection().reportExhaustion();
+    }
+
+    private RowLocker.Selection getSelection() {
+        selection = selection != null ? selection : context.getRowLocks().openClaimSelection(context.getAttempt());
+        return selection;
     }
 
     @Override
     public boolean acquireTransactionLock(@Nullable Object[] key, boolean isShared, boolean waits) {
         return context.getLocks().acquireTransactionLock(key, isShared, waits, context.getAttempt());
-    }
-
-    @Override
-    public boolean acquireUnqueuedLock(@Nullable Object[] key, boolean isShared, boolean waits) {
-        return context.getLocks().acquireUnqueuedLock(key, isShared, waits, context.getAttempt());
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.IntervalStyle;
@@ -31,6 +32,7 @@ import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.client.SystemClient;
 import dev.ordo.transaction.escrow.EscrowReads;
 import dev.ordo.transaction.lock.LockParticipant;
+import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.participant.Participants;
 import dev.ordo.transaction.readset.BackfillScans;
 import dev.ordo.transaction.readset.NamedObjects;
@@ -107,6 +109,18 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
                 ? known
                 : participants.add(
                         new LockParticipant(environment.locks(), session.getLocks(), this::findRequestIdRefusal));
+    }
+
+    public RowLockParticipant getRowLocks() {
+        RowLockParticipant known = participants.find(RowLockParticipant.class);
+        return known != null ? known : participants.add(new RowLockParticipant(getLocks()));
+    }
+
+    @Override
+    public RowLocker getRowLocker() {
+        return getAttempt().findRecording() == null
+                ? RowLocker.UNCONTENDED
+                : getRowLocks().getLocker(getAttempt());
     }
 
     private @Nullable SqlException findRequestIdRefusal(Snapshot state) {
@@ -393,14 +407,7 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
 
     @Override
     public @Nullable TransactionLocks getTransactionLocks() {
-        return getClusterVersion() < ClusterVersion.COMMIT_GUARDS
-                ? null
-                : (key, isShared, waits) -> getLocks().acquireTransactionLock(key, isShared, waits, getAttempt());
-    }
-
-    @Override
-    public boolean acquireUnqueuedLock(@Nullable Object[] key, boolean isShared, boolean waits) {
-        return getLocks().acquireUnqueuedLock(key, isShared, waits, getAttempt());
+        return (key, isShared, waits) -> getLocks().acquireTransactionLock(key, isShared, waits, getAttempt());
     }
 
     @Override

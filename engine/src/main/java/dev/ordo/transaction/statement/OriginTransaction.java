@@ -1,20 +1,17 @@
 package dev.ordo.transaction.statement;
 
 import dev.ordo.sql.keyspace.KeyValueCursor;
-import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.transaction.client.ClientContext;
-import dev.ordo.transaction.lock.LockManager;
-import dev.ordo.transaction.lock.RowClaims;
 import dev.ordo.transaction.readset.FilteredScans;
 import dev.ordo.transaction.record.RecordingTransaction;
 
 /** Passes the SQL engine's special reads to the participants that implement them. */
 final class OriginTransaction extends RecordingTransaction {
-    private final LockManager lockManager;
+
     private final boolean isAlwaysReadOnly;
 
     OriginTransaction(
@@ -24,7 +21,7 @@ final class OriginTransaction extends RecordingTransaction {
             StoreReader reader,
             boolean isAlwaysReadOnly) {
         super(environment.database(), environment.memory(), client, snapshot, reader, isAlwaysReadOnly);
-        this.lockManager = environment.locks();
+
         this.isAlwaysReadOnly = isAlwaysReadOnly;
     }
 
@@ -35,15 +32,5 @@ final class OriginTransaction extends RecordingTransaction {
         return isRecording() && !isAlwaysReadOnly && database.getClusterVersion() >= ClusterVersion.CURRENT_SQL
                 ? FilteredScans.of(this).recordScan(entries, filter)
                 : entries;
-    }
-
-    @Override
-    public KeyValueTransaction.ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral) {
-        return RowClaims.of(this, lockManager).tryClaim(rowKey, allowDeferral);
-    }
-
-    @Override
-    public void reportEndOfCandidates() {
-        RowClaims.of(this, lockManager).recordEndOfCandidates();
     }
 }

@@ -11,7 +11,9 @@ import dev.ordo.statemachine.message.Invocation;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.escrow.EscrowReads;
+import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.readset.BuiltInQueries;
 import dev.ordo.transaction.readset.NameLookups;
@@ -142,7 +144,9 @@ public final class Reexecution {
                 ? step.statement()
                 : NonReplayableSteps.of(original).findDeniedStatement(step);
         return statement == null
-                        || step.hasUnrecordedReads()
+                        || (step.hasUnrecordedReads()
+                                && RowLockParticipant.getPolicy(context.client, context.getClusterVersion())
+                                        == RowLockPolicy.OFF)
                         || statement.hasNotices()
                         || statement.hasValue(
                                 tag -> tag == CapturedValues.SETTING || tag == CapturedValues.FINAL_CONSTRAINT_MODES)

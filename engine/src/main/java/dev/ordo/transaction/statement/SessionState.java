@@ -44,7 +44,7 @@ public final class SessionState {
         return locks;
     }
 
-    /** Returns whether the session holds an advisory lock of either scope. */
+    /** Returns whether the session holds an advisory lock or a row lock. */
     public boolean holdsLocks() {
         return locks != null && locks.holdsAnyLock();
     }

@@ -13,6 +13,7 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.activity.HeapEstimates;
+import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.participant.RollbackCause;
 import dev.ordo.transaction.readset.NameLookups;
 import dev.ordo.transaction.record.QueryResult;
@@ -157,6 +158,10 @@ public final class StatementExecutor {
             byteCount += HeapEstimates.estimateRowBytes(row);
             if (rows.size() > MAX_BUFFERED_ROW_COUNT || byteCount > MAX_BUFFERED_BYTES) {
                 context.getAttempt().requireWorker();
+                RowLockParticipant rowLocks = context.participants.find(RowLockParticipant.class);
+                if (rowLocks != null) {
+                    rowLocks.prepareStreaming(source);
+                }
                 // Its later reads interleave with those of other statements.
                 current.disableReplay("a result exceeds maxRowCount=" + MAX_BUFFERED_ROW_COUNT + " or maxByteCount="
                         + MAX_BUFFERED_BYTES);

@@ -25,7 +25,7 @@ final class StatementNotices implements TransactionParticipant {
 
     private final ClientContext client;
 
-    /** Held back while the statement may still move to a worker. */
+    /** Held back while the statement may still move to a worker, or is about to restart. */
     private final List<SessionEffects.Notice> heldNotices = new ArrayList<>();
 
     /** What the attempts of the statement have sent. A later attempt must begin with the same. */
@@ -67,7 +67,7 @@ final class StatementNotices implements TransactionParticipant {
             if (!sentMessages.get(raisedCount++).equals(String.valueOf(notice.getMessage()))) {
                 throw createAbort();
             }
-        } else if (attempt.getMode() == BlockingMode.NON_BLOCKING) {
+        } else if (attempt.getMode() == BlockingMode.NON_BLOCKING || attempt.isRestartExpected()) {
             heldNotices.add(new SessionEffects.Notice(severity, notice));
             if (heldNotices.size() > MAX_HELD_COUNT) {
                 attempt.requireWorker();

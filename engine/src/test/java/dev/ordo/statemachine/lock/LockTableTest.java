@@ -8,15 +8,22 @@ import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.broadcast.entry.View;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.sql.executor.table.TableLayout;
+import dev.ordo.sql.lock.RowLock;
+import dev.ordo.sql.lock.RowLockMode;
 import dev.ordo.sql.system.SystemRelations;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.message.CommitGuards;
+import dev.ordo.statemachine.message.CommitRowLocks;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.MessageCodec;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.message.RowLockRequest;
 import dev.ordo.storage.MemoryStore;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,6 +63,58 @@ class LockTableTest {
     private Outcome commitWithLock(int siteId, long ticket) {
         CommitGuards guards = new CommitGuards(null, List.of(ticket), List.of(ticket));
         return applyMessage(siteId, new Message.Commit(1, 0, null, List.of(), 0, 0, guards));
+    }
+
+    private Outcome lockRows(int siteId, long ticket, int... rowIds) {
+        List<RowLock> locks =
+                IntStream.of(rowIds).mapToObj(LockTableTest::createLock).toList();
+        return applyMessage(
+                siteId,
+                new Message.AcquireRowLocks(
+                        ticket, siteId, List.of(), new RowLockRequest(1, locks, new BitSet(), List.of())));
+    }
+
+    private static RowLock createLock(int rowId) {
+        return new RowLock(
+                new ByteWriter()
+                        .writeBytes(TableLayout.encodePrefix(1))
+                        .writeInt(rowId)
+                        .toByteArray(),
+                RowLockMode.UPDATE);
+    }
+
+    @Test
+    void partlyGrantedRequestsSurviveRestarts() {
+        lockRows(1, 10, 2);
+        lockRows(2, 30, 1, 2, 3);
+        lockRows(3, 20, 2);
+        assertThat(restart().getLocks().isLocked(createLock(1))).isTrue();
+        assertThat(restart().getLocks().isLocked(createLock(3))).isFalse();
+        assertThat(((Outcome.Failed) lockRows(1, 11, 1)).error().code()).isEqualTo("40P01");
+        applyMessage(1, new Message.ReleaseLocks(List.of(10L)));
+        assertThat(restart().getLocks().isGranted(30)).isTrue();
+        assertThat(restart().getLocks().isQueued(20)).isTrue();
+    }
+
+    @Test
+    void commitOfAFormerHolderOfRowsFails() {
+        lockRows(1, 10, 1);
+        applyMessage(1, new Message.ReleaseLocks(List.of(10L)));
+        CommitGuards guards = new CommitGuards(
+                null, List.of(), List.of(), new CommitRowLocks(false, 1, List.of(10L), List.of(), List.of()));
+        assertThat(((Outcome.Failed) applyMessage(1, new Message.Commit(1, 0, null, List.of(), 0, 0, guards))).error())
+                .hasMessageContaining("lost its row locks");
+    }
+
+    @Test
+    void largeRequestsLeaveMemoryToSmallOnes() {
+        applyMessage(1, new Message.DeclareHeap(8 << 20));
+        assertThat(lockRows(1, 10, IntStream.range(0, 1500).toArray())).isEqualTo(new Outcome.Answer(true));
+        assertThat(((Outcome.Failed) lockRows(1, 11, IntStream.range(2000, 3500).toArray()))
+                        .error()
+                        .code())
+                .isEqualTo("53200");
+        assertThat(lockRows(2, 20, 5000)).isEqualTo(new Outcome.Answer(true));
     }
 
     @Test

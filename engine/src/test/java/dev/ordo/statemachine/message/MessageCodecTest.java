@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.lock.RowLock;
+import dev.ordo.sql.lock.RowLockMode;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -61,6 +64,16 @@ class MessageCodecTest {
                 new Message.IdentifiedChange(1, 2, new Message.SetReplay(false)),
                 new Message.SetRequestRetention(60),
                 new Message.AcquireLock(-7, 8, 9, true, false),
+                new Message.AcquireRowLocks(
+                        8,
+                        9,
+                        List.of(7L),
+                        new RowLockRequest(
+                                5,
+                                List.of(new RowLock(new byte[] {2, 1, 1}, RowLockMode.SHARE)),
+                                BitSet.valueOf(new byte[] {1}),
+                                List.of(new RowLockRequest.Choice(
+                                        1, List.of(List.of(new RowLock(new byte[] {2, 1, 2}, RowLockMode.UPDATE))))))),
                 new Message.ReleaseLocks(List.of(8L, -1L)),
                 new Message.ChangeLock(-1, -2, true),
                 new Message.Command(KEY));

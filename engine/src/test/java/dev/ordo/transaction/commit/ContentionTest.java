@@ -8,6 +8,7 @@ import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
+import dev.ordo.transaction.client.RowLockPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,8 +49,14 @@ class ContentionTest {
                 .count();
     }
 
+    private void disableRowLocks() {
+        cluster.disableRowLocks();
+        clients.forEach(client -> client.rowLockPolicy = RowLockPolicy.OFF);
+    }
+
     @Test
     void skipsOnlyRowsThatAreClaimed() {
+        disableRowLocks();
         TestClient neighbor = cluster.connect(1);
         TestClient client = clients.getFirst();
         assertThat(readRows(client.execute(FIND_SEAT))).containsExactly("1");
@@ -63,6 +70,7 @@ class ContentionTest {
 
     @Test
     void skipsARowThatWasSoldAfterTheSnapshot() {
+        disableRowLocks();
         TestClient client = clients.getFirst();
         client.execute("SELECT 1");
         clients.get(1).run(SELL_SEAT, 1);
@@ -73,6 +81,7 @@ class ContentionTest {
 
     @Test
     void returnsARowWhoseOtherColumnChangedAfterTheSnapshot() {
+        disableRowLocks();
         TestClient client = clients.getFirst();
         client.execute("SELECT value FROM counters");
         clients.get(1).run("UPDATE seats SET is_sold = (id = 1)");
@@ -85,6 +94,7 @@ class ContentionTest {
 
     @Test
     void returnsChangedRowsOfASnapshotThatCannotMove() {
+        disableRowLocks();
         TestClient client = clients.getFirst();
         client.execute("SELECT value FROM counters");
         clients.get(1).run("UPDATE counters SET value = 1");
@@ -97,6 +107,7 @@ class ContentionTest {
 
     @Test
     void sellsEverySeatOfOneTrainOnceWithFewAborts() {
+        disableRowLocks();
         List<CompletableFuture<Long>> commits = new ArrayList<>();
         for (int index = 0; ; index++) {
             TestClient client = clients.get(index % 3);
@@ -120,6 +131,7 @@ class ContentionTest {
 
     @Test
     void givesADistantSiteItsShareOfAReadModifyWriteRow() {
+        disableRowLocks();
         cluster.getSite(3).submitDelayNanos = Duration.ofMillis(50).toNanos();
         List<List<CompletableFuture<Long>>> commitsBySite =
                 List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());

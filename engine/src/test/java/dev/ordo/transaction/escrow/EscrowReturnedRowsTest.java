@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write of an escrow column is a difference only in the rows whose values the client has received. */
 class EscrowReturnedRowsTest {
-    private final VirtualCluster cluster = new VirtualCluster(3);
+    private final VirtualCluster cluster = new VirtualCluster(3).disableRowLocks();
     private final TestClient client = cluster.connect(1);
     private final TestClient otherClient = cluster.connect(1);
 

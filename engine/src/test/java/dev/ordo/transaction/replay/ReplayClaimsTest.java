@@ -15,7 +15,7 @@ class ReplayClaimsTest {
     private static final String CLAIM =
             "SELECT id FROM jobs WHERE NOT is_done ORDER BY id LIMIT %d FOR UPDATE SKIP LOCKED";
 
-    private final VirtualCluster cluster = new VirtualCluster(3);
+    private final VirtualCluster cluster = new VirtualCluster(3).disableRowLocks();
     private final TestClient client = cluster.connect(1);
     private final TestClient otherClient = cluster.connect(1);
 

@@ -84,6 +84,7 @@ class LockingCursorTest extends ServerFixture {
 
     @Test
     void rowLimitKeepsAQueryOfOneRowReplayable() throws IOException {
+        client.queryRows("SET ordo.row_locks = off");
         client.pipeline("BEGIN")
                 .parse("", "SELECT sell_seat(id) FROM seats WHERE id = 1 FOR UPDATE")
                 .bind("", "")
@@ -123,6 +124,7 @@ class LockingCursorTest extends ServerFixture {
     @ParameterizedTest
     @ValueSource(strings = {"", "SKIP LOCKED"})
     void fetchedRowsAreCertified(String waitPolicy) throws IOException {
+        client.queryRows("SET ordo.row_locks = off");
         client.queryRows("BEGIN; DECLARE c CURSOR FOR SELECT * FROM seats LIMIT 2 FOR UPDATE " + waitPolicy);
         client.queryRows("FETCH c; INSERT INTO seats VALUES (9, 0)");
         otherClient.queryRows("SELECT sell_seat(1)");

@@ -5,11 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ordo.pgwire.testkit.ServerFixture;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SuspendedPortalReplayTest extends ServerFixture {
+    /** Otherwise nobody could change the fetched rows. */
+    @BeforeEach
+    void disableRowLocks() throws IOException {
+        client.queryRows("SET ordo.row_locks = off");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {"WITH s AS (SELECT id FROM seats FOR UPDATE) SELECT id FROM s", "SELECT id FROM seats FOR UPDATE"

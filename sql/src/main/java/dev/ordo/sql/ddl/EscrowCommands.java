@@ -53,12 +53,20 @@ final class EscrowCommands {
         }
     }
 
-    /** Lists the enforced bounds of each column that actions declare, since a framework's own CHECK may be the only one. */
+    /** Lists the enforced bounds of each column that actions declare, since a framework's own CHECK may be the only one, and says what becomes of its row locks. */
     static void reportBounds(DdlContext context, Table table, List<AlterTableAction> actions) {
         for (AlterTableAction action : actions) {
-            if (action instanceof AlterTableAction.SetEscrow set && set.needsCheck()) {
-                context.sendNotice("the only bounds enforced on escrow column \"%s\" are: %s"
-                        .formatted(set.column(), String.join("; ", findBounds(table, table.getColumn(set.column())))));
+            if (action instanceof AlterTableAction.SetEscrow set
+                    && table.columns().stream()
+                            .anyMatch(column -> column.name().equals(set.column()) && column.escrow() != null)) {
+                context.sendNotice(
+                        "FOR UPDATE on \"%s\" now takes a shared lock, which permits concurrent changes of escrow columns only"
+                                .formatted(table.name()));
+                if (set.needsCheck()) {
+                    context.sendNotice("the only bounds enforced on escrow column \"%s\" are: %s"
+                            .formatted(
+                                    set.column(), String.join("; ", findBounds(table, table.getColumn(set.column())))));
+                }
             }
         }
     }

@@ -11,15 +11,6 @@ import org.jspecify.annotations.Nullable;
  * implementation that are not {@code SqlException} pass through the SQL layer unchanged.
  */
 public interface KeyValueTransaction {
-    /** The answer to {@link #tryClaim}. */
-    enum ClaimResult {
-        /** The transaction now holds the claim. */
-        CLAIMED,
-        /** Another transaction has claimed the row: skip it. */
-        CONTENDED,
-        /** The row is in another site's share, or has changed: ask again if there are too few other candidates. */
-        DEFERRED
-    }
 
     /** Returns the value of key, or null. Adds key to the read set, whether present or absent. */
     byte @Nullable [] get(byte[] key);
@@ -59,18 +50,6 @@ public interface KeyValueTransaction {
 
     /** As {@link #scan}, without a read set entry. Used only to find candidates for SKIP LOCKED. */
     KeyValueCursor scanUnrecorded(byte[] start, byte[] end, boolean reverse);
-
-    /**
-     * Tries to claim a row for SKIP LOCKED. The executor offers qualifying rows in result order, and reads each claimed
-     * row with {@link #get}.
-     *
-     * @param rowKey the key of the row in its table
-     * @param allowDeferral whether the answer may be {@link ClaimResult#DEFERRED}
-     */
-    ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral);
-
-    /** Reports that a query with SKIP LOCKED has no more candidates. */
-    default void reportEndOfCandidates() {}
 
     /** Returns a marker of the current write set, for PL/pgSQL exception blocks. It needs no release. */
     int createSavepoint();

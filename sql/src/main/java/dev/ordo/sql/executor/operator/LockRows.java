@@ -87,9 +87,7 @@ public record LockRows(Operator input, List<Target> targets, int[] slots, int[] 
             this.plan = plan;
             this.frame = frame;
             this.targets = plan.targets.stream().filter(Target::isSkipLocked).toList();
-            RowLocker locker = frame.execution.getRowLocker();
-            this.selection =
-                    locker.equals(RowLocker.UNCONTENDED) ? new ClaimSelection(frame.reader) : locker.openSelection();
+            this.selection = frame.execution.getRowLocker().openSelection();
         }
 
         @Override

@@ -78,16 +78,6 @@ public class ForwardingTransaction implements KeyValueTransaction {
     }
 
     @Override
-    public ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral) {
-        return delegate.tryClaim(rowKey, allowDeferral);
-    }
-
-    @Override
-    public void reportEndOfCandidates() {
-        delegate.reportEndOfCandidates();
-    }
-
-    @Override
     public int createSavepoint() {
         return delegate.createSavepoint();
     }

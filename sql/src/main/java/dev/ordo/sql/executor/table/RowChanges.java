@@ -1,5 +1,7 @@
 package dev.ordo.sql.executor.table;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
@@ -9,6 +11,7 @@ import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.lock.RowLockMode;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,28 +23,38 @@ public final class RowChanges {
     @SuppressWarnings("ArrayRecordComponent")
     private record Columns(TableLayout layout, int[] keyIndexes, int[] plainIndexes, boolean hasEscrow) {}
 
-    private final Catalog catalog;
+    private static final LoadingCache<Catalog, RowChanges> INSTANCES =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(RowChanges::new);
+
     private final Map<Integer, Table> tablesByStorageId;
     private final Map<Integer, Columns> columnsByStorageId = new ConcurrentHashMap<>();
 
-    public RowChanges(Catalog catalog) {
-        this.catalog = catalog;
+    private RowChanges(Catalog catalog) {
         this.tablesByStorageId =
                 catalog.getObjects(Table.class).stream().collect(Collectors.toMap(Table::storageId, table -> table));
     }
 
-    public Catalog getCatalog() {
-        return catalog;
+    public static RowChanges of(Catalog catalog) {
+        return INSTANCES.get(catalog);
     }
 
     /** Returns whether key belongs to a table's rows, and not to a secondary index or the catalog. */
     public boolean isRowKey(byte[] key) {
-        return tablesByStorageId.containsKey(TableLayout.readStorageId(new ByteReader(key)));
+        return findTable(key) != null;
+    }
+
+    /** key must satisfy {@link #isRowKey}. */
+    public String getTableName(byte[] key) {
+        return Objects.requireNonNull(findTable(key)).name();
+    }
+
+    private @Nullable Table findTable(byte[] key) {
+        return tablesByStorageId.get(TableLayout.readStorageId(new ByteReader(key)));
     }
 
     /** Returns the mode for replacing oldValue, the row at key, by newValue, which is null for a deletion. */
     public RowLockMode findRequiredMode(byte[] key, byte[] oldValue, byte @Nullable [] newValue) {
-        Table table = tablesByStorageId.get(TableLayout.readStorageId(new ByteReader(key)));
+        Table table = findTable(key);
         if (table == null || newValue == null) {
             return RowLockMode.UPDATE;
         }

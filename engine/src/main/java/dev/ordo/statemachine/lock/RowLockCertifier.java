@@ -1,0 +1,107 @@
+package dev.ordo.statemachine.lock;
+
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.table.RowChanges;
+import dev.ordo.sql.lock.RowLock;
+import dev.ordo.sql.lock.RowLockMode;
+import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.message.CommitRowLocks;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.message.Step;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.VersionedValue;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a commit against the row locks at its position in the order. It never waits. */
+public final class RowLockCertifier {
+    /** The {@link Outcome.Conflict#reason} of a conflict with a row lock. */
+    public static final String LOCKED_REASON = "another transaction has locked a row that it locks or changes";
+
+    private final StoreReader state;
+    private final LockTable locks;
+    private final Supplier<Catalog> catalog;
+
+    /** catalog supplies that of state. */
+    public RowLockCertifier(StoreReader state, LockTable locks, Supplier<Catalog> catalog) {
+        this.state = state;
+        this.locks = locks;
+        this.catalog = catalog;
+    }
+
+    static Outcome.Conflict createConflict(byte[] key) {
+        return new Outcome.Conflict(key, LOCKED_REASON);
+    }
+
+    public static SqlException createLostLocksError() {
+        return new SqlException(SqlState.SERIALIZATION_FAILURE, "transaction aborted: it has lost its row locks")
+                .withDetail("Its site was out of contact, or it was idle for longer than ordo.row_lock_idle_timeout.")
+                .withHint("Retry the transaction.");
+    }
+
+    /** Returns the error for a commit that has lost one of its row locks, or null. */
+    public @Nullable SqlException findRefusal(Message.Commit commit) {
+        return locks.areGranted(commit.guards().rowLocks().tickets()) ? null : createLostLocksError();
+    }
+
+    /** Returns the conflict if another session holds a row that the step has locked without a reservation, or null. */
+    public Outcome.@Nullable Conflict findUnreservedConflict(Message.Commit commit, int stepIndex) {
+        CommitRowLocks ownLocks = commit.guards().rowLocks();
+        if (stepIndex < ownLocks.unreservedLocks().size()) {
+            for (RowLock lock : ownLocks.unreservedLocks().get(stepIndex)) {
+                if (locks.isLockedByOther(lock, ownLocks.sessionId())) {
+                    return createConflict(lock.key());
+                }
+            }
+        }
+        return null;
+    }
+
+    /** As {@link #findForbiddenWrite}, for the writes of all steps. */
+    public Outcome.@Nullable Conflict findWriteConflict(Message.Commit commit, List<Step> steps) {
+        Outcome.Conflict conflict = null;
+        for (int index = 0; conflict == null && index < steps.size(); index++) {
+            conflict = findForbiddenWrite(commit, steps.get(index).writes());
+        }
+        return conflict;
+    }
+
+    /** Returns the conflict of the first of writes that another session's lock forbids, or null. */
+    public Outcome.@Nullable Conflict findForbiddenWrite(Message.Commit commit, List<Write> writes) {
+        for (int index = 0; locks.hasRowLocks() && index < writes.size(); index++) {
+            if (isForbidden(writes.get(index), commit.guards().rowLocks().sessionId())) {
+                return createConflict(writes.get(index).key());
+            }
+        }
+        return null;
+    }
+
+    private boolean isForbidden(Write write, long sessionId) {
+        byte[] key = write.end() == null ? write.key() : LockKeys.getTableKey(write.key());
+        if (!locks.isLockedByOther(new RowLock(key, RowLockMode.UPDATE), sessionId)) {
+            return false;
+        }
+        RowLock required = findRequiredLock(write, state, BlockingMode.BLOCKING, RowChanges.of(catalog.get()));
+        return required != null && locks.isLockedByOther(required, sessionId);
+    }
+
+    /** Returns the lock that write needs in state, or null if it changes no stored row of a table. */
+    public static @Nullable RowLock findRequiredLock(
+            Write write, StoreReader state, BlockingMode mode, RowChanges changes) {
+        if (!changes.isRowKey(write.key())) {
+            return null;
+        }
+        if (write.end() != null) {
+            return new RowLock(LockKeys.getTableKey(write.key()), RowLockMode.UPDATE);
+        }
+        VersionedValue row = state.get(write.key(), mode);
+        return row == null
+                ? null
+                : new RowLock(write.key(), changes.findRequiredMode(write.key(), row.value(), write.value()));
+    }
+}

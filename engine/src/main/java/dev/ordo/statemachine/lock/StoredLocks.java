@@ -1,0 +1,125 @@
+package dev.ordo.statemachine.lock;
+
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.statemachine.keyspace.SystemKeys;
+import dev.ordo.statemachine.message.RowLockRequest;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Cursor;
+import dev.ordo.storage.StoreWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/**
+ * The rows of the lock requests. One for row locks has a second, small row while it waits, so that its progress does not rewrite its keys.
+ * The row of a {@code ChangeLock} message has neither the ticket in its key nor the fields after the ticket in its value.
+ */
+final class StoredLocks {
+    private static final int KEY_PREFIX_BYTES = 2;
+
+    private final StoreWriter writer;
+
+    StoredLocks(StoreWriter writer) {
+        this.writer = writer;
+    }
+
+    /** Returns all requests, in the order of their positions. */
+    List<LockRequest> readRequests() {
+        List<LockRequest> requests = new ArrayList<>();
+        scanRows(SystemKeys.ADVISORY_LOCK, (lockId, in) -> requests.add(decodeAdvisoryRequest(lockId, in)));
+        Map<Long, ByteReader> waitsByTicket = new HashMap<>();
+        scanRows(SystemKeys.ROW_LOCK_WAIT, waitsByTicket::put);
+        scanRows(SystemKeys.ROW_LOCKS, (ticket, in) -> {
+            LockRequest request =
+                    LockRequest.forRowLocks(in.readByte(), ticket, in.readLong(), RowLockRequest.decodeLocks(in));
+            ByteReader wait = waitsByTicket.get(ticket);
+            request.isGranted = wait == null;
+            request.grantedCount = wait == null ? request.entries.size() : wait.readVarInt();
+            request.position = wait == null ? 0 : wait.readVarLong();
+            requests.add(request);
+        });
+        requests.sort(Comparator.comparingLong(request -> request.position));
+        return requests;
+    }
+
+    private void scanRows(char kind, BiConsumer<Long, ByteReader> consumer) {
+        try (Cursor rows = writer.scan(
+                SystemKeys.begin(kind).writeLong(0).toByteArray(),
+                SystemKeys.getEnd(kind),
+                false,
+                BlockingMode.BLOCKING)) {
+            while (rows.next()) {
+                consumer.accept(
+                        ByteBuffer.wrap(rows.getKey()).getLong(KEY_PREFIX_BYTES), new ByteReader(rows.getValue()));
+            }
+        }
+    }
+
+    private static LockRequest decodeAdvisoryRequest(long lockId, ByteReader in) {
+        int siteId = in.readByte();
+        long ticket = in.readLong();
+        boolean hasQueue = in.hasRemaining();
+        LockRequest request = LockRequest.forAdvisoryLock(
+                siteId, ticket, hasQueue ? in.readLong() : ticket, lockId, hasQueue && in.readBoolean());
+        request.position = hasQueue ? in.readVarLong() : 0;
+        request.isGranted = !hasQueue || in.readBoolean();
+        request.grantedCount = request.isGranted ? 1 : 0;
+        return request;
+    }
+
+    void insertRequest(LockRequest request) {
+        if (request.advisoryLockId == null) {
+            ByteWriter out = new ByteWriter().writeByte(request.siteId).writeLong(request.sessionId);
+            writer.put(
+                    encodeKey(SystemKeys.ROW_LOCKS, request),
+                    RowLockRequest.encodeLocks(request.rowLocks, out).toByteArray());
+        }
+        if (request.advisoryLockId != null || !request.isGranted) {
+            updateProgress(request);
+        }
+    }
+
+    void updateProgress(LockRequest request) {
+        ByteWriter out = new ByteWriter();
+        if (request.advisoryLockId != null) {
+            out.writeByte(request.siteId).writeLong(request.ticket);
+            if (request.position != 0) {
+                out.writeLong(request.sessionId).writeBoolean(LockModes.isShared(request.entries.getFirst().mode));
+                out.writeVarLong(request.position).writeBoolean(request.isGranted);
+            }
+            writer.put(encodeAdvisoryKey(request.advisoryLockId, request), out.toByteArray());
+        } else if (request.isGranted) {
+            writer.delete(encodeKey(SystemKeys.ROW_LOCK_WAIT, request));
+        } else {
+            out.writeVarInt(request.grantedCount).writeVarLong(request.position);
+            writer.put(encodeKey(SystemKeys.ROW_LOCK_WAIT, request), out.toByteArray());
+        }
+    }
+
+    void deleteRequest(LockRequest request) {
+        if (request.advisoryLockId != null) {
+            writer.delete(encodeAdvisoryKey(request.advisoryLockId, request));
+            return;
+        }
+        writer.delete(encodeKey(SystemKeys.ROW_LOCKS, request));
+        if (!request.isGranted) {
+            writer.delete(encodeKey(SystemKeys.ROW_LOCK_WAIT, request));
+        }
+    }
+
+    private static byte[] encodeKey(char kind, LockRequest request) {
+        return SystemKeys.begin(kind).writeLong(request.ticket).toByteArray();
+    }
+
+    private static byte[] encodeAdvisoryKey(long lockId, LockRequest request) {
+        byte[] key = LockKeys.getAdvisoryKey(lockId);
+        return request.position == 0
+                ? key
+                : new ByteWriter().writeBytes(key).writeLong(request.ticket).toByteArray();
+    }
+}

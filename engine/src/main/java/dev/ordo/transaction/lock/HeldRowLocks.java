@@ -1,0 +1,91 @@
+package dev.ordo.transaction.lock;
+
+import com.google.common.collect.Lists;
+import dev.ordo.sql.lock.RowLock;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The row locks that a transaction's completed statements have reserved. Only {@link #expireIfIdle} runs on another thread. */
+final class HeldRowLocks {
+    /** A granted request. */
+    record Grant(long ticket, List<RowLock> locks) {}
+
+    private final LockSession session;
+
+    /** Changed under this object's monitor. */
+    private final List<Grant> grants = new ArrayList<>();
+
+    private RowLockSet locks = new RowLockSet();
+    private volatile boolean isBusy;
+    private volatile long idleDeadlineNanos;
+    private volatile boolean isExpired;
+
+    HeldRowLocks(LockSession session) {
+        this.session = session;
+    }
+
+    boolean covers(RowLock lock) {
+        return locks.covers(lock);
+    }
+
+    int getGrantCount() {
+        return grants.size();
+    }
+
+    List<Long> listTickets() {
+        return grants.stream().map(Grant::ticket).toList();
+    }
+
+    /** Returns whether it is known to have lost its locks. A site loses all of them at once, so the oldest tells. */
+    boolean isLost() {
+        return !grants.isEmpty()
+                && (isExpired || !session.table.isGranted(grants.getFirst().ticket()));
+    }
+
+    synchronized void addGrant(Grant grant) {
+        grants.add(grant);
+        grant.locks().forEach(locks::addLock);
+        session.holdsRowLocks = true;
+        restartIdleTime();
+        session.manager.rowLockHolders.put(session.id, this);
+    }
+
+    synchronized void releaseGrantsFrom(int firstIndex) {
+        if (grants.size() <= firstIndex) {
+            return;
+        }
+        List<Grant> released = grants.subList(firstIndex, grants.size());
+        session.releaseTickets(Lists.transform(released, Grant::ticket));
+        released.clear();
+        locks = new RowLockSet(
+                grants.stream().flatMap(grant -> grant.locks().stream()).toList());
+        if (grants.isEmpty()) {
+            session.holdsRowLocks = false;
+            session.manager.rowLockHolders.remove(session.id);
+            isExpired = false;
+        }
+    }
+
+    /** A running statement or commit keeps the locks however long it takes. */
+    void setBusy(boolean isNowBusy) {
+        restartIdleTime();
+        isBusy = isNowBusy;
+    }
+
+    void restartIdleTime() {
+        if (!grants.isEmpty()) {
+            long timeoutNanos = session.client.getRowLockIdleTimeoutNanos();
+            idleDeadlineNanos =
+                    session.manager.scheduler.getNanoTime() + (timeoutNanos > 0 ? timeoutNanos : Long.MAX_VALUE / 2);
+        }
+    }
+
+    void expireIfIdle(long nowNanos) {
+        if (!isBusy && !isExpired && nowNanos - idleDeadlineNanos >= 0) {
+            synchronized (this) {
+                isExpired = !grants.isEmpty();
+                var _ = session.manager.submitRelease(listTickets());
+            }
+        }
+    }
+}

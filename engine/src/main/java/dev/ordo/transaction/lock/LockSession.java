@@ -1,0 +1,67 @@
+package dev.ordo.transaction.lock;
+
+import dev.ordo.coordinator.admission.WorkerWaits;
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.statemachine.lock.LockTable;
+import dev.ordo.transaction.activity.SessionActivity;
+import dev.ordo.transaction.client.ClientContext;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A connection's identity in the lock table. It sends the requests and releases of advisory locks and row locks alike. */
+final class LockSession {
+    /** Applies to a transaction's locks while {@code lock_timeout} is 0. */
+    static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+    final LockManager manager;
+    final ClientContext client;
+    final LockTable table;
+    final long id;
+
+    boolean holdsRowLocks;
+
+    /** Completes when the last release of a granted lock is in the order, or has timed out. */
+    CompletableFuture<?> lastRelease = Futures.DONE;
+
+    LockSession(LockManager manager, ClientContext client) {
+        this.manager = manager;
+        this.client = client;
+        this.table = manager.table;
+        this.id = manager.random.nextLong() | 1; // It differs from CommitRowLocks.NO_SESSION_ID.
+    }
+
+    long getTimeoutNanos(Duration defaultTimeout) {
+        return client.getLockTimeoutNanos() > 0 ? client.getLockTimeoutNanos() : defaultTimeout.toNanos();
+    }
+
+    /** Blocks the calling worker for the answer. If that fails, or the statement is interrupted, it withdraws the request. */
+    LockWait.Answer awaitAnswer(LockWait wait, SessionActivity.WaitEvent event) {
+        client.reportWait(event);
+        try {
+            WorkerWaits.runWait(() -> {
+                while (!wait.answer.isDone()) {
+                    client.checkInterrupted();
+                    Futures.awaitOrPoll(wait.answer, manager.scheduler).join();
+                }
+            });
+            return Futures.getResult(wait.answer);
+        } catch (RuntimeException e) {
+            manager.withdrawRequest(wait);
+            throw e;
+        } finally {
+            client.reportWait(null);
+        }
+    }
+
+    /** Releases those of tickets that no commit or view change has released already, without blocking. */
+    void releaseTickets(Collection<Long> tickets) {
+        List<Long> grantedTickets = tickets.stream().filter(table::isGranted).toList();
+        if (!grantedTickets.isEmpty()) {
+            CompletableFuture<?> release = manager.submitRelease(grantedTickets);
+            // At a site that is cut off, the client has had its full wait already.
+            lastRelease = manager.lease.isCurrent() ? release : Futures.DONE;
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package dev.ordo.transaction.lock;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.lock.RowLock;
+import dev.ordo.sql.lock.RowLocker;
+import dev.ordo.statemachine.message.RowLockRequest;
+import dev.ordo.transaction.retry.StatementAbort;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A scan with SKIP LOCKED whose rows the order chooses. It takes the rows that the statement has reserved, and defers all other free ones.
+ * Those become the candidates of the next request, which asks for as many as the query then takes of them.
+ */
+final class ReservingSelection implements RowLocker.Selection {
+    /** The rows that it has taken without a reservation. */
+    final RowLockSet takenLocks = new RowLockSet();
+
+    private final StatementLocks statement;
+    private final RowClaims.Scan scan;
+    private final List<List<RowLock>> candidates = new ArrayList<>();
+    private int missingRowCount;
+    private long candidateKeyBytes;
+    private long takenKeyBytes;
+
+    ReservingSelection(StatementLocks statement, RowClaims.Scan scan) {
+        this.statement = statement;
+        this.scan = scan;
+    }
+
+    @Override
+    public RowLocker.Decision offerCandidate(List<RowLock> locks, boolean allowsDeferral) {
+        if (!statement.getAttempt().isRestartable()) {
+            return reserveCandidate(locks, allowsDeferral);
+        }
+        // A row of an earlier statement keeps its position in the result.
+        if (locks.stream().allMatch(statement::isReserved)) {
+            if (allowsDeferral && !candidates.isEmpty() && locks.stream().allMatch(statement::isHeldAlready)) {
+                return RowLocker.Decision.DEFER;
+            }
+            locks.forEach(lock -> statement.lockRow(lock, true));
+            return scan.takeRow(locks);
+        }
+        if (!allowsDeferral) {
+            addMissingRow(locks);
+            return scan.takeRow(locks);
+        }
+        if (scan.trySkipRow(locks, statement::isLockedByOther) || statement.wasPassedOver(locks)) {
+            return RowLocker.Decision.SKIP;
+        }
+        if (candidateKeyBytes <= RowLockSet.MAX_KEY_BYTES) {
+            candidates.add(locks.stream()
+                    .filter(lock -> !statement.isHeldAlready(lock))
+                    .toList());
+            candidateKeyBytes += countKeyBytes(locks);
+        }
+        return RowLocker.Decision.DEFER;
+    }
+
+    /** Decides for good, in a statement that cannot run again. A re-execution can only take the rows that its transaction holds. */
+    private RowLocker.Decision reserveCandidate(List<RowLock> locks, boolean allowsDeferral) {
+        List<RowLock> missing =
+                locks.stream().filter(lock -> !statement.isReserved(lock)).toList();
+        if (scan.trySkipRow(missing, statement::isLockedByOther)) {
+            return RowLocker.Decision.SKIP;
+        }
+        if (!missing.isEmpty() && allowsDeferral && statement.getAttempt().isReexecution()) {
+            return RowLocker.Decision.DEFER;
+        }
+        if (!statement.tryReserveNow(missing)) {
+            return RowLocker.Decision.SKIP;
+        }
+        locks.forEach(lock -> statement.lockRow(lock, true));
+        return scan.takeRow(locks);
+    }
+
+    private void addMissingRow(List<RowLock> locks) {
+        if (locks.stream().allMatch(takenLocks::covers)) {
+            return; // A join has repeated the row.
+        }
+        if (missingRowCount++ == 0) {
+            statement.addSelection(this);
+        }
+        locks.forEach(takenLocks::addLock);
+        takenKeyBytes += countKeyBytes(locks);
+        if (missingRowCount > RowLockSet.MAX_ROW_COUNT || takenKeyBytes > RowLockSet.MAX_KEY_BYTES) {
+            throw new StatementAbort(new SqlException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "SKIP LOCKED exceeds maxRowCount=%d or maxKeyBytes=%d"
+                                    .formatted(RowLockSet.MAX_ROW_COUNT, RowLockSet.MAX_KEY_BYTES))
+                    .withHint("Add a LIMIT."));
+        }
+    }
+
+    private static long countKeyBytes(List<RowLock> locks) {
+        return locks.stream().mapToLong(lock -> lock.key().length).sum();
+    }
+
+    @Override
+    public int getMaxDeferredCount() {
+        return statement.getSpareCandidateCount();
+    }
+
+    @Override
+    public void reportExhaustion() {
+        scan.recordExhaustion();
+    }
+
+    RowLockRequest.Choice createChoice() {
+        return new RowLockRequest.Choice(missingRowCount, candidates);
+    }
+}

@@ -1,0 +1,189 @@
+package dev.ordo.transaction.lock;
+
+import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.lock.RowLocker;
+import dev.ordo.statemachine.lock.RowLockCertifier;
+import dev.ordo.statemachine.version.ClusterVersion;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.client.RowLockPolicy;
+import dev.ordo.transaction.participant.CommitBuilder;
+import dev.ordo.transaction.participant.CommitResult;
+import dev.ordo.transaction.participant.RollbackCause;
+import dev.ordo.transaction.participant.Savepoint;
+import dev.ordo.transaction.participant.TransactionParticipant;
+import dev.ordo.transaction.record.StatementAttempt;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction's row locks. The commit requires that it still holds them all, and releases them at its position in the order. */
+public final class RowLockParticipant implements TransactionParticipant {
+    public static final String WAIT_HINT = "Retry the transaction, or set ordo.row_locks to wait.";
+
+    /** The classes of the errors that no other version of a row would avoid. */
+    private static final Set<String> FINAL_ERROR_CLASSES = Set.of("25", "40", "42", "53", "54", "55", "57");
+
+    private final LockSession session;
+    private final LockVisibility visibility;
+    private final HeldRowLocks held;
+
+    /** Those of the client's running statement, once it has asked for one. */
+    private @Nullable StatementLocks statementLocks;
+
+    /** Those of the running attempt if it is other work, such as COPY or a re-execution between two attempts. */
+    private @Nullable StatementLocks operationLocks;
+
+    private @Nullable StatementAttempt statementAttempt;
+    private boolean hasStatementSucceeded;
+
+    public RowLockParticipant(LockParticipant advisoryLocks) {
+        this.session = advisoryLocks.getSession();
+        this.visibility = advisoryLocks.visibility;
+        this.held = new HeldRowLocks(session);
+    }
+
+    /** Returns the policy of client, or {@link RowLockPolicy#OFF} if clusterVersion has no row locks. */
+    public static RowLockPolicy getPolicy(ClientContext client, int clusterVersion) {
+        return clusterVersion < ClusterVersion.ROW_LOCKS ? RowLockPolicy.OFF : client.getRowLockPolicy();
+    }
+
+    private RowLockPolicy getPolicy() {
+        return getPolicy(session.client, session.manager.database.getClusterVersion());
+    }
+
+    /** Opens a scan with SKIP LOCKED that only claims its rows at this site. */
+    public RowLocker.Selection openClaimSelection(StatementAttempt attempt) {
+        return RowClaims.of(attempt.getRecording(), session.manager)
+                .openSelection(lock -> session.table.isLocked(lock) && !held.covers(lock), _ -> {});
+    }
+
+    public RowLocker getLocker(StatementAttempt attempt) {
+        if (getPolicy() == RowLockPolicy.OFF) {
+            return () -> openClaimSelection(attempt);
+        }
+        if (attempt.isStreaming()) {
+            held.restartIdleTime();
+            return new StatementLocks(session, held, attempt);
+        }
+        if (attempt.isInStatementLoop()) {
+            return getStatementLocks(attempt);
+        }
+        operationLocks = operationLocks != null ? operationLocks : new StatementLocks(session, held, attempt);
+        return operationLocks;
+    }
+
+    private StatementLocks getStatementLocks(StatementAttempt attempt) {
+        if (statementLocks == null) {
+            statementAttempt = attempt;
+            statementLocks = new StatementLocks(session, held, attempt);
+        }
+        return statementLocks;
+    }
+
+    /** Call it before each attempt of a client's statement. */
+    public void beginAttempt(StatementAttempt attempt) {
+        checkHeld();
+        held.setBusy(true);
+        statementAttempt = attempt;
+        if (statementLocks != null) {
+            statementLocks.beginAttempt(attempt);
+        }
+    }
+
+    /** Throws 40001 if the transaction is known to have lost its locks, and otherwise restarts its idle time. */
+    public void checkHeld() {
+        if (held.isLost()) {
+            throw RowLockCertifier.createLostLocksError();
+        }
+        held.restartIdleTime();
+    }
+
+    /** As {@link StatementLocks#prepareStreaming}. */
+    public void prepareStreaming(StatementResult rows) {
+        if (statementLocks != null) {
+            statementLocks.prepareStreaming(rows);
+        }
+    }
+
+    /** As {@link StatementLocks#prepareRestart}. */
+    public void prepareRestart(Runnable snapshotAdvance, BlockingMode mode) {
+        if (statementLocks != null) {
+            statementLocks.prepareRestart(visibility, snapshotAdvance, mode);
+        } else {
+            snapshotAdvance.run();
+        }
+    }
+
+    /** Returns whether a commit without writes must not simply succeed, because the transaction may have lost its locks. */
+    public boolean mayHaveLostLocks() {
+        return held.isLost() || (held.getGrantCount() > 0 && !session.manager.lease.isCurrent());
+    }
+
+    @Override
+    public void completeAttempt() {
+        StatementLocks operation = operationLocks;
+        operationLocks = null;
+        if (operation != null) {
+            operation.completeAttempt();
+        }
+        StatementAttempt attempt = statementAttempt;
+        if (attempt == null || !attempt.isInStatementLoop()) {
+            return;
+        }
+        if (attempt.getRecording().getWriteCount() > attempt.getWriteStart() && getPolicy() == RowLockPolicy.WAIT) {
+            getStatementLocks(attempt).lockWrittenRows();
+        }
+        if (statementLocks != null) {
+            statementLocks.completeAttempt();
+        }
+        hasStatementSucceeded = true;
+    }
+
+    /** The error may stem from a row as it was before its present holder. */
+    @Override
+    public void handleAttemptError(SqlException error) {
+        if (statementLocks != null
+                && statementAttempt != null
+                && statementAttempt.isInStatementLoop()
+                && !FINAL_ERROR_CLASSES.contains(error.code().substring(0, 2))) {
+            statementLocks.restartIfUnreserved();
+        }
+    }
+
+    @Override
+    public int createSavepoint() {
+        held.restartIdleTime();
+        return held.getGrantCount();
+    }
+
+    @Override
+    public void rollbackTo(Savepoint savepoint, RollbackCause cause) {
+        operationLocks = null;
+        hasStatementSucceeded = false;
+        held.releaseGrantsFrom(savepoint.mark());
+    }
+
+    @Override
+    public void endStatement() {
+        if (statementLocks != null) {
+            statementLocks.endStatement(hasStatementSucceeded);
+        }
+        statementLocks = null;
+        statementAttempt = null;
+        hasStatementSucceeded = false;
+        held.setBusy(false);
+    }
+
+    @Override
+    public void prepareCommit(CommitBuilder commit) {
+        checkHeld();
+        held.setBusy(true);
+        commit.setRowLocks(getPolicy() == RowLockPolicy.OFF, session.id, held.listTickets());
+    }
+
+    @Override
+    public void complete(CommitResult result) {
+        held.releaseGrantsFrom(0);
+    }
+}

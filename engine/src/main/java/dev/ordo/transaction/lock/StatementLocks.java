@@ -1,0 +1,389 @@
+package dev.ordo.transaction.lock;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.table.RowChanges;
+import dev.ordo.sql.lock.RowLock;
+import dev.ordo.sql.lock.RowLockMode;
+import dev.ordo.sql.lock.RowLocker;
+import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.lock.LockKeys;
+import dev.ordo.statemachine.lock.RowLockCertifier;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.RowLockRequest;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.transaction.activity.SessionActivity;
+import dev.ordo.transaction.client.RowLockPolicy;
+import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.record.StatementAttempt;
+import dev.ordo.transaction.retry.StatementAbort;
+import dev.ordo.transaction.retry.StatementRestart;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row locks of one statement, over all of its attempts. An attempt only collects its rows. At its end, one message reserves them, and the
+ * statement runs again on the state at the grant, until an attempt has used no other rows.
+ *
+ * <p>Nothing is reserved if the client has already sent the transaction's end, since it cannot act while the locks last. The commit then lists the
+ * rows, and they are checked at its position in the order.
+ */
+final class StatementLocks implements RowLocker {
+    /** From this grant on, the snapshot stays if the rows are unchanged. Otherwise a stream of new matches would never let the statement end. */
+    private static final int FINAL_GRANT_COUNT = 3;
+
+    private final LockSession session;
+    private final HeldRowLocks held;
+    private final boolean waits;
+    private boolean reserves;
+    private StatementAttempt attempt;
+    private LockDemand demand = new LockDemand();
+
+    /** What the undone attempts have reserved. */
+    private HeldRowLocks.@Nullable Grant grant;
+
+    private RowLockSet grantedLocks = new RowLockSet();
+    private int grantCount;
+
+    /** The rows that another transaction held at the position of a request. */
+    private final RowLockSet refusedLocks = new RowLockSet();
+
+    /** The candidates that the order has passed over, and the rows that late attempts have found locked. */
+    private final RowLockSet contendedLocks = new RowLockSet();
+
+    /** Whether this attempt runs on the snapshot of the last one, and so skips {@link #contendedLocks} for good. */
+    private boolean keepsSnapshot;
+
+    /** Whether this site's lock table has all releases that preceded the statement. */
+    private boolean hasPassedBarrier;
+
+    private boolean hasExaminedAllRows;
+    private int spareCandidateCount;
+    private final long startNanos;
+
+    // The request in flight, if there is one.
+    private @Nullable LockWait wait;
+    private @Nullable RowLockRequest request;
+
+    StatementLocks(LockSession session, HeldRowLocks held, StatementAttempt attempt) {
+        this.session = session;
+        this.held = held;
+        this.attempt = attempt;
+        this.waits = session.client.getRowLockPolicy() == RowLockPolicy.WAIT;
+        this.reserves = !session.client.hasSentTransactionEnd();
+        this.startNanos = session.manager.scheduler.getNanoTime();
+    }
+
+    void beginAttempt(StatementAttempt next) {
+        if (grantCount > 0) {
+            next.repeatRandomValues(attempt); // With ORDER BY random(), each attempt would need other rows.
+        }
+        attempt = next;
+        demand = new LockDemand();
+    }
+
+    @Override
+    public void lockRow(RowLock lock, boolean isNowait) {
+        checkWritable();
+        if (isHeldAlready(lock)) {
+            return;
+        }
+        if (!grantedLocks.covers(lock)) {
+            boolean failsAtOnce = hasPassedBarrier && !reserves && (isNowait || !waits);
+            if (refusedLocks.covers(lock) || (failsAtOnce && isLockedByOther(lock))) {
+                throw createRefusal(lock.key(), isNowait);
+            }
+            demand.hasMissingLock = true;
+            if (reserves) {
+                attempt.expectRestart();
+            }
+        }
+        demand.addLock(lock, isNowait);
+        if (attempt.isStreaming()) {
+            completeAttempt();
+        }
+    }
+
+    @Override
+    public Selection openSelection() {
+        checkWritable();
+        RowClaims claims = RowClaims.of(attempt.getRecording(), session.manager);
+        if (!reserves) {
+            return claims.openSelection(this::isLockedByOther, lock -> {
+                if (!isHeldAlready(lock)) {
+                    claims.addUnreservedLock(lock);
+                }
+            });
+        }
+        return new ReservingSelection(this, claims.openScan());
+    }
+
+    StatementAttempt getAttempt() {
+        return attempt;
+    }
+
+    private void checkWritable() {
+        if (attempt.getRecording().isWriteForbidden()) {
+            throw new SqlException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot lock rows in a read-only transaction");
+        }
+    }
+
+    /** Adds the locks that the attempt's writes need. */
+    void lockWrittenRows() {
+        RecordingTransaction recording = attempt.getRecording();
+        RowChanges changes = RowChanges.of(recording.loadCommittedCatalog());
+        for (Write write : recording.getWrites(attempt.getWriteStart(), recording.getWriteCount())) {
+            RowLock lock =
+                    RowLockCertifier.findRequiredLock(write, recording.getSnapshot(), attempt.getMode(), changes);
+            if (lock != null) {
+                lockRow(lock, false);
+            }
+        }
+    }
+
+    /** Returns whether an earlier statement has reserved lock, or the transaction has inserted its row. */
+    boolean isHeldAlready(RowLock lock) {
+        RecordingTransaction recording = attempt.getRecording();
+        return held.covers(lock)
+                || (recording.isWritten(lock.key())
+                        && !LockKeys.isTableKey(lock.key())
+                        && recording.getSnapshot().get(lock.key(), attempt.getMode()) == null);
+    }
+
+    boolean isReserved(RowLock lock) {
+        return grantedLocks.covers(lock) || isHeldAlready(lock);
+    }
+
+    /** Answers from this site's state, which may lag. If the transaction has a weaker lock on the row, only the order can tell. */
+    boolean isLockedByOther(RowLock lock) {
+        RowLock weakest = new RowLock(lock.key(), RowLockMode.KEY_SHARE);
+        boolean isLocked = session.table.isLocked(lock)
+                && (contendedLocks.covers(lock) || !(held.covers(weakest) || grantedLocks.covers(weakest)));
+        if (isLocked && grantCount >= FINAL_GRANT_COUNT - 1) {
+            contendedLocks.addLock(lock);
+        }
+        return isLocked;
+    }
+
+    boolean wasPassedOver(List<RowLock> locks) {
+        return keepsSnapshot && locks.stream().filter(contendedLocks::covers).anyMatch(lock -> !isReserved(lock));
+    }
+
+    void addSelection(ReservingSelection selection) {
+        demand.selections.add(selection);
+        attempt.expectRestart();
+    }
+
+    /** Returns how many free rows SKIP LOCKED offers beyond those that it needs, since requests in flight may take the first ones. */
+    int getSpareCandidateCount() {
+        if (spareCandidateCount == 0) {
+            spareCandidateCount = session.manager.spareCandidates.getCount(requireNonNull(attempt.findStatement()));
+        }
+        return spareCandidateCount;
+    }
+
+    /** Call it before the remaining rows are streamed. The first time, it computes them only to reserve their locks in one message, and restarts. */
+    void prepareStreaming(StatementResult rows) {
+        if (!reserves || !attempt.isRestartable() || (hasExaminedAllRows && demand.isReserved())) {
+            return;
+        }
+        hasExaminedAllRows = true;
+        attempt.expectRestart();
+        try (rows) {
+            while (rows.nextRow() != null) {}
+        }
+        restartIfUnreserved();
+        throw createRestart(Futures.DONE);
+    }
+
+    /** Ends an attempt that has its result. It throws {@link StatementRestart} unless the result may reach the client. */
+    void completeAttempt() {
+        if (grant != null && !session.table.isGranted(grant.ticket())) {
+            throw new StatementAbort(RowLockCertifier.createLostLocksError());
+        }
+        restartIfUnreserved();
+        if (!demand.isReserved() && reserves) {
+            reserveNow();
+        } else if (!demand.isReserved()) {
+            demand.locks.listLocks().forEach(RowClaims.of(attempt.getRecording(), session.manager)::addUnreservedLock);
+        }
+        if (attempt.isStreaming()) {
+            demand = new LockDemand();
+        }
+    }
+
+    /** Throws {@link StatementRestart} if the attempt can run again, and has used rows about which only the order can decide. */
+    void restartIfUnreserved() {
+        if (demand.isReserved()) {
+            return;
+        }
+        if (!reserves) {
+            List<RowLock> contended = demand.locks.listLocks().stream()
+                    .filter(this::isLockedByOther)
+                    .toList();
+            if (contended.isEmpty()) {
+                return;
+            }
+            // A reservation would make the other statements on a hot row fail, or reserve it in turn.
+            if (!waits && !hasPassedBarrier && attempt.isRestartable()) {
+                hasPassedBarrier = true;
+                throw createRestart(
+                        session.manager.submitter.submit(new Message.Barrier()).thenApply(Futures::getOutcome));
+            }
+            reserves = true;
+        }
+        if (attempt.isRestartable()) {
+            request = demand.createRequest(attempt.getRecording().getSnapshotSeqno(), waits);
+            wait = submitRequest(request, grant == null ? List.of() : List.of(grant.ticket()));
+            session.client.reportWait(SessionActivity.WaitEvent.ROW_LOCK);
+            throw createRestart(wait.answer);
+        }
+    }
+
+    private static StatementRestart createRestart(CompletableFuture<?> condition) {
+        return new StatementRestart(condition, true, createChangedRowError());
+    }
+
+    private LockWait submitRequest(RowLockRequest rows, List<Long> replacedTickets) {
+        long ticket = session.manager.random.nextLong();
+        return session.manager.submitRequest(
+                new LockWait(
+                        session.manager,
+                        ticket,
+                        "a row lock",
+                        startNanos,
+                        session.getTimeoutNanos(LockSession.DEFAULT_TIMEOUT)),
+                new Message.AcquireRowLocks(ticket, session.id, replacedTickets, rows));
+    }
+
+    /**
+     * Takes over the answer to the last request, and moves the snapshot past it. It may throw {@link WouldBlockException}, and be called again.
+     *
+     * @param snapshotAdvance moves the snapshot to the latest state if that is cheap
+     */
+    void prepareRestart(LockVisibility visibility, Runnable snapshotAdvance, BlockingMode mode) {
+        LockWait answered = wait;
+        List<RowLock> locks = answered == null ? null : session.table.findRowLocks(answered.ticket);
+        if (answered == null || locks == null) {
+            snapshotAdvance.run();
+            byte[] conflictKey =
+                    answered == null ? null : answered.answer.resultNow().conflictKey();
+            if (conflictKey != null) {
+                refusedLocks.addLock(new RowLock(conflictKey, RowLockMode.UPDATE));
+            } else {
+                setGrant(null); // A request that has waited has replaced it.
+            }
+            keepsSnapshot = false;
+        } else {
+            GrantedRequest granted = new GrantedRequest(
+                    requireNonNull(request), locks, answered.answer.resultNow(), attempt.getRecording());
+            keepsSnapshot = grantCount + 1 >= FINAL_GRANT_COUNT && !locks.isEmpty() && !granted.hasChangedRow(mode);
+            if (!keepsSnapshot) {
+                snapshotAdvance.run();
+                granted.showPredecessors(visibility, session.table, mode);
+            }
+            granted.addCandidatesTo(contendedLocks);
+            if (!request.choices().isEmpty()) {
+                spareCandidateCount = session.manager.spareCandidates.recordGrant(
+                        requireNonNull(attempt.findStatement()), spareCandidateCount, granted.countPassedCandidates());
+            }
+            grantCount++;
+            setGrant(new HeldRowLocks.Grant(answered.ticket, locks));
+        }
+        wait = null;
+        session.client.reportWait(null);
+    }
+
+    private void setGrant(HeldRowLocks.@Nullable Grant newGrant) {
+        grant = newGrant;
+        grantedLocks = new RowLockSet(newGrant == null ? List.of() : newGrant.locks());
+    }
+
+    /** Reserves the rows of an attempt that cannot run again, and so fails if one of them has changed. */
+    private void reserveNow() {
+        demand.requireTakenRows();
+        RowLockRequest rows = demand.createRequest(attempt.getRecording().getSnapshotSeqno(), waits);
+        LockWait.Answer answer = awaitGrant(rows);
+        byte[] conflictKey = answer.conflictKey();
+        if (conflictKey != null) {
+            throw createRefusal(conflictKey, demand.nowaitKeys.contains(ByteBuffer.wrap(conflictKey)));
+        }
+        if (!rows.locks().stream().allMatch(held::covers)) {
+            throw new StatementAbort(RowLockCertifier.createLostLocksError());
+        }
+        if (new GrantedRequest(rows, rows.locks(), answer, attempt.getRecording())
+                .hasChangedRow(BlockingMode.BLOCKING)) {
+            throw new StatementAbort(createChangedRowError());
+        }
+    }
+
+    /** Blocks until the order has granted candidate, or has found one of its rows locked or changed. */
+    boolean tryReserveNow(List<RowLock> candidate) {
+        if (!candidate.isEmpty()
+                && candidate.stream().noneMatch(lock -> RowClaims.hasChanged(attempt.getRecording(), lock.key()))) {
+            awaitGrant(new RowLockRequest(
+                    attempt.getRecording().getSnapshotSeqno(),
+                    List.of(),
+                    new BitSet(),
+                    List.of(new RowLockRequest.Choice(1, List.of(candidate)))));
+        }
+        return candidate.stream().allMatch(held::covers);
+    }
+
+    /** Blocks for the answer to rows, and adds what is granted to the transaction's locks. */
+    private LockWait.Answer awaitGrant(RowLockRequest rows) {
+        if (attempt.isReexecution()) {
+            throw new StatementAbort(createChangedRowError()); // An earlier statement would now lock other rows.
+        }
+        attempt.requireWorker();
+        long waitStartNanos = session.manager.scheduler.getNanoTime();
+        LockWait blocking = submitRequest(rows, List.of());
+        LockWait.Answer answer = session.awaitAnswer(blocking, SessionActivity.WaitEvent.ROW_LOCK);
+        attempt.excludeWait(session.manager.scheduler.getNanoTime() - waitStartNanos);
+        List<RowLock> locks = session.table.findRowLocks(blocking.ticket);
+        if (locks != null) {
+            held.addGrant(new HeldRowLocks.Grant(blocking.ticket, locks));
+        }
+        return answer;
+    }
+
+    /** Passes the grant on to the transaction if the statement has succeeded with it, and gives up all else. */
+    void endStatement(boolean hasSucceeded) {
+        if (wait != null) {
+            session.manager.withdrawRequest(wait);
+            session.client.reportWait(null);
+        }
+        if (grant != null && hasSucceeded && (hasExaminedAllRows || !demand.locks.isEmpty())) {
+            held.addGrant(grant);
+        } else if (grant != null) {
+            var _ = session.manager.submitRelease(List.of(grant.ticket()));
+        }
+    }
+
+    /** A routine can handle the error of NOWAIT, so replay could not repeat its result. */
+    private RuntimeException createRefusal(byte[] key, boolean isNowait) {
+        attempt.disableReplay("another transaction held one of its row locks");
+        String message = "could not obtain lock on row in relation \"%s\""
+                .formatted(RowChanges.of(attempt.getRecording().loadCommittedCatalog())
+                        .getTableName(key));
+        return isNowait
+                ? new SqlException(SqlState.LOCK_NOT_AVAILABLE, message)
+                : new StatementAbort(new SqlException(SqlState.SERIALIZATION_FAILURE, message)
+                        .withDetail("Another transaction has locked it.")
+                        .withHint(RowLockParticipant.WAIT_HINT));
+    }
+
+    private static SqlException createChangedRowError() {
+        return new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access: rows changed before the statement got their locks, and it cannot run again")
+                .withHint("Retry the transaction.");
+    }
+}
