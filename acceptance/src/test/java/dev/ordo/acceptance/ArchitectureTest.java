@@ -76,6 +76,7 @@ class ArchitectureTest {
         "statemachine, keyspace+version certification message cluster lock+request chunk+evaluation",
         "broadcast, wire entry+timing site message link+log election+payload rejoin+repair order membership timestamp",
         "recovery, api files+evidence backup+transfer startup+verification+bulkimport",
+        "sql.planner, optimizer",
         "engine, system"
     })
     void packageUsesOnlyLowerLayers(String component, String layers) {
@@ -97,6 +98,46 @@ class ArchitectureTest {
             }
             lowerPackages.addAll(packages);
         }
+    }
+
+    /** The stages of a statement know only the earlier ones. */
+    @ParameterizedTest
+    @CsvSource({
+        "bound, catalog function analyzer rewrite planner executor",
+        "analyzer, rewrite planner executor",
+        "rewrite, analyzer planner executor",
+        "planner, parser",
+        "planner.optimizer, analyzer rewrite",
+        "executor, analyzer rewrite planner",
+        "executor.snapshot, executor.sort executor.expression executor.table executor.operator executor.plan",
+        "executor.sort, executor.expression executor.table executor.operator executor.plan",
+        "executor.expression, executor.table executor.operator executor.plan",
+        "executor.table, executor.operator executor.plan",
+        "executor.operator, executor.plan"
+    })
+    void sqlStageIsIndependentOfOtherStages(String stage, String otherStages) {
+        noClasses()
+                .that()
+                .resideInAPackage("dev.ordo.sql." + stage + "..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(Stream.of(otherStages.split(" ", -1))
+                        .map(name -> "dev.ordo.sql." + name + "..")
+                        .toArray(String[]::new))
+                .check(CLASSES);
+    }
+
+    @Test
+    void compilersSeeNoSyntaxOfExpressions() {
+        noClasses()
+                .that()
+                .resideInAPackage("dev.ordo.sql.planner..")
+                .and()
+                .doNotHaveSimpleName("StatementPlanner")
+                .should()
+                .dependOnClassesThat()
+                .areAssignableTo("dev.ordo.sql.ast.Expression")
+                .check(CLASSES);
     }
 
     @Test

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.ast.LockingSources;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.WithClause;
 import dev.ordo.storage.BlockingMode;
@@ -24,8 +23,7 @@ public final class LockingCursors {
 
     public static boolean hasLockingClause(PreparedSql statement) {
         return statement.getStatement() instanceof Query query
-                && (query.locking().isEmpty() || query.body() instanceof Query.Select)
-                && (statement.readsLockingView() || new LockingSources(query).hasLockingClause())
+                && (!query.locking().isEmpty() || statement.hasInnerLock())
                 && !hasModification(query.with());
     }
 
@@ -39,10 +37,7 @@ public final class LockingCursors {
                 transaction.prepare("DECLARE portal CURSOR FOR " + query.getText(), query.getParameterTypes(), mode);
         Query syntax = (Query) query.getStatement();
         // A skipped row must not count toward a limit, and a function runs only when its row is fetched.
-        boolean isLazy = syntax.limit() != null
-                || syntax.offset() != null
-                || query.readsLockingView()
-                || new LockingSources(syntax).hasInnerLock();
+        boolean isLazy = syntax.limit() != null || syntax.offset() != null || query.hasInnerLock();
         ReplayableCursor replayable = cursor.replayableCursor;
         if (isLazy && replayable == null) {
             transaction.reserveRows(query, cursor.parameters);

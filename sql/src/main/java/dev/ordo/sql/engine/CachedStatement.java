@@ -45,7 +45,7 @@ final class CachedStatement implements PreparedSql {
     private final @Nullable List<ResultColumn> columns;
     private final boolean isReadOnly;
     private final boolean isSingleRow;
-    private final boolean readsLockingView;
+    private final boolean hasInnerLock;
     private final int planningStepCount;
     private final long planBytes;
 
@@ -81,7 +81,7 @@ final class CachedStatement implements PreparedSql {
         this.columns = plan.getColumns();
         this.isReadOnly = plan.isReadOnly();
         this.isSingleRow = plan.isSingleRow();
-        this.readsLockingView = plan.readsLockingView();
+        this.hasInnerLock = plan.hasInnerLock();
         this.planningStepCount = plan.getPlanningStepCount();
         this.planBytes = plan.estimateHeapBytes();
         this.maxPlanBytes = maxPlanBytes;
@@ -124,8 +124,8 @@ final class CachedStatement implements PreparedSql {
     }
 
     @Override
-    public boolean readsLockingView() {
-        return readsLockingView;
+    public boolean hasInnerLock() {
+        return hasInnerLock;
     }
 
     @Override

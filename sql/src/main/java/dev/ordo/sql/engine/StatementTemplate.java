@@ -122,8 +122,8 @@ record StatementTemplate(String text, List<String> literals, List<SqlType> types
             }
 
             @Override
-            public boolean readsLockingView() {
-                return templatePlan.readsLockingView();
+            public boolean hasInnerLock() {
+                return templatePlan.hasInnerLock();
             }
 
             @Override

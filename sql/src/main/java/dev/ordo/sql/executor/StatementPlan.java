@@ -16,8 +16,8 @@ public interface StatementPlan {
     /** Returns whether the statement cannot write. */
     boolean isReadOnly();
 
-    /** Returns whether it reads a view or subquery that has a locking clause, or locks a view that has a limit or an order. */
-    default boolean readsLockingView() {
+    /** Returns whether a view or subquery in it has a locking clause, or inherits one and has a limit or is sorted for a join. */
+    default boolean hasInnerLock() {
         return false;
     }
 

@@ -25,8 +25,10 @@ import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -60,7 +62,7 @@ final class CompilerContext extends PlanningContext {
     /** Whether the statement is the query of a cursor that skips the locked rows which have changed since it was opened. */
     boolean isLockingCursor;
 
-    boolean readsLockingView;
+    boolean hasInnerLock;
     int tableScanCount;
 
     /** Whether the statement contains INSERT, UPDATE or DELETE. */
@@ -72,6 +74,7 @@ final class CompilerContext extends PlanningContext {
     boolean callsVolatileRoutine;
     boolean needsSnapshot;
 
+    private final Map<List<Object>, Integer> subqueryIds = new HashMap<>();
     private int definitionNesting;
     private final Set<Integer> rowTypeOids = new LinkedHashSet<>();
 
@@ -192,6 +195,11 @@ final class CompilerContext extends PlanningContext {
     Scalar readColumn(NamedValue column) {
         column.value().collectSlots(referencedSlots);
         return column.value();
+    }
+
+    /** Returns a number that is the same for equal subqueries in one scope, so that a plan need not retain either. */
+    int getSubqueryId(RangeScope scope, BoundExpression subquery) {
+        return subqueryIds.computeIfAbsent(List.of(scope, subquery), _ -> subqueryIds.size());
     }
 
     /** Returns how many subqueries and calls of stable routines have been compiled. Neither sees the statement's writes. */

@@ -39,7 +39,7 @@ final class LockedTables {
         this.query = query;
         this.position = position;
         this.inheritedClauses = position.listInheritedClauses();
-        context.readsLockingView |= !position.isOutermost() && checksOwnRows();
+        context.hasInnerLock |= !position.isOutermost() && checksOwnRows();
     }
 
     /** Returns the position of the view or subquery that is the range with rangeId. */

@@ -215,7 +215,7 @@ public final class StatementPlanner {
                 effect,
                 context.isModifying,
                 plan.isSingleRow(),
-                context.readsLockingView,
+                context.hasInnerLock,
                 context.budget.getSlotCount(),
                 context.budget.getPeakDepth(),
                 List.copyOf(context.subqueries),

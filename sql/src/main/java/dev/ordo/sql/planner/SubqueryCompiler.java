@@ -192,7 +192,7 @@ final class SubqueryCompiler {
         Subquery subquery = new Subquery(
                 kind,
                 type,
-                List.of(expressions.scope, expression),
+                context.getSubqueryId(expressions.scope, expression),
                 context.planner.plan(source).operator(),
                 value,
                 outerSlots,

@@ -42,7 +42,7 @@ public record DmlPlan(
         Effect effect,
         boolean isModifying,
         boolean isSingleRow,
-        boolean readsLockingView,
+        boolean hasInnerLock,
         int slotCount,
         int depth,
         List<Subquery> subqueries,
@@ -73,8 +73,8 @@ public record DmlPlan(
     }
 
     @Override
-    public boolean readsLockingView() {
-        return readsLockingView;
+    public boolean hasInnerLock() {
+        return hasInnerLock;
     }
 
     @Override

@@ -36,11 +36,11 @@ final class AccessPlanner {
         this.source = source;
     }
 
-    PhysicalPlan plan(RequiredProperties request) {
-        PhysicalPlan best = planSingleIndex(request, false);
+    PhysicalPlan plan(RequiredProperties required) {
+        PhysicalPlan best = planSingleIndex(required, false);
         List<PhysicalPlan> plans = new ArrayList<>(List.of(best));
-        boolean isAdaptive = context.isRestartable(source, request.filters());
-        for (Scalar filter : request.filters()) {
+        boolean isAdaptive = context.isRestartable(source, required.filters());
+        for (Scalar filter : required.filters()) {
             if (best.isSingleRow() || filter.isVolatile()) {
                 continue;
             }
@@ -48,26 +48,26 @@ final class AccessPlanner {
             if (SpecialFormExpression.hasKind(filter, SpecialFormExpression.Kind.OR)
                     && (isAdaptive || best.cost() > PhysicalPlan.TABLE_ROW_COUNT / 100)) {
                 if (filter.getOperands().stream().allMatch(branch -> PhysicalPlanner.reads(branch, source.outputs))) {
-                    alternative = planUnion(filter, request, best.cost(), isAdaptive);
+                    alternative = planUnion(filter, required, best.cost(), isAdaptive);
                 } else if (best.cost() > PhysicalPlan.TABLE_ROW_COUNT / 100
                         || isNarrowing(SpecialFormExpression.createOr(filter.getOperands().stream()
                                 .filter(branch -> PhysicalPlanner.reads(branch, source.outputs))
                                 .toList()))) {
                     alternative = planOptionalFilter(
-                            filter, request, isAdaptive ? PhysicalPlan.TABLE_ROW_COUNT : best.cost());
+                            filter, required, isAdaptive ? PhysicalPlan.TABLE_ROW_COUNT : best.cost());
                 }
             } else if (filter instanceof Quantified test && test.isMembershipTest() && test.isRow()) {
-                alternative = planRowLookups(test, request);
+                alternative = planRowLookups(test, required);
             } else if (context.semiJoins.containsKey(filter)) {
                 alternative = planSemiJoin(
                         filter,
                         context.semiJoins.get(filter),
-                        request,
+                        required,
                         isAdaptive ? Math.max(best.cost(), PhysicalPlan.TABLE_ROW_COUNT) : best.cost());
             }
             if (alternative != null) {
                 plans.add(alternative);
-                best = request.chooseCheaper(best, alternative);
+                best = required.chooseCheaper(best, alternative);
             }
         }
         return addAlternatives(
@@ -75,18 +75,18 @@ final class AccessPlanner {
                 plans.stream()
                         .filter(plan -> plan.cost() < PhysicalPlan.TABLE_ROW_COUNT)
                         .toList(),
-                request,
+                required,
                 false);
     }
 
     /** Lets best change to another of plans, because estimates can be wrong by any factor. */
     @SuppressWarnings("ReferenceEquality")
     private PhysicalPlan addAlternatives(
-            PhysicalPlan best, List<PhysicalPlan> plans, RequiredProperties request, boolean needsKey) {
-        if (best.isSingleRow() || !context.isRestartable(source, request.filters())) {
+            PhysicalPlan best, List<PhysicalPlan> plans, RequiredProperties required, boolean needsKey) {
+        if (best.isSingleRow() || !context.isRestartable(source, required.filters())) {
             return best;
         }
-        boolean needsOrder = best.isOrdered() && !request.order().isEmpty();
+        boolean needsOrder = best.isOrdered() && !required.order().isEmpty();
         BitSet slots = LogicalPlan.intersect(source.outputs, context.referencedSlots);
         if (needsKey) {
             slots.set(source.getKeySlot());
@@ -110,20 +110,20 @@ final class AccessPlanner {
                 < PhysicalPlan.TABLE_ROW_COUNT;
     }
 
-    private PhysicalPlan planSingleIndex(RequiredProperties request, boolean needsKey) {
+    private PhysicalPlan planSingleIndex(RequiredProperties required, boolean needsKey) {
         Table table = source.table;
-        IndexPath bestPath = new IndexPath(context, source, table.findClusteredIndex(), request);
+        IndexPath bestPath = new IndexPath(context, source, table.findClusteredIndex(), required);
         PhysicalPlan best = bestPath.createPlan(needsKey);
         Map<IndexPath, PhysicalPlan> plans = new LinkedHashMap<>(Map.of(bestPath, best));
         for (Index index : context.listIndexes(table)) {
             if (index.isReadable() && !table.isClustered(index) && !best.isSingleRow()) {
 
-                IndexPath path = new IndexPath(context, source, index, request);
+                IndexPath path = new IndexPath(context, source, index, required);
                 if (path.isUsable()
                         && context.tryAdmitIndex(table, index, best.cost() >= PhysicalPlan.TABLE_ROW_COUNT)) {
                     PhysicalPlan plan = path.createPlan(needsKey);
                     plans.put(path, plan);
-                    if (request.getTotalCost(plan) < request.getTotalCost(best)) {
+                    if (required.getTotalCost(plan) < required.getTotalCost(best)) {
                         best = plan;
                         bestPath = path;
                     }
@@ -132,26 +132,26 @@ final class AccessPlanner {
         }
         IndexPath chosenPath = bestPath;
         plans.keySet().removeIf(path -> !path.canBeNarrowerThan(chosenPath));
-        return addAlternatives(best, List.copyOf(plans.values()), request, needsKey);
+        return addAlternatives(best, List.copyOf(plans.values()), required, needsKey);
     }
 
-    private static List<Scalar> replaceFilter(RequiredProperties request, Scalar filter, List<Scalar> replacement) {
-        List<Scalar> filters = LogicalPlan.concatenate(replacement, request.filters());
+    private static List<Scalar> replaceFilter(RequiredProperties required, Scalar filter, List<Scalar> replacement) {
+        List<Scalar> filters = LogicalPlan.concatenate(replacement, required.filters());
         filters.removeIf(filter::equals);
         return filters;
     }
 
     /** Plans {@code $1 IS NULL OR a = $1} as a choice between two plans, or returns null if no index serves the second. */
     private @Nullable PhysicalPlan planOptionalFilter(
-            Scalar disjunction, RequiredProperties request, double singleCost) {
+            Scalar disjunction, RequiredProperties required, double singleCost) {
         List<Scalar> branches = new ArrayList<>(disjunction.getOperands());
         Scalar isOmitted = SpecialFormExpression.createBooleanTest(
                 SpecialFormExpression.createOr(
                         PhysicalPlanner.extract(branches, branch -> !PhysicalPlanner.reads(branch, source.outputs))),
                 true);
         PhysicalPlan filtered = planSingleIndex(
-                request.withFilters(replaceFilter(
-                        request, disjunction, LogicalPlan.splitConjuncts(SpecialFormExpression.createOr(branches)))),
+                required.withFilters(replaceFilter(
+                        required, disjunction, LogicalPlan.splitConjuncts(SpecialFormExpression.createOr(branches)))),
                 false);
         if (filtered.cost() > singleCost * FULL_SCAN_FRACTION || hasPlannedOptionalFilter) {
             return null;
@@ -159,7 +159,7 @@ final class AccessPlanner {
         // The plan without this filter considers the other optional ones.
         hasPlannedOptionalFilter = true;
         PhysicalPlan unfiltered =
-                context.planner.plan(source, request.withFilters(replaceFilter(request, disjunction, List.of())));
+                context.planner.plan(source, required.withFilters(replaceFilter(required, disjunction, List.of())));
         Operator choice = new Operators.Append(List.of(
                 new Operators.Gate(unfiltered.operator(), new Scalar[] {isOmitted}),
                 new Operators.Gate(filtered.operator(), new Scalar[] {SpecialFormExpression.createNot(isOmitted)})));
@@ -172,14 +172,14 @@ final class AccessPlanner {
      * or, if isAdaptive and an index serves every branch, a plan that serves as an alternative.
      */
     private @Nullable PhysicalPlan planUnion(
-            Scalar disjunction, RequiredProperties request, double singleCost, boolean isAdaptive) {
+            Scalar disjunction, RequiredProperties required, double singleCost, boolean isAdaptive) {
         boolean isPreferred = singleCost > PhysicalPlan.TABLE_ROW_COUNT / 100;
         List<Operator> branches = new ArrayList<>();
         double cost = 0;
         for (Scalar branch : disjunction.getOperands()) {
-            List<Scalar> filters = replaceFilter(request, disjunction, LogicalPlan.splitConjuncts(branch));
+            List<Scalar> filters = replaceFilter(required, disjunction, LogicalPlan.splitConjuncts(branch));
             context.budget.chargeSteps(filters.size());
-            PhysicalPlan plan = planSingleIndex(request.withoutOrder().withFilters(filters), true);
+            PhysicalPlan plan = planSingleIndex(required.withoutOrder().withFilters(filters), true);
             isPreferred &= plan.cost() <= singleCost * FULL_SCAN_FRACTION;
             if (!(isPreferred || (isAdaptive && isNarrowing(branch)))
                     || filters.stream().anyMatch(Scalar::isVolatile)) {
@@ -198,7 +198,7 @@ final class AccessPlanner {
 
     /** Plans lookups of the keys that the subquery of filter has, or returns null if they would cost over scanCost. */
     private @Nullable PhysicalPlan planSemiJoin(
-            Scalar filter, SemiJoin semiJoin, RequiredProperties request, double scanCost) {
+            Scalar filter, SemiJoin semiJoin, RequiredProperties required, double scanCost) {
         PhysicalPlan list = semiJoin.list().get();
         // No condition passes a LIMIT, so a scan of the table would compute the same list.
         double listCost = list.operator() instanceof Operators.Limit ? 0 : list.cost();
@@ -206,7 +206,7 @@ final class AccessPlanner {
             return null;
         }
         Quantified membership = (Quantified) semiJoin.membership().get();
-        RequiredProperties replaced = request.withFilters(replaceFilter(request, filter, List.of(membership)));
+        RequiredProperties replaced = required.withFilters(replaceFilter(required, filter, List.of(membership)));
         PhysicalPlan lookups = membership.isRow() && membership.isMembershipTest()
                 ? planRowLookups(membership, replaced)
                 : planSingleIndex(replaced, false);
@@ -221,7 +221,7 @@ final class AccessPlanner {
     }
 
     /** Plans {@code (a, b) IN (query)} as a lookup for each distinct row of the query, or returns null. */
-    private @Nullable PhysicalPlan planRowLookups(Quantified test, RequiredProperties request) {
+    private @Nullable PhysicalPlan planRowLookups(Quantified test, RequiredProperties required) {
         Scalar list = test.getOperand(1);
         if (PhysicalPlanner.reads(list, source.outputs)) {
             return null;
@@ -235,7 +235,7 @@ final class AccessPlanner {
                     List.of(test.getOperand(0).getOperand(equalities.size()), slots.getLast())));
         }
         PhysicalPlan lookup =
-                planSingleIndex(request.withoutOrder().withFilters(replaceFilter(request, test, equalities)), false);
+                planSingleIndex(required.withoutOrder().withFilters(replaceFilter(required, test, equalities)), false);
         Operator rows = new Distinct(
                 new Operators.ListScan(list, LogicalPlan.getIndexes(slots)), PhysicalPlanner.toArray(slots), null);
         return new PhysicalPlan(

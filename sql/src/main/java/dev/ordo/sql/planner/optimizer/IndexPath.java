@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Matches the conditions and the order of a request against one index. */
+/** Matches the conditions and the order of the required properties against one index. */
 public final class IndexPath {
     /** The assumed length of a list whose values are not known. */
     public static final double LIST_SIZE = 10;
@@ -35,7 +35,7 @@ public final class IndexPath {
     private final PlanningContext context;
     private final LogicalPlan.TableRows source;
     private final @Nullable Index index;
-    private final RequiredProperties request;
+    private final RequiredProperties required;
     private final TableLayout layout;
     private final boolean isClustered;
     private final List<Index.Key> keys = new ArrayList<>();
@@ -57,14 +57,14 @@ public final class IndexPath {
 
     /** @param index null for the rows of a table with a hidden row id */
     IndexPath(
-            PlanningContext context, LogicalPlan.TableRows source, @Nullable Index index, RequiredProperties request) {
+            PlanningContext context, LogicalPlan.TableRows source, @Nullable Index index, RequiredProperties required) {
         this.context = context;
         this.source = source;
         this.index = index;
-        this.request = request;
+        this.required = required;
         this.layout = context.getLayout(source.table);
         this.isClustered = index == null || source.table.isClustered(index);
-        this.residual = new ArrayList<>(request.filters());
+        this.residual = new ArrayList<>(required.filters());
         if (index != null) {
             keys.addAll(index.keys());
             if (!index.isUnique()) {
@@ -73,7 +73,7 @@ public final class IndexPath {
             BitSet unreferencedSlots = LogicalPlan.subtract(source.outputs, context.referencedSlots);
             keys.forEach(key -> keyExpressions.add(context.compileKey(source, key)));
 
-            List<Scalar> widenedFilters = context.widenedDates.widenFilters(request.filters());
+            List<Scalar> widenedFilters = context.widenedDates.widenFilters(required.filters());
             residual.addAll(widenedFilters);
             if (index.predicate() != null) {
                 matchPredicate(context.compilePredicate(source, index));
@@ -83,7 +83,7 @@ public final class IndexPath {
             matchKeys();
             // The original filters remain, so an equivalent is only needed to bound the key ranges.
             residual.removeIf(filter ->
-                    widenedFilters.contains(filter) && !request.filters().contains(filter));
+                    widenedFilters.contains(filter) && !required.filters().contains(filter));
         }
     }
 
@@ -91,7 +91,7 @@ public final class IndexPath {
     boolean isUsable() {
         return isPredicateImplied
                 && (rowCount < PhysicalPlan.TABLE_ROW_COUNT
-                        || (!request.order().isEmpty() && (hasOrder(false) || hasOrder(true))));
+                        || (!required.order().isEmpty() && (hasOrder(false) || hasOrder(true))));
     }
 
     /** Returns whether the key ranges or the predicate apply a filter that those of other do not. */
@@ -337,7 +337,7 @@ public final class IndexPath {
     /** Returns whether a scan in one direction has the requested order. */
     private boolean hasOrder(boolean isReverse) {
         int keyIndex = 0;
-        for (Ordering ordering : request.order()) {
+        for (Ordering ordering : required.order()) {
             if (isFixed(ordering.expression())) {
                 continue;
             }
@@ -409,7 +409,7 @@ public final class IndexPath {
     }
 
     private TableScan.Condition createCondition() {
-        List<Scalar> conjuncts = new ArrayList<>(request.filters());
+        List<Scalar> conjuncts = new ArrayList<>(required.filters());
         residual.subList(TableScan.countLocalFilters(residual), residual.size()).forEach(conjuncts::remove);
         List<Column> columns = LogicalPlan.collectSlots(conjuncts)
                 .get(source.firstSlot, source.firstSlot + source.table.columns().size())
@@ -440,7 +440,7 @@ public final class IndexPath {
         }
         BitSet lateSlots = isPoint || residual.isEmpty()
                 ? new BitSet()
-                : LogicalPlan.subtract(neededSlots, LogicalPlan.collectSlots(request.filters()));
+                : LogicalPlan.subtract(neededSlots, LogicalPlan.collectSlots(required.filters()));
         return new TableScan.Output(
                 layout.createDecoder(source.firstSlot, LogicalPlan.subtract(neededSlots, lateSlots)::get),
                 null,
@@ -457,7 +457,7 @@ public final class IndexPath {
                         && equalities.isEmpty()
                         && lower == null
                         && upper == null
-                        && request.order().isEmpty())) {
+                        && required.order().isEmpty())) {
             return () -> "Seq Scan" + target;
         }
         String title = (isIndexOnly ? "Index Only Scan" : "Index Scan") + (isReverse ? " Backward" : "") + " using "

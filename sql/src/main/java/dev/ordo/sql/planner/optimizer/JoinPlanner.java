@@ -30,14 +30,14 @@ public final class JoinPlanner {
 
     private final PlanningContext context;
     private final LogicalPlan.InnerJoin join;
-    private final RequiredProperties request;
+    private final RequiredProperties required;
     private final List<Condition> conditions = new ArrayList<>();
 
-    JoinPlanner(PlanningContext context, LogicalPlan.InnerJoin join, RequiredProperties request) {
+    JoinPlanner(PlanningContext context, LogicalPlan.InnerJoin join, RequiredProperties required) {
         this.context = context;
         this.join = join;
-        this.request = request;
-        List<Scalar> expressions = LogicalPlan.concatenate(join.conditions, request.filters());
+        this.required = required;
+        List<Scalar> expressions = LogicalPlan.concatenate(join.conditions, required.filters());
         if (join.inputs.size() > 1) {
             for (Scalar expression : List.copyOf(expressions)) {
                 expressions.addAll(deriveRestrictions(expression));
@@ -111,7 +111,7 @@ public final class JoinPlanner {
                     prefix = chooseCheapest(extend(prefix));
                 }
                 plans.add(prefix.plan);
-                best = request.chooseCheaper(best, prefix.plan);
+                best = required.chooseCheaper(best, prefix.plan);
             }
             return addAlternatives(requireNonNull(best), plans);
         });
@@ -119,12 +119,12 @@ public final class JoinPlanner {
 
     /** Lets best change to the cheapest of the plans that start with another input. */
     private PhysicalPlan addAlternatives(PhysicalPlan best, List<PhysicalPlan> plans) {
-        if (plans.size() == 1 || best.isSingleRow() || !context.isRestartable(join, request.filters())) {
+        if (plans.size() == 1 || best.isSingleRow() || !context.isRestartable(join, required.filters())) {
             return best;
         }
-        boolean needsOrder = best.isOrdered() && !request.order().isEmpty();
+        boolean needsOrder = best.isOrdered() && !required.order().isEmpty();
         List<PhysicalPlan> others = plans.stream()
-                .sorted(Comparator.comparingDouble(request::getTotalCost))
+                .sorted(Comparator.comparingDouble(required::getTotalCost))
                 .skip(1)
                 .filter(plan -> (plan.isOrdered() || !needsOrder)
                         && (plan.cost() < PhysicalPlan.TABLE_ROW_COUNT || best.cost() >= PhysicalPlan.TABLE_ROW_COUNT))
@@ -175,8 +175,8 @@ public final class JoinPlanner {
         // Nested loops keep the order of the first input that has several rows.
         boolean determinesOrder = prefix == null || prefix.plan.isSingleRow();
         RequiredProperties ordered =
-                determinesOrder ? PhysicalPlanner.restrictOrder(request, laterSlots) : request.withoutOrder();
-        double openCount = request.openCount() * (prefix == null ? 1 : prefix.plan.rowCount());
+                determinesOrder ? PhysicalPlanner.restrictOrder(required, laterSlots) : required.withoutOrder();
+        double openCount = required.openCount() * (prefix == null ? 1 : prefix.plan.rowCount());
         PhysicalPlan inner = context.planner.planLookup(
                 input,
                 new RequiredProperties(filters, ordered.order(), ordered.sortCostFactor(), openCount),

@@ -40,7 +40,7 @@ public final class PhysicalPlanner {
 
     private static final int MAX_SUBSTITUTION_GROWTH = 16;
 
-    private record PlanKey(LogicalPlan source, RequiredProperties request) {}
+    private record PlanKey(LogicalPlan source, RequiredProperties required) {}
 
     private final PlanningContext context;
     private final Map<PlanKey, PhysicalPlan> plans = new HashMap<>();
@@ -59,22 +59,22 @@ public final class PhysicalPlanner {
                         List.of(), List.of(), false, isCorrelated ? RequiredProperties.REPEATED_OPEN_COUNT : 1));
     }
 
-    public PhysicalPlan plan(LogicalPlan source, RequiredProperties request) {
-        PlanKey key = new PlanKey(source, request);
+    public PhysicalPlan plan(LogicalPlan source, RequiredProperties required) {
+        PlanKey key = new PlanKey(source, required);
         PhysicalPlan plan = plans.get(key);
         if (plan == null) {
-            context.budget.chargeSteps(STEPS_PER_PLAN + request.filters().size());
-            plan = context.budget.descend(1, () -> planWithGate(source, request));
+            context.budget.chargeSteps(STEPS_PER_PLAN + required.filters().size());
+            plan = context.budget.descend(1, () -> planWithGate(source, required));
             plans.put(key, plan);
         }
         return plan;
     }
 
     /** Plans source, and tests the filters that read none of its slots once, before it is opened. */
-    private PhysicalPlan planWithGate(LogicalPlan source, RequiredProperties request) {
-        List<Scalar> filters = new ArrayList<>(request.filters());
+    private PhysicalPlan planWithGate(LogicalPlan source, RequiredProperties required) {
+        List<Scalar> filters = new ArrayList<>(required.filters());
         List<Scalar> gates = extract(filters, filter -> !filter.isVolatile() && !reads(filter, source.outputs));
-        RequiredProperties remaining = request.withFilters(filters);
+        RequiredProperties remaining = required.withFilters(filters);
         PhysicalPlan plan = switch (source) {
             case LogicalPlan.TableRows table -> new AccessPlanner(context, table).plan(remaining);
             case LogicalPlan.InnerJoin join -> new JoinPlanner(context, join, remaining).plan();
@@ -98,15 +98,15 @@ public final class PhysicalPlanner {
      *
      * @param isJoinInner false for the first source of a correlated subquery, which may be opened only once
      */
-    PhysicalPlan planLookup(LogicalPlan source, RequiredProperties request, boolean isJoinInner) {
-        PhysicalPlan direct = plan(source, request);
-        if (request.openCount() == 1
+    PhysicalPlan planLookup(LogicalPlan source, RequiredProperties required, boolean isJoinInner) {
+        PhysicalPlan direct = plan(source, required);
+        if (required.openCount() == 1
                 || !LogicalPlan.subtract(source.dependencies, context.commonTableSlots)
                         .isEmpty()) {
             return direct;
         }
         BitSet invariantSlots = LogicalPlan.unite(source.outputs, context.commonTableSlots);
-        List<Scalar> varying = new ArrayList<>(request.filters());
+        List<Scalar> varying = new ArrayList<>(required.filters());
         List<Scalar> local = extract(varying, filter -> !filter.isVolatile() && readsOnly(filter, invariantSlots));
         List<Scalar> keys = new ArrayList<>();
         List<Scalar> probes = new ArrayList<>();
@@ -123,15 +123,15 @@ public final class PhysicalPlanner {
             return direct;
         }
         PhysicalPlan build = plan(source, RequiredProperties.ALL_ROWS.withFilters(local));
-        boolean isRegrouping = hasGrouping(source) && request.openCount() > MAX_REGROUPING_COUNT;
+        boolean isRegrouping = hasGrouping(source) && required.openCount() > MAX_REGROUPING_COUNT;
         boolean isIndexed = direct.cost() < build.cost() && (keys.isEmpty() || direct.cost() <= MAX_LOOKUP_COST);
         // If an index serves the local filters, they may leave fewer rows than there are lookups.
         boolean isAdaptive = !keys.isEmpty()
                 && varying.isEmpty()
-                && request.order().isEmpty()
+                && required.order().isEmpty()
                 && !direct.isSingleRow()
                 && build.cost() < PhysicalPlan.TABLE_ROW_COUNT
-                && context.isRestartable(source, request.filters());
+                && context.isRestartable(source, required.filters());
         if (isIndexed && !isRegrouping && !isAdaptive && !mustRunOnce) {
             return direct;
         }
@@ -158,7 +158,7 @@ public final class PhysicalPlanner {
             return direct.withOperator(new AdaptiveLookup(direct.operator(), lookup, context.allocateState()));
         }
         double matchCount = keys.isEmpty() ? build.rowCount() : Math.min(build.rowCount() / 200, 20);
-        double cost = (build.cost() + build.rowCount()) / request.openCount() + matchCount;
+        double cost = (build.cost() + build.rowCount()) / required.openCount() + matchCount;
         return new PhysicalPlan(
                 Operators.Filter.create(lookup, varying),
                 matchCount * PhysicalPlan.estimateSelectivity(varying),
@@ -201,21 +201,21 @@ public final class PhysicalPlanner {
         return false;
     }
 
-    private PhysicalPlan planOuterJoin(LogicalPlan.OuterJoin join, RequiredProperties request) {
-        if (!join.isFull && request.filters().stream().anyMatch(filter -> rejectsNulls(filter, join.right.outputs))) {
-            return plan(LogicalPlan.InnerJoin.create(List.of(join.left, join.right), join.conditions), request);
+    private PhysicalPlan planOuterJoin(LogicalPlan.OuterJoin join, RequiredProperties required) {
+        if (!join.isFull && required.filters().stream().anyMatch(filter -> rejectsNulls(filter, join.right.outputs))) {
+            return plan(LogicalPlan.InnerJoin.create(List.of(join.left, join.right), join.conditions), required);
         }
-        List<Scalar> remaining = new ArrayList<>(request.filters());
+        List<Scalar> remaining = new ArrayList<>(required.filters());
         List<Scalar> pushed = extract(
                 remaining, filter -> !join.isFull && !filter.isVolatile() && !reads(filter, join.right.outputs));
-        RequiredProperties leftRequest = restrictOrder(
-                        join.isFull ? request.withoutOrder() : request, join.right.outputs)
+        RequiredProperties leftRequired = restrictOrder(
+                        join.isFull ? required.withoutOrder() : required, join.right.outputs)
                 .withFilters(pushed);
         LogicalPlan left = join.isFull ? prepareForTwoRuns(join.left) : join.left;
         LogicalPlan right = join.isFull ? prepareForTwoRuns(join.right) : join.right;
-        PhysicalPlan plan = planLoop(NestedLoop.Kind.LEFT, left, leftRequest, right, join.conditions);
+        PhysicalPlan plan = planLoop(NestedLoop.Kind.LEFT, left, leftRequired, right, join.conditions);
         if (join.isFull) {
-            PhysicalPlan unmatched = planLoop(NestedLoop.Kind.ANTI, right, leftRequest, left, join.conditions);
+            PhysicalPlan unmatched = planLoop(NestedLoop.Kind.ANTI, right, leftRequired, left, join.conditions);
             plan = new PhysicalPlan(
                     new Operators.Append(List.of(plan.operator(), unmatched.operator())),
                     plan.rowCount(),
@@ -233,13 +233,13 @@ public final class PhysicalPlanner {
     private PhysicalPlan planLoop(
             NestedLoop.Kind kind,
             LogicalPlan outer,
-            RequiredProperties request,
+            RequiredProperties required,
             LogicalPlan inner,
             List<Scalar> conditions) {
-        PhysicalPlan outerPlan = planLookup(outer, request, false);
+        PhysicalPlan outerPlan = planLookup(outer, required, false);
         PhysicalPlan innerPlan = planLookup(
                 inner,
-                new RequiredProperties(conditions, List.of(), false, request.openCount() * outerPlan.rowCount()),
+                new RequiredProperties(conditions, List.of(), false, required.openCount() * outerPlan.rowCount()),
                 true);
         return new PhysicalPlan(
                 new NestedLoop(
@@ -249,7 +249,7 @@ public final class PhysicalPlanner {
                         inner.outputs.stream().toArray()),
                 outerPlan.rowCount() * innerPlan.rowCount(),
                 outerPlan.cost() + outerPlan.rowCount() * innerPlan.cost(),
-                outerPlan.isOrdered() && !request.order().isEmpty(),
+                outerPlan.isOrdered() && !required.order().isEmpty(),
                 outerPlan.isSingleRow() && innerPlan.isSingleRow());
     }
 
@@ -271,7 +271,7 @@ public final class PhysicalPlanner {
                 && call.getOperands().stream().anyMatch(operand -> propagatesNull(operand, slots));
     }
 
-    private PhysicalPlan planProjection(LogicalPlan.Projection projection, RequiredProperties request) {
+    private PhysicalPlan planProjection(LogicalPlan.Projection projection, RequiredProperties required) {
         BitSet computedSlots = LogicalPlan.collectSlots(projection.slots);
         boolean isVolatile = projection.expressions.stream().anyMatch(Scalar::isVolatile);
         Map<Integer, Scalar> values = new HashMap<>();
@@ -280,7 +280,7 @@ public final class PhysicalPlanner {
         }
         List<Scalar> remaining = new ArrayList<>();
         List<Scalar> pushed = new ArrayList<>();
-        for (Scalar filter : request.filters()) {
+        for (Scalar filter : required.filters()) {
             Scalar substitute = filter.isVolatile() ? null : filter.substitute(values);
             if (substitute != null
                     && substitute.getSize() <= filter.getSize() + MAX_SUBSTITUTION_GROWTH
@@ -291,15 +291,15 @@ public final class PhysicalPlanner {
             }
         }
         List<Ordering> order = new ArrayList<>();
-        for (Ordering key : request.order()) {
+        for (Ordering key : required.order()) {
             Scalar substitute = isVolatile || !(key.expression() instanceof Scalar.Slot)
                     ? null
                     : key.expression().substitute(values);
             order.add(substitute == null ? key : new Ordering(substitute, key.isDescending(), key.isNullsFirst()));
         }
-        RequiredProperties inputRequest = restrictOrder(
-                new RequiredProperties(pushed, order, request.sortCostFactor(), request.openCount()), computedSlots);
-        PhysicalPlan input = plan(projection.input, inputRequest);
+        RequiredProperties inputRequired = restrictOrder(
+                new RequiredProperties(pushed, order, required.sortCostFactor(), required.openCount()), computedSlots);
+        PhysicalPlan input = plan(projection.input, inputRequired);
         int[] slots = Arrays.stream(LogicalPlan.getIndexes(projection.slots))
                 .filter(slot -> context.referencedSlots.get(slot))
                 .toArray();
@@ -307,20 +307,20 @@ public final class PhysicalPlanner {
                         input.operator(),
                         slots,
                         Arrays.stream(slots).mapToObj(values::get).toArray(Scalar[]::new)))
-                .withOrder(input.isOrdered() && !inputRequest.order().isEmpty())
+                .withOrder(input.isOrdered() && !inputRequired.order().isEmpty())
                 .filter(remaining);
     }
 
-    private PhysicalPlan planUnion(LogicalPlan.Union union, RequiredProperties request) {
+    private PhysicalPlan planUnion(LogicalPlan.Union union, RequiredProperties required) {
         // A filter can tell apart values that are duplicates, such as 1.0 and 1.00.
         BitSet inexactSlots = LogicalPlan.collectSlots(union.slots.stream()
                 .filter(slot -> !union.isAll && !KeyCodec.isLossless(slot.getType()))
                 .toList());
-        List<Scalar> remaining = new ArrayList<>(request.filters());
-        RequiredProperties branchRequest = request.withoutOrder()
+        List<Scalar> remaining = new ArrayList<>(required.filters());
+        RequiredProperties branchRequired = required.withoutOrder()
                 .withFilters(extract(remaining, filter -> !filter.isVolatile() && !reads(filter, inexactSlots)));
-        PhysicalPlan left = plan(union.left, branchRequest);
-        PhysicalPlan right = plan(union.right, branchRequest);
+        PhysicalPlan left = plan(union.left, branchRequired);
+        PhysicalPlan right = plan(union.right, branchRequired);
         Operator rows = new Operators.Append(List.of(left.operator(), right.operator()));
         return new PhysicalPlan(
                         union.isAll
@@ -336,20 +336,20 @@ public final class PhysicalPlanner {
                 .filter(remaining);
     }
 
-    private PhysicalPlan planGrouping(LogicalPlan.Grouping grouping, RequiredProperties request) {
+    private PhysicalPlan planGrouping(LogicalPlan.Grouping grouping, RequiredProperties required) {
         BitSet keySlots = getExactSlots(grouping.keys);
         BitSet otherSlots = LogicalPlan.subtract(grouping.outputs, keySlots);
-        List<Scalar> remaining = new ArrayList<>(request.filters());
+        List<Scalar> remaining = new ArrayList<>(required.filters());
         List<Scalar> pushed = extract(remaining, filter -> !filter.isVolatile() && !reads(filter, otherSlots));
-        PhysicalPlan extrema = grouping.keys.isEmpty() ? planExtrema(grouping, request) : null;
+        PhysicalPlan extrema = grouping.keys.isEmpty() ? planExtrema(grouping, required) : null;
         if (extrema != null) {
-            return extrema.filter(request.filters());
+            return extrema.filter(required.filters());
         }
         PhysicalPlan hashed = createAggregate(
-                grouping, plan(grouping.input, request.withoutOrder().withFilters(pushed)), false, false);
-        boolean isOrderedByKeys = !request.order().isEmpty()
-                && request.order().stream().allMatch(key -> grouping.keys.contains(key.expression()));
-        List<Ordering> order = new ArrayList<>(isOrderedByKeys ? request.order() : List.of());
+                grouping, plan(grouping.input, required.withoutOrder().withFilters(pushed)), false, false);
+        boolean isOrderedByKeys = !required.order().isEmpty()
+                && required.order().stream().allMatch(key -> grouping.keys.contains(key.expression()));
+        List<Ordering> order = new ArrayList<>(isOrderedByKeys ? required.order() : List.of());
         for (Scalar key : grouping.keys) {
             if (order.stream().noneMatch(ordering -> ordering.expression().equals(key))) {
                 order.add(new Ordering(key, false, false));
@@ -360,9 +360,9 @@ public final class PhysicalPlanner {
                 : plan(
                         grouping.input,
                         new RequiredProperties(
-                                pushed, order, isOrderedByKeys && request.isLimited(), request.openCount()));
+                                pushed, order, isOrderedByKeys && required.isLimited(), required.openCount()));
         return (ordered != null && ordered.isOrdered()
-                        ? request.chooseCheaper(createAggregate(grouping, ordered, true, isOrderedByKeys), hashed)
+                        ? required.chooseCheaper(createAggregate(grouping, ordered, true, isOrderedByKeys), hashed)
                         : hashed)
                 .filter(remaining);
     }
@@ -385,7 +385,7 @@ public final class PhysicalPlanner {
     }
 
     /** Plans a query of only min and max as one index probe for each, or returns null. */
-    private @Nullable PhysicalPlan planExtrema(LogicalPlan.Grouping grouping, RequiredProperties request) {
+    private @Nullable PhysicalPlan planExtrema(LogicalPlan.Grouping grouping, RequiredProperties required) {
         Operator operator = null;
         for (AggregateCall call : grouping.calls) {
             String name = call.function().definition().name();
@@ -398,15 +398,15 @@ public final class PhysicalPlanner {
             List<Scalar> filters = List.of(SpecialFormExpression.createNullTest(argument, true));
             List<Ordering> order = List.of(new Ordering(argument, name.equals("max"), false));
             Scalar one = new Scalar.Constant(Types.INT8, 1L);
-            RequiredProperties inputRequest = new RequiredProperties(filters, order, true, request.openCount());
+            RequiredProperties inputRequired = new RequiredProperties(filters, order, true, required.openCount());
             PhysicalPlan input = new SortPlanner(
                             context,
                             new LogicalPlan.Sorted(
                                     grouping.input, order, argument.getSlots(), one, Sort.UNBOUNDED, true),
-                            inputRequest)
+                            inputRequired)
                     .planFirstRows();
             if (input == null) {
-                input = plan(grouping.input, inputRequest);
+                input = plan(grouping.input, inputRequired);
                 if (!input.isOrdered()) {
                     return null;
                 }
@@ -420,16 +420,16 @@ public final class PhysicalPlanner {
         return operator == null ? null : new PhysicalPlan(operator, 1, 10, true, true);
     }
 
-    private PhysicalPlan planWindow(LogicalPlan.Windowed window, RequiredProperties request) {
+    private PhysicalPlan planWindow(LogicalPlan.Windowed window, RequiredProperties required) {
         // A filter on the partitioning keys removes whole partitions, so it changes no result in the others.
         BitSet otherSlots = LogicalPlan.subtract(
                 window.outputs,
                 getExactSlots(
                         window.partition.stream().map(Ordering::expression).toList()));
-        List<Scalar> remaining = new ArrayList<>(request.filters());
+        List<Scalar> remaining = new ArrayList<>(required.filters());
         List<Scalar> pushed = extract(remaining, filter -> !filter.isVolatile() && !reads(filter, otherSlots));
         List<Ordering> keys = LogicalPlan.concatenate(window.partition, window.order);
-        boolean isOrdered = !request.order().isEmpty() && Collections.indexOfSubList(keys, request.order()) == 0;
+        boolean isOrdered = !required.order().isEmpty() && Collections.indexOfSubList(keys, required.order()) == 0;
         PhysicalPlan input = plan(
                 keys.isEmpty()
                         ? window.input
@@ -439,8 +439,8 @@ public final class PhysicalPlanner {
                                 window.outputs,
                                 Sort.UNBOUNDED,
                                 Sort.UNBOUNDED,
-                                isOrdered && request.isLimited()),
-                request.withoutOrder().withFilters(pushed));
+                                isOrdered && required.isLimited()),
+                required.withoutOrder().withFilters(pushed));
         Operator operator = window.calls.stream().allMatch(call -> Ranking.FUNCTION_NAMES.contains(call.name()))
                 ? new Ranking(input.operator(), window.partition, window.order, window.calls)
                 : new Window(
@@ -471,11 +471,11 @@ public final class PhysicalPlanner {
                 : distinctRows;
     }
 
-    /** Drops the order of request if it reads any of unavailableSlots. */
-    static RequiredProperties restrictOrder(RequiredProperties request, BitSet unavailableSlots) {
-        return request.order().stream().anyMatch(key -> reads(key.expression(), unavailableSlots))
-                ? request.withoutOrder()
-                : request;
+    /** Drops the order of required if it reads any of unavailableSlots. */
+    static RequiredProperties restrictOrder(RequiredProperties required, BitSet unavailableSlots) {
+        return required.order().stream().anyMatch(key -> reads(key.expression(), unavailableSlots))
+                ? required.withoutOrder()
+                : required;
     }
 
     public static boolean reads(Scalar expression, BitSet slots) {

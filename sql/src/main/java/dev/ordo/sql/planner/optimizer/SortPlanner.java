@@ -20,12 +20,12 @@ final class SortPlanner {
 
     private final PlanningContext context;
     private final LogicalPlan.Sorted sorted;
-    private final RequiredProperties request;
+    private final RequiredProperties required;
 
-    SortPlanner(PlanningContext context, LogicalPlan.Sorted sorted, RequiredProperties request) {
+    SortPlanner(PlanningContext context, LogicalPlan.Sorted sorted, RequiredProperties required) {
         this.context = context;
         this.sorted = sorted;
-        this.request = request;
+        this.required = required;
     }
 
     PhysicalPlan plan() {
@@ -38,7 +38,7 @@ final class SortPlanner {
         }
         PhysicalPlan input = context.planner.plan(
                 sorted.input,
-                new RequiredProperties(request.filters(), sorted.keys, sorted.isLimited, request.openCount()));
+                new RequiredProperties(required.filters(), sorted.keys, sorted.isLimited, required.openCount()));
         return input.isOrdered() ? input.withOrder(false) : addSort(input, 0);
     }
 
@@ -88,7 +88,7 @@ final class SortPlanner {
                             rowCount,
                             Sort.UNBOUNDED,
                             true),
-                    request);
+                    required);
             branches.add(new Operators.Limit(plan.operator(), rowCount, Sort.UNBOUNDED));
             cost += plan.cost();
         }
@@ -111,18 +111,21 @@ final class SortPlanner {
         if (!context.isRestartable(
                 sorted.input,
                 LogicalPlan.concatenate(
-                        request.filters(),
+                        required.filters(),
                         LogicalPlan.concatenate(
                                 List.of(sorted.limit, sorted.offset),
                                 sorted.keys.stream().map(Ordering::expression).toList())))) {
             return null;
         }
-        PhysicalPlan unordered = context.planner.plan(sorted.input, request.withoutOrder());
+        PhysicalPlan unordered = context.planner.plan(sorted.input, required.withoutOrder());
         for (int keyCount = sorted.keys.size(); keyCount > 0 && !unordered.isSingleRow(); keyCount--) {
             PhysicalPlan ordered = context.planner.plan(
                     sorted.input,
                     new RequiredProperties(
-                            request.filters(), sorted.keys.subList(0, keyCount), REQUIRED_ORDER, request.openCount()));
+                            required.filters(),
+                            sorted.keys.subList(0, keyCount),
+                            REQUIRED_ORDER,
+                            required.openCount()));
             if (ordered.isOrdered()) {
                 return combine(ordered, keyCount, unordered);
             }
