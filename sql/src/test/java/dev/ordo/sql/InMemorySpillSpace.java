@@ -5,12 +5,12 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /** Keeps its files in memory, and counts them. */
-final class InMemorySpillSpace implements SpillSpace {
+public final class InMemorySpillSpace implements SpillSpace {
     private final long thresholdBytes;
-    int createdFileCount;
-    int openFileCount;
+    public int createdFileCount;
+    public int openFileCount;
 
-    InMemorySpillSpace(long thresholdBytes) {
+    public InMemorySpillSpace(long thresholdBytes) {
         this.thresholdBytes = thresholdBytes;
     }
 

@@ -275,7 +275,7 @@ public final class TestDatabase implements ExecutionContext {
         return random.nextLong();
     }
 
-    void setSpillSpace(SpillSpace space) {
+    public void setSpillSpace(SpillSpace space) {
         spillSpace = space;
     }
 

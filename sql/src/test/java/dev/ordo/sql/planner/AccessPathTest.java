@@ -1,7 +1,9 @@
-package dev.ordo.sql;
+package dev.ordo.sql.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.InMemoryTransaction;
+import dev.ordo.sql.TestDatabase;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.lock.RowLocker;
 import java.util.List;

@@ -1,7 +1,9 @@
-package dev.ordo.sql;
+package dev.ordo.sql.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.TestDatabase;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -1,14 +1,16 @@
-package dev.ordo.sql;
+package dev.ordo.sql.executor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ordo.sql.InMemorySpillSpace;
+import dev.ordo.sql.TestDatabase;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@link ScriptedComparisonTest} and {@link GeneratedStatementsTest} compare spilled results with PostgreSQL's too. */
+/** {@link dev.ordo.sql.ScriptedComparisonTest} and {@link dev.ordo.sql.GeneratedStatementsTest} compare spilled results with PostgreSQL's too. */
 class SpillTest {
     private final TestDatabase database = new TestDatabase();
     private final InMemorySpillSpace spillSpace = new InMemorySpillSpace(1 << 20);

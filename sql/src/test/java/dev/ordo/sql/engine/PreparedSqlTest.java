@@ -1,8 +1,12 @@
-package dev.ordo.sql;
+package dev.ordo.sql.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ordo.sql.PostgresServer;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.RowInserter;
+import dev.ordo.sql.TestDatabase;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.type.Types;
 import java.math.BigDecimal;

@@ -1,8 +1,9 @@
-package dev.ordo.sql;
+package dev.ordo.sql.analyzer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.ordo.sql.TestDatabase;
 import dev.ordo.sql.error.SqlException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

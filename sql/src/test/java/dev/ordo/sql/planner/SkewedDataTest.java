@@ -1,7 +1,8 @@
-package dev.ordo.sql;
+package dev.ordo.sql.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.PostgresComparison;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,7 +1,8 @@
-package dev.ordo.sql;
+package dev.ordo.sql.plpgsql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.TestDatabase;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
