@@ -31,6 +31,7 @@ import dev.ordo.transaction.readset.NameLookups;
 import dev.ordo.transaction.retry.StatementSuspension;
 import dev.ordo.transaction.statement.ParameterLabels;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -493,6 +494,7 @@ public final class ClientSession implements AutoCloseable {
     }
 
     private void run(Operation operation, BlockingMode mode) {
+        context.setWorking(true);
         context.reportWait(null);
         try {
             suspension = operation.run(mode);
@@ -517,15 +519,16 @@ public final class ClientSession implements AutoCloseable {
             suspendedOperation = operation;
         } else {
             context.memory.releaseText();
-            if (writer.isFull()) {
-                block.releaseOutput();
+            if (block.tryReleaseFullOutput()) {
                 suspension = Suspension.OUTPUT;
             }
         }
+        context.setWorking(suspension instanceof Suspension.Completion || suspension instanceof Suspension.Worker);
         if (suspension != null) {
             context.reportWait(
                     switch (suspension) {
-                        case Suspension.Completion _ -> SessionActivity.WaitEvent.ORDER;
+                        case Suspension.Completion _ ->
+                            Objects.requireNonNullElse(context.activity.waitEvent, SessionActivity.WaitEvent.ORDER);
                         case Suspension.Input _ -> SessionActivity.WaitEvent.CLIENT_READ;
                         case Suspension.Output _ -> SessionActivity.WaitEvent.CLIENT_WRITE;
                         case Suspension.Worker _ -> null;

@@ -117,6 +117,7 @@ final class PortalRunner {
             }
         }
         runningPortal = null;
+        context.fetchDemand = null;
         schemaChange = null;
         context.endStatement();
     }
@@ -212,8 +213,9 @@ final class PortalRunner {
             throw WouldBlockException.INSTANCE;
         }
         // Only a query that will be suspended needs row versions, whose plan cannot be replayed.
-        QueryResult result =
-                transaction.tryExecuteWithoutEffects(sql, portal.parameters, portal.allowsNewColumns, mode);
+        QueryResult result = LockingCursors.reservesForEachFetch(sql, transaction)
+                ? null
+                : transaction.tryExecuteWithoutEffects(sql, portal.parameters, portal.allowsNewColumns, mode);
         if (result != null && result.isBuffered() && result.getRowCount() <= maxRowCount) {
             portal.setResult(result);
             return;
@@ -233,6 +235,11 @@ final class PortalRunner {
         if (portal.isStreaming && mode == BlockingMode.NON_BLOCKING) {
             return Suspension.WORKER;
         }
+        Suspension earlierReservation = block.reserveHeldRows(responseStart, mode);
+        if (earlierReservation != null) {
+            return earlierReservation;
+        }
+        context.fetchDemand = LockingCursors.beginFetch(portal, maxRowCount);
         StatementResult result = requireNonNull(portal.result);
         while (portal.columns == null || portal.rowCount < maxRowCount) {
             @Nullable Object[] row = portal.isComplete ? null : portal.nextRow(context.settings);
@@ -251,8 +258,11 @@ final class PortalRunner {
             if (++portal.rowCount % INTERRUPT_CHECK_INTERVAL_ROWS == 0) {
                 context.checkInterrupted();
             }
-            if (writer.isFull()) {
-                block.releaseOutput();
+            Suspension reservation = block.reserveHeldRows(responseStart, mode);
+            if (reservation != null) {
+                return reservation;
+            }
+            if (block.tryReleaseFullOutput()) {
                 responseStart = writer.getPosition();
                 return Suspension.OUTPUT;
             }

@@ -81,8 +81,7 @@ final class SimpleQuery {
                                 statements.stream().map(ScriptStatement::text).toList(), block.getTransaction());
                 block.setRepeatableWork(ddlScript, 0);
             }
-            if (writer.isFull()) {
-                block.releaseOutput();
+            if (block.tryReleaseFullOutput()) {
                 return Suspension.OUTPUT;
             }
         }

@@ -10,6 +10,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.commit.DiskFullGuard;
 import dev.ordo.transaction.lock.LockParticipant;
@@ -144,6 +145,7 @@ final class StatementLoop {
     private void prepareRestart(StatementRestart restart, boolean maySuspend, BlockingMode mode) {
         while (!restart.condition.isDone()) {
             state.context.client.checkInterrupted();
+            state.context.client.reportWait(SessionActivity.WaitEvent.ROW_LOCK);
             CompletableFuture<?> wakeUp = Futures.awaitOrPoll(
                     restart.condition, state.services.environment().scheduler());
             if (maySuspend) {

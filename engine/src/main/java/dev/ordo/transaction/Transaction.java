@@ -18,6 +18,7 @@ import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.client.ReadConsistency;
 import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.client.TransactionOptions;
+import dev.ordo.transaction.lock.RowClaims;
 import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.participant.RollbackCause;
@@ -383,11 +384,37 @@ public final class Transaction {
         statements.endStatement();
     }
 
+    /** Returns whether its locking clauses exclude other transactions. */
+    public boolean reservesRows() {
+        return RowLockParticipant.getPolicy(
+                        state.context.client, state.services.getDatabase().getClusterVersion())
+                != RowLockPolicy.OFF;
+    }
+
+    /** Moves the snapshot to the latest state, if the reads so far are few and unchanged. It may block. */
+    public void advanceSnapshot() {
+        if (hasSnapshot()) {
+            state.advanceForRestart(BlockingMode.BLOCKING);
+        }
+    }
+
+    /** Returns whether it has locked rows without a reservation, because their results were to be held until its commit. */
+    public boolean hasUnreservedRows() {
+        RowClaims claims = state.recording == null ? null : state.recording.participants.find(RowClaims.class);
+        return claims != null && claims.hasUnreservedLocks();
+    }
+
+    /** Reserves those rows after all. It blocks, and fails if one of them is locked or has changed. */
+    public void reserveUnreservedRows() {
+        state.executor.runAttempt(requireNonNull(state.recording), BlockingMode.BLOCKING, () -> {
+            state.context.getRowLocks().lockUnreservedRows(state.context.getAttempt());
+            return true;
+        });
+    }
+
     /** Reserves all rows of query, which has a locking clause, for a cursor that would otherwise wait for each. It may block. */
     public void reserveRows(PreparedSql query, @Nullable Object[] parameters) {
-        if (RowLockParticipant.getPolicy(
-                        state.context.client, state.services.getDatabase().getClusterVersion())
-                != RowLockPolicy.OFF) {
+        if (reservesRows()) {
             QueryResult result = tryExecuteWithoutEffects(query, parameters, true, BlockingMode.BLOCKING);
             if (result != null) {
                 result.close();
@@ -432,7 +459,13 @@ public final class Transaction {
     public <T extends @Nullable Object> T runOperation(Operation<T> operation, boolean isUpdate, BlockingMode mode) {
         RecordingTransaction current = state.enterStatement(isUpdate, mode);
         soleStatement = null;
-        T result = state.executor.runAttempt(current, mode, () -> operation.run(current, state.context));
+        T result = state.executor.runAttempt(current, mode, () -> {
+            T value = operation.run(current, state.context);
+            if (isUpdate && state.context.client.getRowLockPolicy() == RowLockPolicy.WAIT) {
+                state.context.getRowLocks().lockWritesOf(state.context.getAttempt());
+            }
+            return value;
+        });
         if (isUpdate) {
             state.recordModification(current);
             state.mayGrow = true;
@@ -480,6 +513,7 @@ public final class Transaction {
     /** Lets the transaction, which has only read, outlive later ones of its connection. Those release the locks that it takes. */
     public void detach() {
         isDetached = true;
+        state.context.forbidRowLocks();
     }
 
     /** Ends the transaction and returns its result, unless its commit has to go through the order. */

@@ -320,6 +320,41 @@ public final class TransactionBlock {
         }
     }
 
+    /** Releases the output if its buffer is full, unless that needs {@link #reserveHeldRows} first. */
+    public boolean tryReleaseFullOutput() {
+        boolean isDue = context.writer.isFull() && !hasUnreservedRows();
+        if (isDue) {
+            releaseOutput();
+        }
+        return isDue;
+    }
+
+    private boolean hasUnreservedRows() {
+        return transaction != null && transaction.hasUnreservedRows();
+    }
+
+    /**
+     * If the output buffer is full, so that results reach the client before their commit after all, reserves the rows that they have locked.
+     * If that fails, it retracts them, together with the output from responseStart on.
+     */
+    public @Nullable Suspension reserveHeldRows(long responseStart, BlockingMode mode) {
+        if (!context.writer.isFull() || !hasUnreservedRows()) {
+            return null;
+        }
+        if (mode == BlockingMode.NON_BLOCKING) {
+            return Suspension.WORKER;
+        }
+        context.hasSentTransactionEnd = false;
+        try {
+            getTransaction().reserveUnreservedRows();
+        } catch (SqlException e) {
+            context.writer.truncate(responseStart);
+            heldResults.retractAllResults();
+            throw e;
+        }
+        return null;
+    }
+
     /** Allows the output so far to be sent. */
     public void releaseOutput() {
         markResultsReceived();

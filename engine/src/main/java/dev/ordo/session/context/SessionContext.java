@@ -28,6 +28,8 @@ import dev.ordo.transaction.client.RowLockPolicy;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,11 @@ public final class SessionContext implements ClientContext {
 
     /** See {@link #hasSentTransactionEnd()}. */
     public boolean hasSentTransactionEnd;
+
+    /** See {@link #takeFetchDemand}. */
+    public @Nullable LongSupplier fetchDemand;
+
+    private final AtomicLong activityCount = new AtomicLong();
 
     public final SessionObjects objects;
 
@@ -364,6 +371,23 @@ public final class SessionContext implements ClientContext {
     @Override
     public boolean hasSentTransactionEnd() {
         return hasSentTransactionEnd;
+    }
+
+    @Override
+    public @Nullable LongSupplier takeFetchDemand() {
+        LongSupplier demand = fetchDemand;
+        fetchDemand = null;
+        return demand;
+    }
+
+    @Override
+    public long getActivityCount() {
+        return activityCount.getOpaque();
+    }
+
+    /** The session is not working while it waits for its client to send or to receive. */
+    public void setWorking(boolean isWorking) {
+        activityCount.setOpaque((activityCount.getPlain() | 1) + (isWorking ? 0 : 1));
     }
 
     public void sendWarning(SqlState state, String message) {

@@ -6,6 +6,7 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.ast.WithClause;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
@@ -13,6 +14,8 @@ import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.statement.ReplayableCursor;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +40,15 @@ public final class LockingCursors {
                 transaction.prepare("DECLARE portal CURSOR FOR " + query.getText(), query.getParameterTypes(), mode);
         Query syntax = (Query) query.getStatement();
         // A skipped row must not count toward a limit, and a function runs only when its row is fetched.
-        boolean isLazy = syntax.limit() != null || syntax.offset() != null || query.hasInnerLock();
+
+        boolean reservesForEachFetch = reservesForEachFetch(query, transaction);
+        boolean isLazy =
+                reservesForEachFetch || syntax.limit() != null || syntax.offset() != null || query.hasInnerLock();
         ReplayableCursor replayable = cursor.replayableCursor;
-        if (isLazy && replayable == null) {
+        if (reservesForEachFetch) {
+            transaction.advanceSnapshot();
+            cursor.isFetchDemandDue = query.isReadOnly(); // Reading ahead must have no side effects.
+        } else if (isLazy && replayable == null) {
             transaction.reserveRows(query, cursor.parameters);
         }
         Supplier<@Nullable QueryResult> execution =
@@ -56,6 +65,25 @@ public final class LockingCursors {
             cursor.rowVersionCheck = eager != null ? transaction::hasRowVersions : _ -> true;
         }
         cursor.isStreaming = true;
+    }
+
+    /** Returns whether query has SKIP LOCKED and no limit, so that reserving all of its rows would leave none to other transactions. */
+    public static boolean reservesForEachFetch(PreparedSql query, Transaction transaction) {
+        return transaction.reservesRows()
+                && query.getStatement() instanceof Query syntax
+                && syntax.limit() == null
+                && syntax.locking().stream().anyMatch(clause -> clause.waitPolicy() == Query.WaitPolicy.SKIP_LOCKED);
+    }
+
+    /** Notes how many rows portal, or the cursor that it fetches, is about to return. At the first fetch of a cursor that needs that number, returns its source. */
+    public static @Nullable LongSupplier beginFetch(Portal portal, long maxRowCount) {
+        Portal cursor = Objects.requireNonNullElse(portal.fetchedCursor, portal);
+        cursor.fetchDemand =
+                (portal.statement.command() instanceof SessionStatement.Fetch fetch ? fetch.rowCount() : maxRowCount)
+                        - portal.rowCount;
+        boolean isDue = cursor.isFetchDemandDue;
+        cursor.isFetchDemandDue = false;
+        return isDue ? () -> cursor.fetchDemand : null;
     }
 
     /** Returns whether query has a locking clause, and may have rows left after maxRowCount. */

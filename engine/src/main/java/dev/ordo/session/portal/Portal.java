@@ -91,6 +91,12 @@ public final class Portal {
     /** Whether the request ends after this statement, so that no later one shares its implicit transaction. */
     public boolean isLastOfRequest;
 
+    /** The rows that the running fetch has asked for. */
+    long fetchDemand;
+
+    /** Whether its scan is yet to learn of {@link #fetchDemand}. */
+    boolean isFetchDemandDue;
+
     /** Whether the statement was, when it began, the only one of its transaction. */
     public boolean isAloneInTransaction;
 

@@ -9,6 +9,7 @@ import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.transaction.activity.SessionActivity;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -112,5 +113,15 @@ public interface ClientContext extends MemoryOwner {
     /** Returns whether the client has already sent the commit of the running statement's transaction, so that it cannot act on its row locks. */
     default boolean hasSentTransactionEnd() {
         return false;
+    }
+
+    /** Returns a number that changes whenever the session works, and is odd while it does. Any thread may call it. */
+    default long getActivityCount() {
+        return 0;
+    }
+
+    /** If a cursor that reserves its rows for each fetch is just starting, returns, once, what tells how many rows a fetch still needs. */
+    default @Nullable LongSupplier takeFetchDemand() {
+        return null;
     }
 }

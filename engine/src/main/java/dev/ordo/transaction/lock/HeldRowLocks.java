@@ -18,7 +18,9 @@ final class HeldRowLocks {
     private RowLockSet locks = new RowLockSet();
     private volatile boolean isBusy;
     private volatile long idleDeadlineNanos;
+    private volatile long idleTimeoutNanos;
     private volatile boolean isExpired;
+    private long lastActivityCount;
 
     HeldRowLocks(LockSession session) {
         this.session = session;
@@ -75,12 +77,17 @@ final class HeldRowLocks {
     void restartIdleTime() {
         if (!grants.isEmpty()) {
             long timeoutNanos = session.client.getRowLockIdleTimeoutNanos();
-            idleDeadlineNanos =
-                    session.manager.scheduler.getNanoTime() + (timeoutNanos > 0 ? timeoutNanos : Long.MAX_VALUE / 2);
+            idleTimeoutNanos = timeoutNanos > 0 ? timeoutNanos : Long.MAX_VALUE / 2;
+            idleDeadlineNanos = session.manager.scheduler.getNanoTime() + idleTimeoutNanos;
         }
     }
 
     void expireIfIdle(long nowNanos) {
+        long activityCount = session.client.getActivityCount();
+        if (activityCount != lastActivityCount || activityCount % 2 != 0) {
+            lastActivityCount = activityCount;
+            idleDeadlineNanos = nowNanos + idleTimeoutNanos;
+        }
         if (!isBusy && !isExpired && nowNanos - idleDeadlineNanos >= 0) {
             synchronized (this) {
                 isExpired = !grants.isEmpty();

@@ -19,20 +19,25 @@ final class ReservingSelection implements RowLocker.Selection {
 
     private final StatementLocks statement;
     private final RowClaims.Scan scan;
+
+    /** Takes over once the statement cannot run again. */
+    private final BlockingSelection blocking;
+
     private final List<List<RowLock>> candidates = new ArrayList<>();
     private int missingRowCount;
     private long candidateKeyBytes;
     private long takenKeyBytes;
 
-    ReservingSelection(StatementLocks statement, RowClaims.Scan scan) {
+    ReservingSelection(StatementLocks statement, RowClaims.Scan scan, BlockingSelection blocking) {
         this.statement = statement;
         this.scan = scan;
+        this.blocking = blocking;
     }
 
     @Override
     public RowLocker.Decision offerCandidate(List<RowLock> locks, boolean allowsDeferral) {
         if (!statement.getAttempt().isRestartable()) {
-            return reserveCandidate(locks, allowsDeferral);
+            return blocking.offerCandidate(locks, allowsDeferral);
         }
         // A row of an earlier statement keeps its position in the result.
         if (locks.stream().allMatch(statement::isReserved)) {
@@ -56,23 +61,6 @@ final class ReservingSelection implements RowLocker.Selection {
             candidateKeyBytes += countKeyBytes(locks);
         }
         return RowLocker.Decision.DEFER;
-    }
-
-    /** Decides for good, in a statement that cannot run again. A re-execution can only take the rows that its transaction holds. */
-    private RowLocker.Decision reserveCandidate(List<RowLock> locks, boolean allowsDeferral) {
-        List<RowLock> missing =
-                locks.stream().filter(lock -> !statement.isReserved(lock)).toList();
-        if (scan.trySkipRow(missing, statement::isLockedByOther)) {
-            return RowLocker.Decision.SKIP;
-        }
-        if (!missing.isEmpty() && allowsDeferral && statement.getAttempt().isReexecution()) {
-            return RowLocker.Decision.DEFER;
-        }
-        if (!statement.tryReserveNow(missing)) {
-            return RowLocker.Decision.SKIP;
-        }
-        locks.forEach(lock -> statement.lockRow(lock, true));
-        return scan.takeRow(locks);
     }
 
     private void addMissingRow(List<RowLock> locks) {
@@ -99,12 +87,14 @@ final class ReservingSelection implements RowLocker.Selection {
 
     @Override
     public int getMaxDeferredCount() {
-        return statement.getSpareCandidateCount();
+        return statement.getAttempt().isRestartable()
+                ? statement.getSpareCandidateCount()
+                : blocking.getMaxDeferredCount();
     }
 
     @Override
     public void reportExhaustion() {
-        scan.recordExhaustion();
+        blocking.reportExhaustion();
     }
 
     RowLockRequest.Choice createChoice() {

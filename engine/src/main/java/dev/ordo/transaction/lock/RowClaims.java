@@ -141,6 +141,18 @@ public final class RowClaims implements TransactionParticipant {
         unreservedLocks.getLast().addOrEscalate(lock);
     }
 
+    public boolean hasUnreservedLocks() {
+        return !unreservedLocks.isEmpty();
+    }
+
+    List<RowLock> takeUnreservedLocks() {
+        List<RowLock> locks = unreservedLocks.stream()
+                .flatMap(stepLocks -> stepLocks.listLocks().stream())
+                .toList();
+        unreservedLocks.clear();
+        return locks;
+    }
+
     /** Returns whether the running attempt has met a row that is newer than the snapshot. */
     public boolean hasOutdatedCandidates() {
         return hasOutdatedCandidates;

@@ -66,9 +66,10 @@ public final class RowLockParticipant implements TransactionParticipant {
             held.restartIdleTime();
             return new StatementLocks(session, held, attempt);
         }
-        if (attempt.isInStatementLoop()) {
-            return getStatementLocks(attempt);
-        }
+        return attempt.isInStatementLoop() ? getStatementLocks(attempt) : getOperationLocks(attempt);
+    }
+
+    private StatementLocks getOperationLocks(StatementAttempt attempt) {
         operationLocks = operationLocks != null ? operationLocks : new StatementLocks(session, held, attempt);
         return operationLocks;
     }
@@ -79,6 +80,20 @@ public final class RowLockParticipant implements TransactionParticipant {
             statementLocks = new StatementLocks(session, held, attempt);
         }
         return statementLocks;
+    }
+
+    /** Makes attempt, which is not that of a statement, lock the rows that earlier statements have not reserved. */
+    public void lockUnreservedRows(StatementAttempt attempt) {
+        RowClaims.of(attempt.getRecording(), session.manager)
+                .takeUnreservedLocks()
+                .forEach(lock -> getOperationLocks(attempt).lockRow(lock, false));
+    }
+
+    /** Makes attempt, which is not that of a statement, lock the rows that it has changed. */
+    public void lockWritesOf(StatementAttempt attempt) {
+        if (getPolicy() == RowLockPolicy.WAIT) {
+            getOperationLocks(attempt).lockWrittenRows();
+        }
     }
 
     /** Call it before each attempt of a client's statement. */

@@ -77,7 +77,7 @@ final class StatementLocks implements RowLocker {
         this.held = held;
         this.attempt = attempt;
         this.waits = session.client.getRowLockPolicy() == RowLockPolicy.WAIT;
-        this.reserves = !session.client.hasSentTransactionEnd();
+        this.reserves = attempt.isStreaming() || !session.client.hasSentTransactionEnd();
         this.startNanos = session.manager.scheduler.getNanoTime();
     }
 
@@ -122,7 +122,8 @@ final class StatementLocks implements RowLocker {
                 }
             });
         }
-        return new ReservingSelection(this, claims.openScan());
+        RowClaims.Scan scan = claims.openScan();
+        return new ReservingSelection(this, scan, new BlockingSelection(this, scan, session.client.takeFetchDemand()));
     }
 
     StatementAttempt getAttempt() {
@@ -191,7 +192,8 @@ final class StatementLocks implements RowLocker {
 
     /** Call it before the remaining rows are streamed. The first time, it computes them only to reserve their locks in one message, and restarts. */
     void prepareStreaming(StatementResult rows) {
-        if (!reserves || !attempt.isRestartable() || (hasExaminedAllRows && demand.isReserved())) {
+        reserves = true; // The client receives these rows before the commit.
+        if (!attempt.isRestartable() || (hasExaminedAllRows && demand.isReserved())) {
             return;
         }
         hasExaminedAllRows = true;
@@ -242,7 +244,7 @@ final class StatementLocks implements RowLocker {
         if (attempt.isRestartable()) {
             request = demand.createRequest(attempt.getRecording().getSnapshotSeqno(), waits);
             wait = submitRequest(request, grant == null ? List.of() : List.of(grant.ticket()));
-            session.client.reportWait(SessionActivity.WaitEvent.ROW_LOCK);
+
             throw createRestart(wait.answer);
         }
     }
@@ -324,17 +326,10 @@ final class StatementLocks implements RowLocker {
         }
     }
 
-    /** Blocks until the order has granted candidate, or has found one of its rows locked or changed. */
-    boolean tryReserveNow(List<RowLock> candidate) {
-        if (!candidate.isEmpty()
-                && candidate.stream().noneMatch(lock -> RowClaims.hasChanged(attempt.getRecording(), lock.key()))) {
-            awaitGrant(new RowLockRequest(
-                    attempt.getRecording().getSnapshotSeqno(),
-                    List.of(),
-                    new BitSet(),
-                    List.of(new RowLockRequest.Choice(1, List.of(candidate)))));
-        }
-        return candidate.stream().allMatch(held::covers);
+    /** Blocks until the order has decided on choice. */
+    void reserveChoiceNow(RowLockRequest.Choice choice) {
+        awaitGrant(new RowLockRequest(
+                attempt.getRecording().getSnapshotSeqno(), List.of(), new BitSet(), List.of(choice)));
     }
 
     /** Blocks for the answer to rows, and adds what is granted to the transaction's locks. */
@@ -380,7 +375,7 @@ final class StatementLocks implements RowLocker {
                         .withHint(RowLockParticipant.WAIT_HINT));
     }
 
-    private static SqlException createChangedRowError() {
+    static SqlException createChangedRowError() {
         return new SqlException(
                         SqlState.SERIALIZATION_FAILURE,
                         "could not serialize access: rows changed before the statement got their locks, and it cannot run again")

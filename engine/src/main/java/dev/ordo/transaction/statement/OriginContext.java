@@ -33,6 +33,7 @@ import dev.ordo.transaction.client.SystemClient;
 import dev.ordo.transaction.escrow.EscrowReads;
 import dev.ordo.transaction.lock.LockParticipant;
 import dev.ordo.transaction.lock.RowLockParticipant;
+import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.participant.Participants;
 import dev.ordo.transaction.readset.BackfillScans;
 import dev.ordo.transaction.readset.NamedObjects;
@@ -59,6 +60,7 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
 
     final StatementEnvironment environment;
     private long transactionTimestamp;
+    private boolean areRowLocksForbidden;
 
     /** 0 until it is first asked for. */
     private long transactionId;
@@ -111,6 +113,15 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
                         new LockParticipant(environment.locks(), session.getLocks(), this::findRequestIdRefusal));
     }
 
+    /** For a transaction that never commits, and so could not release them. */
+    public void forbidRowLocks() {
+        areRowLocksForbidden = true;
+        RowLockParticipant rowLocks = participants.find(RowLockParticipant.class);
+        if (rowLocks != null) {
+            rowLocks.complete(CommitResult.Discarded.ROLLED_BACK);
+        }
+    }
+
     public RowLockParticipant getRowLocks() {
         RowLockParticipant known = participants.find(RowLockParticipant.class);
         return known != null ? known : participants.add(new RowLockParticipant(getLocks()));
@@ -118,6 +129,9 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
 
     @Override
     public RowLocker getRowLocker() {
+        if (areRowLocksForbidden) {
+            throw SqlException.unsupported("a locking clause in a cursor WITH HOLD");
+        }
         return getAttempt().findRecording() == null
                 ? RowLocker.UNCONTENDED
                 : getRowLocks().getLocker(getAttempt());

@@ -218,6 +218,35 @@ class RowLockTest extends RowLockFixture {
         assertThat(otherClient.readUntilReady()).contains(expectedResponse);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT repeat('x', 200000)", "SELECT repeat('x', 100) FROM generate_series(1, 2000)"})
+    void resultsThatOverflowTheOutputBufferAreReservedFirst(String largeQuery) throws IOException {
+        otherClient.queryRows("SELECT pg_advisory_lock(1)");
+        client.add('Q', "BEGIN; " + LOCK_FIRST_SEAT + "; " + largeQuery + "; SELECT pg_advisory_xact_lock(1); COMMIT")
+                .send();
+        client.readUntil("D:0");
+        assertThat(listFreeSeats()).isEqualTo("2,3,4,5");
+    }
+
+    @Test
+    void cursorWithHoldCannotLock() throws IOException {
+        client.queryRows("""
+            CREATE FUNCTION lock_seat() RETURNS int LANGUAGE sql AS 'SELECT sold FROM seats WHERE id = 1 FOR UPDATE';
+            CREATE FUNCTION lock_late(n int) RETURNS int STABLE LANGUAGE sql AS 'SELECT CASE WHEN n > 1500 THEN lock_seat() END'""");
+        client.queryRows("DECLARE c CURSOR WITH HOLD FOR SELECT lock_late(n) FROM generate_series(1, 2000) n");
+        assertThat(client.query("BEGIN; MOVE ALL c")).contains("E:0A000");
+        assertThat(listFreeSeats()).isEqualTo("1,2,3,4,5");
+    }
+
+    @Test
+    void holderThatStreamsAResultIsNotIdle() throws IOException {
+        client.queryRows("BEGIN; " + LOCK_FIRST_SEAT);
+        assertThat(
+                        client.query(
+                                "SET LOCAL ordo.row_lock_idle_timeout = 1; SELECT pg_sleep(n / 1100 * 0.6) FROM generate_series(1, 1100) n; COMMIT"))
+                .contains("C:COMMIT");
+    }
+
     @Test
     void escrowRowIsSharedForEscrowChangesOnly() throws IOException {
         client.queryRows(

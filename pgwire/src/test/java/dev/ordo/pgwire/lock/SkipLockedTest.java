@@ -59,6 +59,47 @@ class SkipLockedTest extends RowLockFixture {
     }
 
     @Test
+    void partlyFetchedScanLeavesTheOtherRowsFree() throws IOException {
+        client.queryRows("INSERT INTO seats SELECT generate_series(6, 25000), 0");
+        String query = "SELECT id FROM seats ORDER BY id FOR UPDATE SKIP LOCKED";
+        assertThat(client.queryRows("BEGIN; DECLARE c CURSOR FOR " + query + "; FETCH 2 c"))
+                .containsExactly("1", "2");
+        assertThat(otherClient
+                        .pipeline("BEGIN")
+                        .parse("", query)
+                        .bind("p", "")
+                        .execute("p", 2)
+                        .sync())
+                .contains("D:3", "D:4");
+        assertThat(listFreeSeats()).isEqualTo("5");
+        assertThat(client.queryRows("FETCH 2 c")).containsExactly("5", "6");
+
+        otherClient.queryRows(
+                "DO $$ DECLARE n int; BEGIN FOR n IN " + query + " LOOP EXIT WHEN n = 8; END LOOP; END $$");
+
+        assertThat(client.queryRows("FETCH c")).containsExactly("9");
+    }
+
+    @Test
+    void changeOfASkippedRowDoesNotAbortATransactionWithoutReplay() throws IOException {
+        otherClient.queryRows("BEGIN; SELECT FROM seats WHERE id = 2 FOR UPDATE");
+        assertThat(
+                        client.queryRows(
+                                "BEGIN; DECLARE c CURSOR FOR SELECT id FROM seats WHERE sold = 0 FOR UPDATE SKIP LOCKED; FETCH ALL c"))
+                .containsExactly("4");
+        otherClient.queryRows("UPDATE seats SET sold = 1 WHERE id = 2; COMMIT");
+        assertThat(client.query("UPDATE seats SET sold = 1 WHERE id = 4; COMMIT"))
+                .contains("C:COMMIT");
+    }
+
+    @Test
+    void cursorIsNotEmptyBecauseItsRowsHaveChanged() throws IOException {
+        client.queryRows("BEGIN; DECLARE c CURSOR FOR SELECT id FROM seats FOR UPDATE SKIP LOCKED");
+        otherClient.queryRows("UPDATE seats SET sold = 7");
+        assertThat(client.query("FETCH c")).contains("E:40001");
+    }
+
+    @Test
     void rowThatBothShareIsSkipped() throws IOException {
         otherClient.queryRows("BEGIN; SELECT FROM seats FOR SHARE");
         client.queryRows("BEGIN; SELECT FROM seats FOR SHARE");

@@ -2,18 +2,25 @@ package dev.ordo.sql.executor;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.nio.ByteBuffer;
+import java.util.Set;
 
 /** The reads with which the scans of SKIP LOCKED have found candidates, and that are not in the read set yet. */
 public final class CandidateReads {
-    private final ListMultimap<Integer, Runnable> recordersByKeySlot = ArrayListMultimap.create();
+    /** Repeats a read so that it enters the read set, as far as possible without the rows at skippedKeys. */
+    @FunctionalInterface
+    public interface Recorder {
+        void recordRead(Set<ByteBuffer> skippedKeys);
+    }
 
-    /** Adds recorder, which repeats a read of the table with keySlot so that it enters the read set. */
-    public void addRead(int keySlot, Runnable recorder) {
+    private final ListMultimap<Integer, Recorder> recordersByKeySlot = ArrayListMultimap.create();
+
+    public void addRead(int keySlot, Recorder recorder) {
         recordersByKeySlot.put(keySlot, recorder);
     }
 
     /** Adds the reads so far of the table with keySlot to the read set. */
-    public void recordReads(int keySlot) {
-        recordersByKeySlot.removeAll(keySlot).forEach(Runnable::run);
+    public void recordReads(int keySlot, Set<ByteBuffer> skippedKeys) {
+        recordersByKeySlot.removeAll(keySlot).forEach(recorder -> recorder.recordRead(skippedKeys));
     }
 }

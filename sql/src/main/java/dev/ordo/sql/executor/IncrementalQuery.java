@@ -3,7 +3,7 @@ package dev.ordo.sql.executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A routine's query whose functions may write, and so run only for the rows that are fetched. The routine must close it before it
+ * A routine's query whose functions may write or that locks rows, and so runs only for the rows that are fetched. The routine must close it before it
  * returns.
  */
 public interface IncrementalQuery extends AutoCloseable {

@@ -9,17 +9,20 @@ import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.sql.lock.RowLockMode;
 import dev.ordo.sql.lock.RowLocker;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A locking clause: locks the table rows behind each row of input.
  *
  * <p>With SKIP LOCKED, the scans of those tables record no reads. Each row that is taken enters the read set. If the
- * candidates run out, the result depends on the absence of others, so all scanned ranges enter it too.
+ * candidates run out, the result depends on the absence of others, so the scanned ranges enter it too, apart from the skipped rows.
  *
  * @param slots all slots that the consumer reads
  * @param inputSlots all slots that the input may read again
@@ -34,6 +37,11 @@ public record LockRows(Operator input, List<Target> targets, int[] slots, int[] 
         private RowLock createLock(Frame frame) {
             return new RowLock((byte[]) requireNonNull(frame.slots[keySlot]), mode);
         }
+    }
+
+    /** Returns whether root locks each row as it is fetched. */
+    public static boolean locksResultOf(Operator root) {
+        return root instanceof LockRows || (root instanceof Operator.Unary unary && locksResultOf(unary.input()));
     }
 
     private boolean skipsLockedRows() {
@@ -74,6 +82,9 @@ public record LockRows(Operator input, List<Target> targets, int[] slots, int[] 
     }
 
     private static final class SkippingCursor extends Cursor.Forwarding {
+        private static final int MAX_SKIPPED_KEY_COUNT = 2000;
+
+        private final Set<ByteBuffer> skippedKeys = new HashSet<>();
         private final LockRows plan;
         private final Frame frame;
         private final List<Target> targets;
@@ -97,7 +108,7 @@ public record LockRows(Operator input, List<Target> targets, int[] slots, int[] 
                 if (isRetry) {
                     if (deferredRows.isEmpty()) {
                         selection.reportExhaustion();
-                        targets.forEach(target -> frame.getCandidateReads().recordReads(target.keySlot));
+                        targets.forEach(target -> frame.getCandidateReads().recordReads(target.keySlot, skippedKeys));
                         return false;
                     }
                     if (lastInputRow == null) {
@@ -114,6 +125,8 @@ public record LockRows(Operator input, List<Target> targets, int[] slots, int[] 
                 }
                 if (decision == RowLocker.Decision.DEFER) {
                     deferredRows.addLast(frame.saveSlots(plan.slots));
+                } else if (locks.size() == 1 && skippedKeys.size() < MAX_SKIPPED_KEY_COUNT) {
+                    skippedKeys.add(ByteBuffer.wrap(locks.getFirst().key()));
                 }
             }
         }

@@ -18,10 +18,13 @@ import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.sql.replay.ValueCosts;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,9 @@ public final class TableScan implements Operator {
      * @param columns the id, the type and the missing value of each column that they read
      */
     public record Condition(int storageId, List<Scalar> conjuncts, List<Column> columns) {}
+
+    /** The parts of a larger range would be too costly to certify without their filter. */
+    private static final int MAX_SPLIT_ROW_COUNT = 5000;
 
     private final Supplier<String> description;
     private final byte[] tablePrefix;
@@ -155,15 +161,17 @@ public final class TableScan implements Operator {
         frame.execution.chargeRows(1);
         byte[] value = read(key, frame);
         if (!mode.isRecorded && !frame.execution.isReplay()) {
-            frame.getCandidateReads().addRead(output.keySlot, () -> recordPoint(key, frame));
+            frame.getCandidateReads().addRead(output.keySlot, skippedKeys -> recordPoint(key, skippedKeys, frame));
         }
         return value != null && acceptEntry(key, value, null, frame);
     }
 
-    private void recordPoint(byte[] key, Frame frame) {
-        byte[] value = frame.reader.get(key);
-        if (value != null && isSecondary) {
-            frame.reader.get(IndexLayout.decodeRowKey(tablePrefix, key, value));
+    private void recordPoint(byte[] key, Set<ByteBuffer> skippedKeys, Frame frame) {
+        byte[] value = frame.reader.getUnrecorded(key);
+        byte[] rowKey = value != null && isSecondary ? IndexLayout.decodeRowKey(tablePrefix, key, value) : key;
+        if (!skippedKeys.contains(ByteBuffer.wrap(rowKey))) {
+            frame.reader.get(key);
+            frame.reader.get(rowKey);
         }
     }
 
@@ -265,7 +273,8 @@ public final class TableScan implements Operator {
                         ? scanRecorded(start, end, takeFilteredScan())
                         : frame.reader.scanUnrecorded(start, end, mode.isReverse);
                 if (!mode.isRecorded && !frame.execution.isReplay()) {
-                    frame.getCandidateReads().addRead(output.keySlot, () -> recordRange(start, end));
+                    frame.getCandidateReads()
+                            .addRead(output.keySlot, skippedKeys -> recordRangeExcept(start, end, skippedKeys));
                 }
             }
         }
@@ -281,9 +290,30 @@ public final class TableScan implements Operator {
                     : frame.reader.scan(start, end, mode.isReverse);
         }
 
+        /** Records the parts of a range between the entries of the skipped rows. */
+        private void recordRangeExcept(byte[] start, byte[] end, Set<ByteBuffer> skippedKeys) {
+            List<byte[]> skippedEntryKeys = new ArrayList<>();
+            try (KeyValueCursor range = frame.reader.scanUnrecorded(start, end, false)) {
+                for (int rowCount = 0; !skippedKeys.isEmpty() && range.next(); rowCount++) {
+                    if (rowCount == MAX_SPLIT_ROW_COUNT && takeFilteredScan()) {
+                        recordRange(start, end, true);
+                        return;
+                    }
+                    if (skippedKeys.contains(ByteBuffer.wrap(decodeRowKey(range.getKey(), range.getValue())))) {
+                        skippedEntryKeys.add(range.getKey());
+                    }
+                }
+            }
+            byte[] partStart = start;
+            for (byte[] entryKey : skippedEntryKeys) {
+                recordRange(partStart, entryKey, false);
+                partStart = Arrays.copyOf(entryKey, entryKey.length + 1);
+            }
+            recordRange(partStart, end, skippedEntryKeys.isEmpty() && takeFilteredScan());
+        }
+
         /** Adds to the read set what a recorded scan of the whole range would. It evaluates no filter with side effects. */
-        private void recordRange(byte[] start, byte[] end) {
-            boolean isFiltered = takeFilteredScan();
+        private void recordRange(byte[] start, byte[] end, boolean isFiltered) {
             try (KeyValueCursor range = scanRecorded(start, end, isFiltered)) {
                 while (range.next()) {
                     byte[] rowKey = decodeRowKey(range.getKey(), range.getValue());

@@ -14,6 +14,7 @@ import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.StatementEvents;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.executor.expression.Subquery;
+import dev.ordo.sql.executor.operator.LockRows;
 import dev.ordo.sql.executor.operator.Operators;
 import dev.ordo.sql.executor.operator.TableScan;
 import dev.ordo.sql.executor.snapshot.StatementSnapshot;
@@ -161,7 +162,7 @@ public record DmlPlan(
 
     @Override
     public @Nullable IncrementalQuery openIncrementally(@Nullable Object[] parameters, Execution execution) {
-        if (effect == Effect.NONE
+        if ((effect == Effect.NONE && !LockRows.locksResultOf(root))
                 || isModifying
                 || isSingleRow
                 || execution.usesOldBehavior("a partly fetched query with side effects")) {
