@@ -172,10 +172,7 @@ public final class ChangeCapture {
         if (current != null) {
             hasChangedCatalog |= CatalogKeys.isVersionKey(write.key());
             if (!isRecorded) {
-                deriveChange(
-                        record.getClusterVersion() >= ClusterVersion.RECORDED_COMMITS ? write : write.withoutMove(),
-                        validReads,
-                        current);
+                deriveChange(write, validReads, current);
             }
         }
         return true;

@@ -4,9 +4,10 @@ import com.google.common.primitives.Ints;
 import dev.ordo.changestream.capture.CapturedTables;
 import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.SchemaEvent;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.Write;
@@ -104,34 +105,37 @@ public final class ChangeRecorder implements TransactionParticipant {
                 || !mayHaveSlot(transaction)) {
             return;
         }
-        Snapshot snapshot = transaction.getSnapshot();
-        CatalogStore catalogStore = transaction.database.sqlEngine.getCatalogStore();
-        if (transaction.database.getClusterVersion() >= ClusterVersion.RECORDED_COMMITS) {
-            TransactionHistory history = new TransactionHistory(transaction, snapshot, catalogStore, events);
-            RecordEncoder encoder = new RecordEncoder(history, transaction, new SchemaHistory(snapshot, transaction));
+        if (transaction.initialClusterVersion >= ClusterVersion.RECORDED_COMMITS) {
+            TransactionHistory history = new TransactionHistory(transaction, events);
+            RecordEncoder encoder =
+                    new RecordEncoder(history, transaction, new SchemaHistory(transaction.getSnapshot(), transaction));
             history.visitAll(encoder);
             encoder.finishTransaction();
             isRecorded = true;
+        } else if (transaction.database.getClusterVersion() < ClusterVersion.RECORDED_COMMITS) {
+            prepareNetChanges(finalCatalog);
         } else {
-            TransactionHistory history = new TransactionHistory(
-                    transaction,
-                    snapshot,
-                    catalogStore,
-                    events.isEmpty()
-                            ? NetChangeCheck.deriveEvents(transaction.getWrites(0, transaction.getWriteCount()))
-                            : events);
-            // Sites of the earlier release would never delete its rows, so they stay out of the commit.
-            SchemaHistory schemaHistory =
-                    new SchemaHistory(snapshot, new BufferedTransaction(snapshot, BlockingMode.BLOCKING));
-            NetChangeCheck check =
-                    new NetChangeCheck(history.getTables(), new CapturedTables(finalCatalog), schemaHistory);
-            history.visitAll(check);
-            check.checkNoRewrite();
-            if (transaction.database.getClusterVersion() < ClusterVersion.CORRECTIONS) {
-                check.checkPublicationNames(transaction.loadCommittedCatalog());
-            }
-            orderedStorageIds = check.getOrderedStorageIds();
+            throw new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access: the upgrade was finalized during this schema change")
+                    .withHint("Retry the transaction.");
         }
+    }
+
+    private void prepareNetChanges(Catalog finalCatalog) {
+        TransactionHistory history = new TransactionHistory(
+                transaction, NetChangeCheck.deriveEvents(transaction.getWrites(0, transaction.getWriteCount())));
+        Snapshot snapshot = transaction.getSnapshot();
+        // Sites of the earlier release would never delete its rows, so they stay out of the commit.
+        SchemaHistory schemaHistory =
+                new SchemaHistory(snapshot, new BufferedTransaction(snapshot, BlockingMode.BLOCKING));
+        NetChangeCheck check = new NetChangeCheck(history.getTables(), new CapturedTables(finalCatalog), schemaHistory);
+        history.visitAll(check);
+        check.checkNoRewrite();
+        if (transaction.initialClusterVersion < ClusterVersion.CORRECTIONS) {
+            check.checkPublicationNames(transaction.loadCommittedCatalog());
+        }
+        orderedStorageIds = check.getOrderedStorageIds();
     }
 
     /** Returns whether its writes include its stream records, so that the state machine captures none of its rows. */

@@ -10,7 +10,7 @@ import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.storage.BlockingMode;
-import dev.ordo.storage.StoreReader;
+import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,15 +41,11 @@ final class TransactionHistory {
     private CapturedTables tables;
     private boolean hasCatalogChanged;
 
-    TransactionHistory(
-            BufferedTransaction transaction,
-            StoreReader snapshot,
-            CatalogStore catalogStore,
-            List<ChangeRecorder.PositionedEvent> events) {
+    TransactionHistory(RecordingTransaction transaction, List<ChangeRecorder.PositionedEvent> events) {
         this.writes = transaction.getWrites(0, transaction.getWriteCount());
         this.events = Iterators.peekingIterator(events.iterator());
-        this.catalogStore = catalogStore;
-        this.catalogState = new BufferedTransaction(snapshot, BlockingMode.BLOCKING);
+        this.catalogStore = transaction.database.sqlEngine.getCatalogStore();
+        this.catalogState = new BufferedTransaction(transaction.getSnapshot(), BlockingMode.BLOCKING);
         this.tables = new CapturedTables(catalogStore.load(catalogState));
     }
 

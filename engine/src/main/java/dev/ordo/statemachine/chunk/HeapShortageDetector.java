@@ -3,11 +3,16 @@ package dev.ordo.statemachine.chunk;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.changestream.capture.CapturedTables;
 import dev.ordo.changestream.capture.ChangeCapture;
+import dev.ordo.changestream.log.StreamKeys;
+import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.cluster.HeapSizeTable;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.storage.StoreReader;
+import java.util.Iterator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,21 +63,24 @@ public final class HeapShortageDetector {
     }
 
     private long estimateCommitBytes(int originId, Message.Commit commit) {
-        long byteCount =
-                commit.steps().stream().mapToLong(this::estimateStepBytes).sum();
         // The last chunks can be in the same entry, and others can have been lost.
-        for (int index = 0; index < commit.chunkCount() && chunks.hasChunk(originId, commit, index); index++) {
-            byteCount += estimateStepBytes(chunks.readChunk(originId, commit, index));
+        Stream<Step> storedChunks = IntStream.range(0, commit.chunkCount())
+                .takeWhile(index -> chunks.hasChunk(originId, commit, index))
+                .mapToObj(index -> chunks.readChunk(originId, commit, index));
+        CapturedTables tables = changes.getTables();
+        long byteCount = 0;
+        for (Iterator<Step> steps =
+                        Stream.concat(commit.steps().stream(), storedChunks).iterator();
+                steps.hasNext(); ) {
+            for (Write write : steps.next().writes()) {
+                if (StreamKeys.isFragmentKey(write.key())) {
+                    tables = null; // A recorded commit's writes include its records.
+                }
+                byteCount += HeapSizeTable.KEY_OVERHEAD_BYTES
+                        + write.getByteCount()
+                        + (tables == null ? 0 : tables.estimateBytes(write, state));
+            }
         }
         return byteCount;
-    }
-
-    private long estimateStepBytes(Step step) {
-        CapturedTables tables = changes.getTables();
-        return step.writes().stream()
-                .mapToLong(write -> HeapSizeTable.KEY_OVERHEAD_BYTES
-                        + write.getByteCount()
-                        + (tables == null ? 0 : tables.estimateBytes(write, state)))
-                .sum();
     }
 }

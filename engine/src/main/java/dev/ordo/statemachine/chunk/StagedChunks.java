@@ -2,6 +2,7 @@ package dev.ordo.statemachine.chunk;
 
 import dev.ordo.changestream.capture.CapturedTables;
 import dev.ordo.changestream.capture.StagedCapture;
+import dev.ordo.changestream.log.StreamKeys;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.Message;
@@ -40,7 +41,7 @@ public final class StagedChunks {
                 + (long) HEAP_BYTES_PER_READ * step.reads().size()
                 + (long) HEAP_BYTES_PER_WRITE * step.writes().size();
         for (Write write : step.writes()) {
-            hasStructuralWrite |= write.isStructural();
+            hasStructuralWrite |= write.isStructural() || StreamKeys.isFragmentKey(write.key());
             if (!hasStructuralWrite) {
                 writes.addWrite(write.key(), write.value());
                 if (capture != null) {

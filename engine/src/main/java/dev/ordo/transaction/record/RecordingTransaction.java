@@ -69,6 +69,9 @@ public class RecordingTransaction extends BufferedTransaction {
     public final TransactionFootprint footprint;
     public final ReadSet readSet;
 
+    /** The cluster version at its start. */
+    public final int initialClusterVersion;
+
     /** Those whose state belongs to this execution. */
     public final Participants participants = new Participants();
 
@@ -115,6 +118,7 @@ public class RecordingTransaction extends BufferedTransaction {
             boolean isAlwaysReadOnly) {
         super(reader, BlockingMode.BLOCKING);
         this.database = database;
+        this.initialClusterVersion = database.getClusterVersion();
         this.footprint = new TransactionFootprint(memory, owner, this);
         this.readSet = new ReadSet(footprint, isAlwaysReadOnly);
         this.snapshot = snapshot;
@@ -528,7 +532,7 @@ public class RecordingTransaction extends BufferedTransaction {
 
     @Override
     public void markRowMove() {
-        if (database.getClusterVersion() >= ClusterVersion.RECORDED_COMMITS) {
+        if (initialClusterVersion >= ClusterVersion.RECORDED_COMMITS) {
             super.markRowMove();
         }
     }

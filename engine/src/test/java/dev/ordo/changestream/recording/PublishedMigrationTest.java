@@ -10,6 +10,8 @@ import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.SlotAction;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.testkit.StreamCopy;
 import dev.ordo.testkit.TestClient;
@@ -94,9 +96,40 @@ class PublishedMigrationTest {
         assertThat(client.commit()).isPositive();
     }
 
-    /** Its origin has recorded nothing, because it knew of no slot. */
+    /** The previous release has executed it, and reported no event. */
     @Test
-    void migrationInFlightConflictsWithTheFirstSlot() {
+    void migrationThatSpansTheFinalizationIsAborted() {
+        VirtualCluster cluster = new VirtualCluster(1, 4);
+        TestClient client = createPublisher(cluster);
+        client.execute("TRUNCATE seats");
+        cluster.finalizeUpgrade();
+
+        assertThat(runTransaction(client, "SELECT 1")).containsExactly("40001");
+        assertThat(runTransaction(client, "TRUNCATE seats")).isEmpty();
+    }
+
+    @Test
+    void chunkedTransactionWhoseDdlIsUndoneIsStreamed() {
+        VirtualCluster cluster = new VirtualCluster(1);
+        TestClient client = createPublisher(cluster);
+        StreamCopy copy = new StreamCopy(cluster.getSite(1).store.acquireSnapshot());
+        client.execute("DO $$ BEGIN DROP TABLE seats; RAISE 'undone'; EXCEPTION WHEN OTHERS THEN NULL; END $$");
+        client.run("INSERT INTO seats SELECT generate_series(2, 12001)");
+
+        try (Snapshot snapshot = cluster.getSite(1).store.acquireSnapshot();
+                Cursor fragments = snapshot.scan(
+                        SystemKeys.begin(SystemKeys.STREAM_RECORDING).toByteArray(),
+                        SystemKeys.getEnd(SystemKeys.STREAM_RECORDING),
+                        false,
+                        BlockingMode.BLOCKING)) {
+            copy.advanceTo(snapshot);
+            assertThat(copy.getChangeCount()).isEqualTo(12_000);
+            assertThat(fragments.next()).as("a fragment is stored as a row").isFalse();
+        }
+    }
+
+    @Test
+    void migrationWithoutASlotRecordsNothingAndCertifiesItsAbsence() {
         VirtualCluster cluster = new VirtualCluster(1);
         TestClient client = createTables(cluster);
         client.run("CREATE PUBLICATION everything FOR ALL TABLES");
