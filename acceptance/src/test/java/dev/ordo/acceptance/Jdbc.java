@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Shorthand for single statements. */
-final class Jdbc {
+public final class Jdbc {
     private Jdbc() {}
 
     /** Executes {@code sql}, and returns the first column of its rows as text. */
-    static List<String> execute(Connection connection, String sql, Object... parameters) throws SQLException {
+    public static List<String> execute(Connection connection, String sql, Object... parameters) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             for (int index = 0; index < parameters.length; index++) {
                 statement.setObject(index + 1, parameters[index]);

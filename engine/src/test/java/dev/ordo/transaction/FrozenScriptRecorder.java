@@ -1,5 +1,7 @@
 package dev.ordo.transaction;
 
+import dev.ordo.transaction.client.TransactionOptions;
+import dev.ordo.transaction.client.ReadConsistency;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.ordo.sql.error.SqlException;
@@ -17,7 +19,9 @@ import java.util.regex.Pattern;
  *
  * <p>A line that is not indented starts a statement. Each query and each modification is made to conflict, so that the
  * log has its replay. A statement after {@code first>} runs in an open transaction, and one after {@code second>} commits
- * beside it. A slot captures all changes.
+ * beside it. One after {@code racing>} is ordered just before the commit of the open transaction. {@code request>} gives that
+ * transaction a request id. A query after {@code limit>} has {@code %d} for a size, and is replayed at the sizes around
+ * the largest that replay permits. A slot captures all changes.
  */
 final class FrozenScriptRecorder {
     private static final Pattern QUERY =
@@ -25,10 +29,10 @@ final class FrozenScriptRecorder {
     private static final Pattern MODIFICATION = Pattern.compile("(?is)(insert|update|delete|with|call)\\b.*");
 
     private final VirtualCluster cluster = new VirtualCluster(1);
-    private final TestClient client = cluster.connect(1, "recorder");
+    private TestClient client = cluster.connect(1, "recorder");
     private final TestClient otherClient = cluster.connect(1);
 
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws Exception {
         for (int i = 1; i < arguments.length; i++) {
             Path script = Path.of(arguments[i]);
             String logName = script.getFileName().toString().replace(".sql", ".log.gz");
@@ -36,7 +40,7 @@ final class FrozenScriptRecorder {
         }
     }
 
-    private void recordScript(String script, Path logPath) throws IOException {
+    private void recordScript(String script, Path logPath) throws Exception {
         otherClient.run("CREATE TABLE public.probe (id int PRIMARY KEY, is_replay bool, result text)");
         otherClient.run("INSERT INTO public.probe VALUES (1, false)");
         otherClient.run("CREATE PUBLICATION everything FOR ALL TABLES WITH (publish = 'insert, truncate')");
@@ -49,22 +53,47 @@ final class FrozenScriptRecorder {
         FrozenLogRecorder.writeLog(cluster, logPath);
     }
 
-    private void recordStatement(String statement) {
+    private void recordStatement(String statement) throws Exception {
         if (statement.equals("first> COMMIT")) {
-            tryRun(client::commit);
-        } else if (statement.startsWith("first>")) {
-            client.execute(statement.substring("first>".length()));
+            commitOpenTransaction();
+} else if (statement.startsWith("racing>")) {
+otherClient.executeHeld(statement.substring("racing>".length()));
+var _ = otherClient.startCommit();
+commitOpenTransaction();
+} else if (statement.startsWith("request>")) {
+client.options = new TransactionOptions(ReadConsistency.SESSION, 0, statement.substring("request> ".length()), false);
+} else if (statement.startsWith("limit>")) {
+searchLargestSize(statement.substring("limit>".length()));
+} else if (statement.startsWith("first>")) {
+client.runOnWorker(() -> client.execute(statement.substring("first>".length())));
         } else if (statement.startsWith("second>")) {
             otherClient.run(statement.substring("second>".length()));
         } else if (QUERY.matcher(statement).matches()) {
-            tryReplay("FOR probe_row IN %s LOOP probe_text := concat(probe_text, probe_row); END LOOP"
-                    .formatted(statement));
+            tryReplayQuery(statement);
         } else if (!MODIFICATION.matcher(statement).matches() || !tryReplay(statement)) {
             tryRun(() -> otherClient.run(statement));
         }
     }
 
-    /** Returns whether command has committed in a replay. If its first execution fails, only the replay runs it. */
+    private void commitOpenTransaction() {
+tryRun(client::commit);
+client = cluster.connect(1, "recorder");
+}
+
+private void searchLargestSize(String queryFormat) {
+int replayedSize = 0;
+int refusedSize = 1 << 14;
+while (refusedSize - replayedSize > 1) {
+int size = (replayedSize + refusedSize) / 2;
+if (tryReplayQuery(queryFormat.formatted(size))) { replayedSize = size; } else { refusedSize = size; }
+}
+}
+
+private boolean tryReplayQuery(String query) {
+return tryReplay("FOR probe_row IN %s LOOP probe_text := concat(probe_text, probe_row); END LOOP".formatted(query));
+}
+
+/** Returns whether command has committed in a replay. If its first execution fails, only the replay runs it. */
     private boolean tryReplay(String command) {
         if (!tryExecute("is_replay IS NOT NULL", command) && !tryExecute("is_replay", command)) {
             return false;

@@ -1,0 +1,127 @@
+package dev.ordo.acceptance.upgrade;
+
+import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import dev.ordo.statemachine.version.ClusterVersion;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.AfterEach;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.ordo.acceptance.Jdbc;
+import java.sql.Connection;
+import static dev.ordo.acceptance.upgrade.MixedCluster.SITE_IDS;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Processes of earlier releases hand over to this one under conflicting load, and every acknowledged sale stays. */
+class ReleaseUpgradeTest {
+    @TempDir
+    Path directory;
+
+    private Installation previous;
+    private Installation current;
+    private MixedCluster cluster;
+    private SalesLoad load;
+
+    private void startUnderLoad(String commit) throws Exception {
+        previous = Installation.buildRelease(commit);
+        current = Installation.linkCurrentRelease(directory.resolve("lib"));
+        cluster = new MixedCluster(directory.resolve("cluster"), previous, "init");
+        cluster.startSites(previous, SITE_IDS);
+        load = new SalesLoad(cluster);
+        load.waitForSales();
+    }
+
+    @AfterEach
+    void stopCluster() {
+        if (cluster != null) { cluster.close(); }
+        if (load != null) { load.close(); }
+    }
+
+    private void restartInTurn(Installation release, List<Integer> sites) throws Exception {
+        for (int site : sites) {
+            cluster.restartSite(release, site);
+            load.waitForSales();
+        }
+    }
+
+    private void finalizeAndCheck() throws Exception {
+        assertThat(cluster.execute(2, "SELECT ordo_finalize_upgrade()")).containsExactly(String.valueOf(ClusterVersion.SUPPORTED));
+        load.waitForSales();
+        load.checkSales(cluster);
+    }
+
+    @Test
+    void upgradesOneSiteAtATime() throws Exception {
+        startUnderLoad(Installation.COMMIT_OF_0_3_0);
+        restartInTurn(current, List.of(1, 2));
+        assertThatThrownBy(() -> cluster.execute(1, "SELECT ordo_finalize_upgrade()")).hasMessageContaining("not all sites");
+        cluster.execute(3, "CREATE INDEX ON sales (upper(buyer))"); // The new sites complete it with the old release's code.
+        restartInTurn(current, List.of(3));
+        finalizeAndCheck();
+    }
+
+    @Test
+    void rollsBackWithTheDefinitionsThatNewSitesHaveStored() throws Exception {
+        startUnderLoad(Installation.COMMIT_OF_0_3_0);
+        restartInTurn(current, SITE_IDS);
+        cluster.execute(1, "CREATE VIEW first_sales AS SELECT * FROM sales WHERE seat = 1");
+        cluster.execute(2, "ALTER TABLE trips ADD name text DEFAULT upper('night train')");
+        cluster.execute(3, "CREATE INDEX CONCURRENTLY ON sales (upper(buyer))");
+        restartInTurn(previous, SITE_IDS);
+        load.checkSales(cluster);
+        assertThat(cluster.execute(1, "SELECT name FROM first_sales f JOIN trips t ON t.id = f.trip_id WHERE EXISTS (SELECT FROM sales WHERE upper(buyer) = 'BUYER ' || f.id)"))
+                .containsExactly("NIGHT TRAIN", "NIGHT TRAIN");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {Installation.COMMIT_OF_0_1_0, Installation.COMMIT_OF_0_2_0, Installation.COMMIT_OF_0_3_0})
+    void startsOnUnappliedLogsAfterACrashOfAllSites(String commit) throws Exception {
+        startUnderLoad(commit);
+        cluster.killSites();
+        cluster.startSites(current, SITE_IDS);
+        load.waitForSales();
+        finalizeAndCheck();
+    }
+
+    @Test
+    void startsOnLogsThatSpanTheFinalization() throws Exception {
+        startUnderLoad(Installation.COMMIT_OF_0_3_0);
+        cluster.killSites();
+        cluster.startSites(current, SITE_IDS);
+        load.waitForSales();
+        cluster.execute(1, "SELECT ordo_finalize_upgrade()");
+        load.waitForSales();
+        cluster.killSites();
+        cluster.startSites(current, SITE_IDS);
+        load.checkSales(cluster);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresABackupWithItsArchive(boolean spansFinalization) throws Exception {
+        startUnderLoad(Installation.COMMIT_OF_0_3_0);
+        Path backupDirectory = directory.resolve("backup");
+        cluster.execute(1, "SELECT ordo_backup('%s')".formatted(backupDirectory));
+        if (spansFinalization) {
+            restartInTurn(current, SITE_IDS);
+            cluster.execute(1, "SELECT ordo_finalize_upgrade()");
+        }
+        load.waitForSales();
+        load.close();
+        String lastSeqno;
+        try (Connection connection = cluster.connect(1)) {
+            Jdbc.execute(connection, "UPDATE trips SET sold = sold");
+            lastSeqno = Jdbc.execute(connection, "SHOW ordo.seqno").getFirst();
+        }
+        // The archive needs a later digest. Each restart adds leases, which carry them, and syncs that site's archive.
+        for (int site : List.of(1, 2)) {
+            cluster.restartSite(spansFinalization ? current : previous, site);
+        }
+        cluster.killSites();
+        try (MixedCluster restored = new MixedCluster(directory.resolve("restored"), current, "restore", backupDirectory, "--archive=" + cluster.archiveDirectory, "--to-seqno=" + lastSeqno)) {
+            restored.startSites(current, SITE_IDS);
+            load.checkSales(restored);
+        }
+    }
+}
