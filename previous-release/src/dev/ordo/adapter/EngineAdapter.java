@@ -18,6 +18,8 @@ import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
@@ -62,7 +64,10 @@ public final class EngineAdapter implements ReleaseEngine {
 
     @Override
     public @Nullable PortableError describeError(RuntimeException failure) {
-        return ReleaseConversions.describeError(failure);
+        return ReleaseConversions.describeError(
+                EvaluationAdapter.isAbort(failure)
+                        ? new SqlException(SqlState.SERIALIZATION_FAILURE, failure.getMessage())
+                        : failure);
     }
 
     @Override

@@ -4,9 +4,10 @@ import dev.ordo.release.api.HostContext;
 import dev.ordo.release.api.HostTransaction;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.keyspace.RowFilter;
 import org.jspecify.annotations.Nullable;
 
-/** Lets release 0.3.0 use a transaction of the host. Its filtered scans are plain scans, because their matches depend on the plan. */
+/** Lets release 0.3.0 use a transaction of the host. */
 record ImportedTransaction(HostTransaction host, HostContext context) implements KeyValueTransaction {
     @Override
     public byte @Nullable [] get(byte[] key) {
@@ -31,6 +32,11 @@ record ImportedTransaction(HostTransaction host, HostContext context) implements
     @Override
     public KeyValueCursor scanUnrecorded(byte[] start, byte[] end, boolean reverse) {
         return new ImportedCursor(host.scan(start, end, reverse, false));
+    }
+
+    @Override
+    public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {
+        return new ImportedCursor(host.scanFiltered(start, end, reverse, new ExportedFilter(filter)));
     }
 
     @Override
@@ -82,6 +88,11 @@ record ImportedTransaction(HostTransaction host, HostContext context) implements
         @Override
         public byte[] getValue() {
             return entries.getValue();
+        }
+
+        @Override
+        public void markMatch() {
+            entries.markMatch();
         }
 
         @Override

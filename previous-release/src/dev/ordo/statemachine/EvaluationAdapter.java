@@ -1,14 +1,17 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.adapter.ExportedFilter;
 import dev.ordo.adapter.ImportedState;
 import dev.ordo.adapter.ReleaseConversions;
 import dev.ordo.release.api.EntryEvaluation;
 import dev.ordo.release.api.HostState;
 import dev.ordo.release.api.PortableOutcome;
 import dev.ordo.release.api.PortableResult;
+import dev.ordo.release.api.ReleaseFilter;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.storage.ReadMode;
 import java.util.Iterator;
@@ -94,6 +97,18 @@ public final class EvaluationAdapter implements EntryEvaluation {
                 catchUp, state.runEvaluation(() -> catchUp.computeEntries(validatedCommit, sentWrites)));
     }
 
+    @Override
+    public Predicates openPredicates(int clusterVersion, long transactionTimestamp, long reservedCost) {
+        ReplayContext predicateContext = new ReplayContext(transactionTimestamp, clusterVersion, budget);
+        predicateContext.chargeCost(reservedCost);
+        return new ExportedPredicates(sqlEngine, predicateContext);
+    }
+
+    /** Returns whether failure ends an evaluation with a conflict. */
+    public static boolean isAbort(RuntimeException failure) {
+        return failure instanceof ReplayContext.Abort || failure instanceof ReplayDeniedException;
+    }
+
     private Replayer createReplayer(int clusterVersion) {
         return new Replayer(sqlEngine, EMPTY_DICTIONARY, () -> clusterVersion);
     }
@@ -149,6 +164,23 @@ public final class EvaluationAdapter implements EntryEvaluation {
                 effects.sequenceValues().stream()
                         .map(drawn -> new PortableResult.SequenceValue(drawn.sequenceOid(), drawn.value()))
                         .toList());
+    }
+
+    private record ExportedPredicates(SqlEngine sqlEngine, ReplayContext context) implements Predicates {
+        @Override
+        public ReleaseFilter bindFilter(byte[] predicate, HostState hostState) {
+            ImportedState state = new ImportedState(hostState);
+            return new ExportedFilter(state.runEvaluation(
+                    () -> PredicateRead.decode(new ByteReader(predicate)).bindFilter(sqlEngine, state, context)));
+        }
+
+        @Override
+        public boolean hasConflict(byte[] predicate, HostState hostState) {
+            ImportedState state = new ImportedState(hostState);
+            return state.runEvaluation(() ->
+                            PredicateRead.decode(new ByteReader(predicate)).findConflict(sqlEngine, state, context))
+                    != null;
+        }
     }
 
     private record ExportedIndexes(

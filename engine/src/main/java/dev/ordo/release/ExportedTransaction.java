@@ -1,6 +1,7 @@
 package dev.ordo.release;
 
 import dev.ordo.release.api.HostTransaction;
+import dev.ordo.release.api.ReleaseFilter;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,11 @@ public record ExportedTransaction(KeyValueTransaction transaction) implements Ho
     public EntryCursor scan(byte[] start, byte[] end, boolean reverse, boolean isRecorded) {
         return new ExportedCursor(
                 isRecorded ? transaction.scan(start, end, reverse) : transaction.scanUnrecorded(start, end, reverse));
+    }
+
+    @Override
+    public EntryCursor scanFiltered(byte[] start, byte[] end, boolean reverse, ReleaseFilter filter) {
+        return new ExportedCursor(transaction.scanFiltered(start, end, reverse, new ImportedFilter(filter)));
     }
 
     @Override
@@ -62,6 +68,11 @@ public record ExportedTransaction(KeyValueTransaction transaction) implements Ho
         @Override
         public byte[] getValue() {
             return cursor.getValue();
+        }
+
+        @Override
+        public void markMatch() {
+            cursor.markMatch();
         }
 
         @Override

@@ -11,6 +11,7 @@ import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Loads the SQL engine that {@code previous-release/build} has bundled with these classes. */
 public final class PreviousRelease {
@@ -45,8 +46,16 @@ public final class PreviousRelease {
                 .withHint("Upgrade all sites, and run SELECT ordo_finalize_upgrade().");
     }
 
+    public static boolean isBundled() {
+        return findStamp() != null;
+    }
+
+    private static @Nullable URL findStamp() {
+        return PreviousRelease.class.getResource("/" + BUNDLE_DIRECTORY + STAMP_NAME);
+    }
+
     private static ReleaseEngine.Factory loadFactory() {
-        URL stamp = PreviousRelease.class.getResource("/" + BUNDLE_DIRECTORY + STAMP_NAME);
+        URL stamp = findStamp();
         if (stamp == null) {
             throw new MissingReleaseException(VERSION);
         }

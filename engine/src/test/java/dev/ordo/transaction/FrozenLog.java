@@ -1,14 +1,18 @@
 package dev.ordo.transaction;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import com.google.common.base.Splitter;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.broadcast.entry.Rejoin;
+import dev.ordo.release.PreviousRelease;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.storage.StoreWriter;
 import java.util.HexFormat;
@@ -63,6 +67,9 @@ public final class FrozenLog {
         byte[] result = value.clone();
         if (clusterVersion != 0 && HexFormat.of().formatHex(key).equals(CLUSTER_RECORD_KEY)) {
             result[1] = (byte) clusterVersion;
+        }
+        if (HexFormat.of().formatHex(key).equals(CLUSTER_RECORD_KEY) && result[1] < ClusterVersion.CURRENT_SQL) {
+            assumeTrue(PreviousRelease.isBundled(), "the checkout lacks its git history");
         }
         return result;
     }

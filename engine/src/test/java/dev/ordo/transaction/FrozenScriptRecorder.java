@@ -1,7 +1,5 @@
 package dev.ordo.transaction;
 
-import dev.ordo.transaction.client.TransactionOptions;
-import dev.ordo.transaction.client.ReadConsistency;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.ordo.sql.error.SqlException;
@@ -9,7 +7,8 @@ import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.SlotAction;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
-import java.io.IOException;
+import dev.ordo.transaction.client.ReadConsistency;
+import dev.ordo.transaction.client.TransactionOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
@@ -56,16 +55,17 @@ final class FrozenScriptRecorder {
     private void recordStatement(String statement) throws Exception {
         if (statement.equals("first> COMMIT")) {
             commitOpenTransaction();
-} else if (statement.startsWith("racing>")) {
-otherClient.executeHeld(statement.substring("racing>".length()));
-var _ = otherClient.startCommit();
-commitOpenTransaction();
-} else if (statement.startsWith("request>")) {
-client.options = new TransactionOptions(ReadConsistency.SESSION, 0, statement.substring("request> ".length()), false);
-} else if (statement.startsWith("limit>")) {
-searchLargestSize(statement.substring("limit>".length()));
-} else if (statement.startsWith("first>")) {
-client.runOnWorker(() -> client.execute(statement.substring("first>".length())));
+        } else if (statement.startsWith("racing>")) {
+            otherClient.executeHeld(statement.substring("racing>".length()));
+            var _ = otherClient.startCommit();
+            commitOpenTransaction();
+        } else if (statement.startsWith("request>")) {
+            client.options = new TransactionOptions(
+                    ReadConsistency.SESSION, 0, statement.substring("request> ".length()), false);
+        } else if (statement.startsWith("limit>")) {
+            searchLargestSize(statement.substring("limit>".length()));
+        } else if (statement.startsWith("first>")) {
+            client.runOnWorker(() -> client.execute(statement.substring("first>".length())));
         } else if (statement.startsWith("second>")) {
             otherClient.run(statement.substring("second>".length()));
         } else if (QUERY.matcher(statement).matches()) {
@@ -76,24 +76,29 @@ client.runOnWorker(() -> client.execute(statement.substring("first>".length())))
     }
 
     private void commitOpenTransaction() {
-tryRun(client::commit);
-client = cluster.connect(1, "recorder");
-}
+        tryRun(client::commit);
+        client = cluster.connect(1, "recorder");
+    }
 
-private void searchLargestSize(String queryFormat) {
-int replayedSize = 0;
-int refusedSize = 1 << 14;
-while (refusedSize - replayedSize > 1) {
-int size = (replayedSize + refusedSize) / 2;
-if (tryReplayQuery(queryFormat.formatted(size))) { replayedSize = size; } else { refusedSize = size; }
-}
-}
+    private void searchLargestSize(String queryFormat) {
+        int replayedSize = 0;
+        int refusedSize = 1 << 14;
+        while (refusedSize - replayedSize > 1) {
+            int size = (replayedSize + refusedSize) / 2;
+            if (tryReplayQuery(queryFormat.formatted(size))) {
+                replayedSize = size;
+            } else {
+                refusedSize = size;
+            }
+        }
+    }
 
-private boolean tryReplayQuery(String query) {
-return tryReplay("FOR probe_row IN %s LOOP probe_text := concat(probe_text, probe_row); END LOOP".formatted(query));
-}
+    private boolean tryReplayQuery(String query) {
+        return tryReplay(
+                "FOR probe_row IN %s LOOP probe_text := concat(probe_text, probe_row); END LOOP".formatted(query));
+    }
 
-/** Returns whether command has committed in a replay. If its first execution fails, only the replay runs it. */
+    /** Returns whether command has committed in a replay. If its first execution fails, only the replay runs it. */
     private boolean tryReplay(String command) {
         if (!tryExecute("is_replay IS NOT NULL", command) && !tryExecute("is_replay", command)) {
             return false;

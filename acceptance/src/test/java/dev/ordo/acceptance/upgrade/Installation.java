@@ -1,16 +1,22 @@
 package dev.ordo.acceptance.upgrade;
 
-import java.nio.file.Path;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import com.google.common.base.Splitter;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.util.Map;
-import java.util.stream.Stream;
-import java.util.List;
 import dev.ordo.acceptance.TestCluster;
 import java.io.File;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** A release's launcher, with the jars that it runs. */
 record Installation(Path launcher, Path libraryDirectory) {
     static final String COMMIT_OF_0_1_0 = "601185d";
@@ -22,7 +28,9 @@ record Installation(Path launcher, Path libraryDirectory) {
 
     /** Builds the release at commit, or skips the test if the checkout lacks it. */
     static Installation buildRelease(String commit) throws IOException, InterruptedException {
-        ProcessBuilder builder = new ProcessBuilder(PROJECT_ROOT.resolve("previous-release/build-release").toString(), commit).redirectErrorStream(true);
+        ProcessBuilder builder = new ProcessBuilder(
+                        PROJECT_ROOT.resolve("previous-release/build-release").toString(), commit)
+                .redirectErrorStream(true);
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
         Process build = builder.start();
         List<String> lines = build.inputReader().readAllLines();
@@ -32,19 +40,35 @@ record Installation(Path launcher, Path libraryDirectory) {
         return new Installation(directory.resolve("bin/ordo"), directory.resolve("lib"));
     }
 
-    /** Returns the code under test, with links to its class path in the new libraryDirectory. */
+    /** Returns the code under test, with a jar that refers to its class path in the new libraryDirectory. */
     static Installation linkCurrentRelease(Path libraryDirectory) throws IOException {
         Files.createDirectories(libraryDirectory);
-        List<String> entries = Splitter.on(File.pathSeparator).omitEmptyStrings().splitToList(System.getProperty("java.class.path"));
-        for (int index = 0; index < entries.size(); index++) {
-            Files.createSymbolicLink(libraryDirectory.resolve("%03d.jar".formatted(index)), Path.of(entries.get(index)));
-        }
+        List<String> entries =
+                Splitter.on(File.pathSeparator).omitEmptyStrings().splitToList(System.getProperty("java.class.path"));
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes()
+                .put(
+                        Attributes.Name.CLASS_PATH,
+                        entries.stream()
+                                .map(entry -> Path.of(entry).toUri().toString())
+                                .collect(Collectors.joining(" ")));
+        new JarOutputStream(Files.newOutputStream(libraryDirectory.resolve("class-path.jar")), manifest).close();
         return new Installation(PROJECT_ROOT.resolve("packaging/launch"), libraryDirectory);
     }
 
     ProcessBuilder createCommand(Object... arguments) {
-        ProcessBuilder builder = new ProcessBuilder(Stream.concat(Stream.of(launcher), Stream.of(arguments)).map(Object::toString).toList());
-        builder.environment().putAll(Map.of("ORDO_JAVA", System.getProperty("java.home") + "/bin/java", "ORDO_LIB", libraryDirectory.toString(), "ORDO_PASSWORD", TestCluster.PASSWORD));
+        ProcessBuilder builder = new ProcessBuilder(Stream.concat(Stream.of(launcher), Stream.of(arguments))
+                .map(Object::toString)
+                .toList());
+        builder.environment()
+                .putAll(Map.of(
+                        "ORDO_JAVA",
+                        System.getProperty("java.home") + "/bin/java",
+                        "ORDO_LIB",
+                        libraryDirectory.toString(),
+                        "ORDO_PASSWORD",
+                        TestCluster.PASSWORD));
         return builder.redirectErrorStream(true);
     }
 

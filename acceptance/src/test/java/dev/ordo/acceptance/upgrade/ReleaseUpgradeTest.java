@@ -1,18 +1,22 @@
 package dev.ordo.acceptance.upgrade;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import dev.ordo.statemachine.version.ClusterVersion;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.AfterEach;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.ordo.acceptance.Jdbc;
-import java.sql.Connection;
 import static dev.ordo.acceptance.upgrade.MixedCluster.SITE_IDS;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import dev.ordo.acceptance.Jdbc;
+import dev.ordo.statemachine.version.ClusterVersion;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Processes of earlier releases hand over to this one under conflicting load, and every acknowledged sale stays. */
 class ReleaseUpgradeTest {
     @TempDir
@@ -23,10 +27,13 @@ class ReleaseUpgradeTest {
     private MixedCluster cluster;
     private SalesLoad load;
 
-    private void startUnderLoad(String commit) throws Exception {
+    private void startUnderLoad(String commit, String... options) throws Exception {
         previous = Installation.buildRelease(commit);
         current = Installation.linkCurrentRelease(directory.resolve("lib"));
-        cluster = new MixedCluster(directory.resolve("cluster"), previous, "init");
+        cluster = new MixedCluster(
+                directory.resolve("cluster"),
+                previous,
+                Lists.asList("init", options).toArray());
         cluster.startSites(previous, SITE_IDS);
         load = new SalesLoad(cluster);
         load.waitForSales();
@@ -34,8 +41,12 @@ class ReleaseUpgradeTest {
 
     @AfterEach
     void stopCluster() {
-        if (cluster != null) { cluster.close(); }
-        if (load != null) { load.close(); }
+        if (cluster != null) {
+            cluster.close();
+        }
+        if (load != null) {
+            load.close();
+        }
     }
 
     private void restartInTurn(Installation release, List<Integer> sites) throws Exception {
@@ -46,7 +57,8 @@ class ReleaseUpgradeTest {
     }
 
     private void finalizeAndCheck() throws Exception {
-        assertThat(cluster.execute(2, "SELECT ordo_finalize_upgrade()")).containsExactly(String.valueOf(ClusterVersion.SUPPORTED));
+        assertThat(cluster.execute(2, "SELECT ordo_finalize_upgrade()"))
+                .containsExactly(String.valueOf(ClusterVersion.SUPPORTED));
         load.waitForSales();
         load.checkSales(cluster);
     }
@@ -55,8 +67,10 @@ class ReleaseUpgradeTest {
     void upgradesOneSiteAtATime() throws Exception {
         startUnderLoad(Installation.COMMIT_OF_0_3_0);
         restartInTurn(current, List.of(1, 2));
-        assertThatThrownBy(() -> cluster.execute(1, "SELECT ordo_finalize_upgrade()")).hasMessageContaining("not all sites");
-        cluster.execute(3, "CREATE INDEX ON sales (upper(buyer))"); // The new sites complete it with the old release's code.
+        assertThatThrownBy(() -> cluster.execute(1, "SELECT ordo_finalize_upgrade()"))
+                .hasMessageContaining("not all sites");
+        cluster.execute(
+                3, "CREATE INDEX ON sales (upper(buyer))"); // The new sites complete it with the old release's code.
         restartInTurn(current, List.of(3));
         finalizeAndCheck();
     }
@@ -70,7 +84,10 @@ class ReleaseUpgradeTest {
         cluster.execute(3, "CREATE INDEX CONCURRENTLY ON sales (upper(buyer))");
         restartInTurn(previous, SITE_IDS);
         load.checkSales(cluster);
-        assertThat(cluster.execute(1, "SELECT name FROM first_sales f JOIN trips t ON t.id = f.trip_id WHERE EXISTS (SELECT FROM sales WHERE upper(buyer) = 'BUYER ' || f.id)"))
+        assertThat(
+                        cluster.execute(
+                                1,
+                                "SELECT name FROM first_sales f JOIN trips t ON t.id = f.trip_id WHERE EXISTS (SELECT FROM sales WHERE upper(buyer) = 'BUYER ' || f.id)"))
                 .containsExactly("NIGHT TRAIN", "NIGHT TRAIN");
     }
 
@@ -100,9 +117,13 @@ class ReleaseUpgradeTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void restoresABackupWithItsArchive(boolean spansFinalization) throws Exception {
-        startUnderLoad(Installation.COMMIT_OF_0_3_0);
+        Path archiveDirectory = Files.createDirectory(directory.resolve("archive"));
+        startUnderLoad(
+                Installation.COMMIT_OF_0_3_0,
+                "--set=archive.directory=" + archiveDirectory,
+                "--set=backup.directory=" + directory);
         Path backupDirectory = directory.resolve("backup");
-        cluster.execute(1, "SELECT ordo_backup('%s')".formatted(backupDirectory));
+        cluster.execute(1, "SELECT ordo_backup('backup')");
         if (spansFinalization) {
             restartInTurn(current, SITE_IDS);
             cluster.execute(1, "SELECT ordo_finalize_upgrade()");
@@ -119,7 +140,13 @@ class ReleaseUpgradeTest {
             cluster.restartSite(spansFinalization ? current : previous, site);
         }
         cluster.killSites();
-        try (MixedCluster restored = new MixedCluster(directory.resolve("restored"), current, "restore", backupDirectory, "--archive=" + cluster.archiveDirectory, "--to-seqno=" + lastSeqno)) {
+        try (MixedCluster restored = new MixedCluster(
+                directory.resolve("restored"),
+                current,
+                "restore",
+                backupDirectory,
+                "--archive=" + archiveDirectory,
+                "--to-seqno=" + lastSeqno)) {
             restored.startSites(current, SITE_IDS);
             load.checkSales(restored);
         }

@@ -1,26 +1,28 @@
 package dev.ordo.acceptance.upgrade;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.concurrent.Executors;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.base.Splitter;
-import java.io.IOException;
-import com.google.common.collect.Sets;
-import java.util.concurrent.ConcurrentHashMap;
-import java.sql.SQLException;
-import java.util.concurrent.ExecutorService;
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.List;
-import java.time.Duration;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import dev.ordo.cli.cluster.Polling;
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.acceptance.Jdbc;
+import dev.ordo.cli.cluster.Polling;
+import java.io.IOException;
 import java.sql.Connection;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
 /** Sells the seats of two trips at all sites at once, and records which sales were acknowledged and which refused. */
 final class SalesLoad implements AutoCloseable {
     static final List<String> SCHEMA = List.of(
@@ -91,7 +93,8 @@ final class SalesLoad implements AutoCloseable {
         boolean isSingleStatement = saleId % 5 != 0;
         connection.setAutoCommit(isSingleStatement);
         try {
-            String seat = Jdbc.execute(connection, "SELECT sell_seat(?, ?)", saleId, (int) (saleId % 2)).getFirst();
+            String seat = Jdbc.execute(connection, "SELECT sell_seat(?, ?)", saleId, (int) (saleId % 2))
+                    .getFirst();
             connection.setAutoCommit(true);
             acknowledgedSeatsById.put(saleId, seat);
             saleCountsBySite.add(site);
@@ -109,8 +112,12 @@ final class SalesLoad implements AutoCloseable {
     /** Returns when each site has acknowledged further sales. */
     void waitForSales() throws IOException, InterruptedException {
         saleCountsBySite.clear();
-        assertThat(Polling.waitUntil(PHASE_TIMEOUT, () -> MixedCluster.SITE_IDS.stream().allMatch(site -> saleCountsBySite.count(site) >= SALES_PER_PHASE)))
-                .as("saleCountsBySite=%s, unexpectedErrors=%s", saleCountsBySite, unexpectedErrors).isTrue();
+        assertThat(Polling.waitUntil(
+                        PHASE_TIMEOUT,
+                        () -> MixedCluster.SITE_IDS.stream()
+                                .allMatch(site -> saleCountsBySite.count(site) >= SALES_PER_PHASE)))
+                .as("saleCountsBySite=%s, unexpectedErrors=%s", saleCountsBySite, unexpectedErrors)
+                .isTrue();
     }
 
     /** Stops the load. Fails unless each site of target has every acknowledged sale with its seat, and no refused one. */
@@ -119,16 +126,26 @@ final class SalesLoad implements AutoCloseable {
         assertThat(unexpectedErrors).isEmpty();
         assertThat(refusedIds).as("the sales that met a conflict").isNotEmpty();
         for (int site : MixedCluster.SITE_IDS) {
-            target.execute(site, "UPDATE trips SET sold = sold"); // Once it has committed, the site has applied all sales.
-            Map<Long, String> seatsById = target.execute(site, "SELECT id || ' ' || seat FROM sales").stream().map(Splitter.on(' ')::splitToList)
+            target.execute(
+                    site, "UPDATE trips SET sold = sold"); // Once it has committed, the site has applied all sales.
+            Map<Long, String> seatsById = target.execute(site, "SELECT id || ' ' || seat FROM sales").stream()
+                    .map(Splitter.on(' ')::splitToList)
                     .collect(Collectors.toMap(fields -> Long.valueOf(fields.getFirst()), List::getLast));
-            assertThat(Sets.difference(acknowledgedSeatsById.entrySet(), seatsById.entrySet())).isEmpty();
+            assertThat(Sets.difference(acknowledgedSeatsById.entrySet(), seatsById.entrySet()))
+                    .isEmpty();
             assertThat(Sets.intersection(refusedIds, seatsById.keySet())).isEmpty();
-            assertThat(target.execute(site, "SELECT id FROM totals WHERE sold = sale_count")).hasSize(2);
-            assertThat(target.execute(site, "SELECT s.id FROM sales s WHERE (SELECT id FROM sales WHERE lower(buyer) = 'buyer ' || s.id) IS DISTINCT FROM s.id")).isEmpty();
+            assertThat(target.execute(site, "SELECT id FROM totals WHERE sold = sale_count"))
+                    .hasSize(2);
+            assertThat(
+                            target.execute(
+                                    site,
+                                    "SELECT s.id FROM sales s WHERE (SELECT id FROM sales WHERE lower(buyer) = 'buyer ' || s.id) IS DISTINCT FROM s.id"))
+                    .isEmpty();
         }
         target.checkNoDivergence();
-        System.out.printf("acknowledgedCount=%d, refusedCount=%d, attemptCount=%d%n", acknowledgedSeatsById.size(), refusedIds.size(), lastSaleId.get());
+        System.out.printf(
+                "acknowledgedCount=%d, refusedCount=%d, attemptCount=%d%n",
+                acknowledgedSeatsById.size(), refusedIds.size(), lastSaleId.get());
     }
 
     @Override

@@ -6,6 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates the commits of one entry, in their order. Each is encoded as a message, with its statement definitions inline. */
 public interface EntryEvaluation {
+    /** Evaluates encoded predicate reads within one budget. */
+    interface Predicates {
+        /** This method and the filter throw a SQL error where certification would abort the transaction. */
+        ReleaseFilter bindFilter(byte[] predicate, HostState state);
+
+        boolean hasConflict(byte[] predicate, HostState state);
+    }
+
     /** The index entries of the rows that have changed since a transaction's snapshot. */
     interface CompletedIndexes {
         @Nullable
@@ -37,6 +45,9 @@ public interface EntryEvaluation {
     /** Returns null, or the outcome of commit if a changed row matches one of its predicates. */
     @Nullable
     PortableOutcome validatePredicates(int clusterVersion, byte[] commit, HostState state);
+
+    /** For an origin: evaluates predicates as {@link #validatePredicates} will, within a budget that lacks reservedCost. */
+    Predicates openPredicates(int clusterVersion, long transactionTimestamp, long reservedCost);
 
     /** Continues with the commit of the last {@link #validatePredicates}, whose writes are in encodedSteps. */
     CompletedIndexes completeIndexes(Stream<byte[]> encodedSteps, HostState state);

@@ -11,6 +11,8 @@ public interface HostTransaction {
 
         byte[] getValue();
 
+        void markMatch();
+
         void close();
     }
 
@@ -19,6 +21,8 @@ public interface HostTransaction {
     boolean exists(byte[] key);
 
     EntryCursor scan(byte[] start, byte[] end, boolean reverse, boolean isRecorded);
+
+    EntryCursor scanFiltered(byte[] start, byte[] end, boolean reverse, ReleaseFilter filter);
 
     void put(byte[] key, byte[] value);
 

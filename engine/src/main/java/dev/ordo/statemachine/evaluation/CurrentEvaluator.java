@@ -28,6 +28,11 @@ final class CurrentEvaluator implements SqlEvaluator {
     }
 
     @Override
+    public PredicateEvaluation openPredicateEvaluation(ReplayContext originContext) {
+        return new PredicateCertifier(sqlEngine, originContext);
+    }
+
+    @Override
     public void beginEntry(int messageCount) {
         budget = new EntryBudget(messageCount);
     }
@@ -54,7 +59,7 @@ final class CurrentEvaluator implements SqlEvaluator {
         budget.beginReplay();
         context = new ReplayContext(commit.timestamp(), ClusterVersion.SUPPORTED, budget);
         for (PredicateRead read : commit.predicateReads()) {
-            Outcome conflict = PredicateCertifier.findConflict(read, sqlEngine, state, context);
+            Outcome conflict = new PredicateCertifier(sqlEngine, context).findConflict(read, state);
             if (conflict != null) {
                 return conflict;
             }

@@ -21,6 +21,10 @@ public final class EntryBudget {
         this.share = MAX_REPLAY_COST / Math.max(1, messageCount);
     }
 
+    long getReplayCost() {
+        return replayCost;
+    }
+
     PlanningLedger getPlanningLedger() {
         return planningLedger;
     }

@@ -23,18 +23,21 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Tests the rows that have changed against the condition of a {@link PredicateRead}. */
-public final class PredicateCertifier {
+record PredicateCertifier(SqlEngine sqlEngine, ReplayContext context) implements SqlEvaluator.PredicateEvaluation {
     private static final long ROW_COST = 1000;
     private static final long BYTE_COST = 4;
 
-    private PredicateCertifier() {}
+    @Override
+    public boolean hasConflict(PredicateRead predicate, StoreReader state) {
+        return findConflict(predicate, state) != null;
+    }
 
     /** Returns null, or the conflict with a row of state, which has the catalog of the snapshot. */
-    public static @Nullable Outcome findConflict(
-            PredicateRead read, SqlEngine sqlEngine, StoreReader state, ReplayContext context) {
+    @Nullable
+    Outcome findConflict(PredicateRead read, StoreReader state) {
         byte[] key = CatalogKeys.getVersionKey();
         try {
-            RowFilter filter = bindFilter(read.invocation(), sqlEngine, state, context);
+            RowFilter filter = bindFilter(read, state);
             key = filter.getTablePrefix();
             Set<byte[]> changedKeys = new ChangedKeys(state, BlockingMode.BLOCKING)
                     .findKeys(Read.ofStorage(TableWatches.getStorageId(key)), read.validatedSeqno());
@@ -61,7 +64,9 @@ public final class PredicateCertifier {
     }
 
     /** Plans the statement as replay would. */
-    static RowFilter bindFilter(Invocation invocation, SqlEngine sqlEngine, StoreReader state, ReplayContext context) {
+    @Override
+    public RowFilter bindFilter(PredicateRead predicate, StoreReader state) {
+        Invocation invocation = predicate.invocation();
         BufferedTransaction transaction = new BufferedTransaction(state, BlockingMode.BLOCKING);
         StatementDefinition.Fields fields =
                 Objects.requireNonNull(invocation.inlineDefinition()).getFields();

@@ -8,6 +8,7 @@ import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.message.IndexBuild;
 import dev.ordo.statemachine.message.PredicateRead;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StorageException;
@@ -25,17 +26,19 @@ public final class PredicatePlanning {
     private final SqlEngine sqlEngine;
     private final StoreReader snapshot;
     private final ReplayContext context;
+    private final SqlEvaluator.PredicateEvaluation predicates;
 
-    public PredicatePlanning(SqlEngine sqlEngine, StoreReader snapshot, long timestamp, int clusterVersion) {
+    public PredicatePlanning(SqlEngine sqlEngine, SqlEvaluator evaluator, StoreReader snapshot, long timestamp) {
         this.sqlEngine = sqlEngine;
         this.snapshot = snapshot;
-        this.context = new ReplayContext(timestamp, clusterVersion, new EntryBudget(1));
+        this.context = new ReplayContext(timestamp, ClusterVersion.SUPPORTED, new EntryBudget(1));
         context.chargeCost(ROW_COST);
+        this.predicates = evaluator.openPredicateEvaluation(context);
     }
 
     /** Returns whether certification can plan predicate in addition to all that was planned before. */
     public boolean tryPlanPredicate(PredicateRead predicate) {
-        return tryPlan(() -> PredicateCertifier.bindFilter(predicate.invocation(), sqlEngine, snapshot, context));
+        return tryPlan(() -> predicates.bindFilter(predicate, snapshot));
     }
 
     /** The same for the {@link IndexBuild#table} encodedTable. */

@@ -1,6 +1,5 @@
 package dev.ordo.statemachine.evaluation;
 
-import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.keyspace.RowFilter;
@@ -8,6 +7,7 @@ import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.message.Invocation;
 import dev.ordo.statemachine.message.PredicateRead;
 import dev.ordo.statemachine.message.ReplayAbortException;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
@@ -30,24 +30,18 @@ public final class PredicateValidator {
     /** The reads that replace those of the scan. */
     public record Result(PredicateRead predicate, List<Read> matchedRanges) {}
 
-    private final SqlEngine sqlEngine;
     private final Store store;
     private final Snapshot snapshot;
     private final Invocation invocation;
-    private final Supplier<ReplayContext> contextFactory;
+    private final Supplier<SqlEvaluator.PredicateEvaluation> evaluationFactory;
 
     public PredicateValidator(
-            SqlEngine sqlEngine,
-            Store store,
-            Snapshot snapshot,
-            Invocation invocation,
-            long timestamp,
-            int clusterVersion) {
-        this.sqlEngine = sqlEngine;
+            SqlEvaluator evaluator, Store store, Snapshot snapshot, Invocation invocation, long timestamp) {
         this.store = store;
         this.snapshot = snapshot;
         this.invocation = invocation;
-        this.contextFactory = () -> new ReplayContext(timestamp, clusterVersion, new EntryBudget(1));
+        this.evaluationFactory = () -> evaluator.openPredicateEvaluation(
+                new ReplayContext(timestamp, ClusterVersion.SUPPORTED, new EntryBudget(1)));
     }
 
     /**
@@ -76,7 +70,7 @@ public final class PredicateValidator {
     /** Accounts for the changes during the scan, which could exceed what certification examines. */
     private PredicateRead advancePredicate(PredicateRead predicate) {
         try (Snapshot latest = store.acquireSnapshot()) {
-            return PredicateCertifier.findConflict(predicate, sqlEngine, latest, contextFactory.get()) == null
+            return !evaluationFactory.get().hasConflict(predicate, latest)
                     ? new PredicateRead(invocation, latest.getSeqno())
                     : predicate;
         }
@@ -117,7 +111,7 @@ public final class PredicateValidator {
     }
 
     private RowFilter bindFilter() {
-        return PredicateCertifier.bindFilter(invocation, sqlEngine, snapshot, contextFactory.get());
+        return evaluationFactory.get().bindFilter(new PredicateRead(invocation, snapshot.getSeqno()), snapshot);
     }
 
     private static long countRows(List<Read> ranges) {

@@ -1,12 +1,15 @@
 package dev.ordo.statemachine.evaluation;
 
 import dev.ordo.release.Conversions;
+import dev.ordo.release.ImportedFilter;
 import dev.ordo.release.api.EntryEvaluation;
 import dev.ordo.release.api.HostState;
 import dev.ordo.release.api.PortableOutcome;
 import dev.ordo.release.api.PortableResult;
 import dev.ordo.release.api.ReleaseEngine;
 import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.BufferedResult;
@@ -14,6 +17,7 @@ import dev.ordo.statemachine.message.Invocation;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.MessageCodec;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.message.PredicateRead;
 import dev.ordo.statemachine.message.SessionEffects;
 import dev.ordo.statemachine.message.StatementDefinition;
 import dev.ordo.statemachine.message.Step;
@@ -39,6 +43,13 @@ final class ReleaseEvaluator implements SqlEvaluator {
         this.dictionary = dictionary;
         this.clusterVersion = clusterVersion;
         this.entry = engine.beginEntry(1);
+    }
+
+    @Override
+    public PredicateEvaluation openPredicateEvaluation(ReplayContext context) {
+        return new ImportedPredicates(engine.beginEntry(1)
+                .openPredicates(
+                        clusterVersion.getAsInt(), context.getTransactionTimestamp(), context.getChargedCost()));
     }
 
     @Override
@@ -156,6 +167,25 @@ final class ReleaseEvaluator implements SqlEvaluator {
         rows.replaceAll(Conversions::importRow);
         return new BufferedResult(
                 Conversions.importColumns(result.columns()), rows, result.rowCount(), result.commandTag(), effects);
+    }
+
+    private record ImportedPredicates(EntryEvaluation.Predicates predicates) implements PredicateEvaluation {
+        @Override
+        public RowFilter bindFilter(PredicateRead predicate, StoreReader state) {
+            return new ImportedFilter(
+                    predicates.bindFilter(encodePredicate(predicate), new ExportedState(state, BlockingMode.BLOCKING)));
+        }
+
+        @Override
+        public boolean hasConflict(PredicateRead predicate, StoreReader state) {
+            return predicates.hasConflict(encodePredicate(predicate), new ExportedState(state, BlockingMode.BLOCKING));
+        }
+
+        private static byte[] encodePredicate(PredicateRead predicate) {
+            ByteWriter out = new ByteWriter();
+            predicate.encode(out);
+            return out.toByteArray();
+        }
     }
 
     private record ImportedCompletion(EntryEvaluation.CompletedIndexes indexes) implements IndexCompletion {

@@ -97,6 +97,10 @@ public final class ReplayContext implements ExecutionContext {
         return effects;
     }
 
+    long getChargedCost() {
+        return budget.getReplayCost();
+    }
+
     boolean hasDeferredChecks() {
         return !deferredConstraints.isEmpty();
     }

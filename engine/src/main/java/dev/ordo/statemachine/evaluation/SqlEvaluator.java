@@ -1,9 +1,11 @@
 package dev.ordo.statemachine.evaluation;
 
+import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.message.PredicateRead;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
@@ -11,7 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** All SQL that decides an ordered transaction. Only the apply thread calls it, except for {@link #predictReplay}. It modifies no state. */
+/** All SQL that decides an ordered transaction. Only the apply thread calls it, except for the methods that are thread-safe. It modifies no state. */
 public interface SqlEvaluator {
     /** The outcome of a replay, and the writes to apply, which are empty unless it is {@link Outcome.Replayed}. */
     record ReplayResult(Outcome outcome, List<Write> writes) {}
@@ -27,6 +29,17 @@ public interface SqlEvaluator {
 
         List<Write> getCurrentEntries();
     }
+
+    /** Evaluates predicates at their origin as certification will, within one budget. */
+    interface PredicateEvaluation {
+        RowFilter bindFilter(PredicateRead predicate, StoreReader state);
+
+        /** Returns whether certification on state would abort a transaction with predicate. */
+        boolean hasConflict(PredicateRead predicate, StoreReader state);
+    }
+
+    /** Opens an evaluation with the timestamp of context, and with what remains of its budget. Thread-safe. */
+    PredicateEvaluation openPredicateEvaluation(ReplayContext context);
 
     /** Starts an entry with messageCount messages, which share one budget. */
     void beginEntry(int messageCount);

@@ -11,7 +11,7 @@ import dev.ordo.sql.codec.ByteWriter;
  */
 public record PredicateRead(Invocation invocation, long validatedSeqno) {
 
-    void encode(ByteWriter out) {
+    public void encode(ByteWriter out) {
         invocation.encode(out);
         out.writeVarLong(validatedSeqno);
     }

@@ -27,9 +27,6 @@ public final class ClusterVersion {
 
     public static final int HEAP_DECLARATIONS = 3;
 
-    /** Below it, a replay that meets SQL outside the replayable subset stops the site. */
-    public static final int REPLAYABLE_SUBSET = 3;
-
     public static final int REPLICAS = 3;
     public static final int REPLICATION_SLOTS = 3;
     public static final int TABLE_WATCHES = 3;

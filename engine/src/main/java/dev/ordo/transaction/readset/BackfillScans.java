@@ -16,7 +16,6 @@ import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.evaluation.IndexCatchUp;
 import dev.ordo.statemachine.evaluation.PredicatePlanning;
 import dev.ordo.statemachine.message.IndexBuild;
-import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
@@ -80,7 +79,7 @@ public final class BackfillScans implements TransactionParticipant {
     }
 
     public void addLastRead(int tableOid, int memberOid) {
-        if (transaction.isRecording() && transaction.database.getClusterVersion() >= ClusterVersion.TABLE_WATCHES) {
+        if (transaction.isRecording()) {
             List<Read> reads = transaction.getReads();
             Table table = transaction.loadCurrentCatalog().getTable(tableOid);
             // An empty table is not in use, and its watch would cost a commit latency.
@@ -216,9 +215,9 @@ public final class BackfillScans implements TransactionParticipant {
     private static PredicatePlanning createPlanning(RecordingTransaction transaction, long transactionTimestamp) {
         return new PredicatePlanning(
                 transaction.database.sqlEngine,
+                transaction.database.getEvaluator(),
                 transaction.getSnapshot(),
-                transactionTimestamp,
-                transaction.database.getClusterVersion());
+                transactionTimestamp);
     }
 
     /** Call it only at COMMIT. The first result stays, since only those tables are watched. */

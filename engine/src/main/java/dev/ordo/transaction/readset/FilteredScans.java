@@ -144,12 +144,11 @@ public final class FilteredScans implements TransactionParticipant {
             PredicateValidator.Result result = invocation == null
                     ? null
                     : new PredicateValidator(
-                                    transaction.database.sqlEngine,
+                                    transaction.database.getEvaluator(),
                                     transaction.database.store,
                                     transaction.getSnapshot(),
                                     invocation,
-                                    transactionTimestamp,
-                                    transaction.database.getClusterVersion())
+                                    transactionTimestamp)
                             .validateScan(
                                     step.scan().range(),
                                     step.scan().definition(),

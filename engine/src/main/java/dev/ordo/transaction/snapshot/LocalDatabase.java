@@ -8,6 +8,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.certification.BufferedTransaction;
+import dev.ordo.statemachine.evaluation.SqlEvaluator;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.SnapshotExpiredException;
@@ -30,6 +31,10 @@ public final class LocalDatabase {
 
     public int getClusterVersion() {
         return stateMachine.getClusterVersion();
+    }
+
+    public SqlEvaluator getEvaluator() {
+        return stateMachine.getEvaluators().getEvaluator();
     }
 
     /** Returns the previous release's SQL engine, or null if a snapshot may be from after the finalization of the upgrade. */

@@ -1,5 +1,6 @@
 package dev.ordo.transaction.statement;
 
+import dev.ordo.release.ImportedFilter;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.statemachine.version.ClusterVersion;
@@ -25,11 +26,16 @@ final class OriginTransaction extends RecordingTransaction {
         this.isAlwaysReadOnly = isAlwaysReadOnly;
     }
 
+    boolean mayCommitWrites() {
+        return isRecording() && !isAlwaysReadOnly;
+    }
+
     @Override
     public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {
         KeyValueCursor entries = scan(start, end, reverse);
         // The matches depend on the plan, so only the engine that has made it can use them.
-        return isRecording() && !isAlwaysReadOnly && database.getClusterVersion() >= ClusterVersion.CURRENT_SQL
+        boolean isEvaluatorsPlan = filter instanceof ImportedFilter || database.findReleaseEngine() == null;
+        return mayCommitWrites() && isEvaluatorsPlan && database.getClusterVersion() >= ClusterVersion.TABLE_WATCHES
                 ? FilteredScans.of(this).recordScan(entries, filter)
                 : entries;
     }

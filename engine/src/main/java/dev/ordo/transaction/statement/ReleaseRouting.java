@@ -16,13 +16,13 @@ import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
-import dev.ordo.statemachine.version.ClusterVersion;
 import java.util.List;
 
 /**
- * Until an upgrade is finalized, the previous release's engine executes whatever may write. So the rows, index keys and
- * definitions that this site commits are those of that release, however this release's SQL differs. This release
- * describes all statements, and executes those that only read.
+ * Until an upgrade is finalized, the previous release's engine executes each transaction that may write. So the rows, index
+ * keys and definitions that this site commits are those of that release, however this release's SQL differs. This release
+ * describes all statements. It executes only the queries of read-only transactions and of dumps, and those that the previous
+ * release cannot plan. None of those is replayed.
  */
 public final class ReleaseRouting {
     private ReleaseRouting() {}
@@ -35,6 +35,33 @@ public final class ReleaseRouting {
             return planned;
         }
         PreparedSql statement = planned.getStatement();
+        boolean mayCommitWrites = transaction instanceof OriginTransaction origin && origin.mayCommitWrites();
+        if (!statement.isReadOnly() || (mayCommitWrites && context.client.findExportClient() == null)) {
+            try {
+                List<PortableType> parameterTypes = statement.getParameterTypes().stream()
+                        .map(Conversions::exportType)
+                        .toList();
+                return new ImportedExecution(
+                        statement,
+                        engine.planStatement(
+                                statement.getText(),
+                                parameterTypes,
+                                new ExportedTransaction(transaction),
+                                exportContext(context, transaction)));
+            } catch (SqlException e) {
+                // A query may use this release's functions and views, such as those for monitoring.
+                if (!statement.isReadOnly() || e.isTransient()) {
+                    checkSyntax(engine, statement);
+                    throw e;
+                }
+            }
+        }
+        checkSyntax(engine, statement);
+        context.denyReplay("this query until the upgrade is finalized");
+        return planned;
+    }
+
+    private static void checkSyntax(ReleaseEngine engine, PreparedSql statement) {
         try {
             engine.checkSyntax(statement.getText());
         } catch (SqlException e) {
@@ -42,22 +69,6 @@ public final class ReleaseRouting {
                     .withDetail(e.getMessage())
                     .withPosition(e.position());
         }
-        if (statement.isReadOnly()) {
-            if (context.environment.database().getClusterVersion() < ClusterVersion.REPLAYABLE_SUBSET) {
-                context.denyReplay("a query below cluster version " + ClusterVersion.REPLAYABLE_SUBSET);
-            }
-            return planned;
-        }
-        List<PortableType> parameterTypes = statement.getParameterTypes().stream()
-                .map(Conversions::exportType)
-                .toList();
-        return new ImportedExecution(
-                statement,
-                engine.planStatement(
-                        statement.getText(),
-                        parameterTypes,
-                        new ExportedTransaction(transaction),
-                        exportContext(context, transaction)));
     }
 
     /** As {@link SqlEngine#openInserter}, with the engine that may write. */
