@@ -6,24 +6,17 @@
 - [A backup after a second forced recovery is not rolled forward from a shared archive](backup-after-second-forced-recovery.md)
 - [A bridge that has just restarted stalls the sites behind it](restarted-bridge.md)
 - [A cut-off site serves unmarked reads during its lease](lease-outlives-partition.md)
-- [A dropped table sends an enum label under its former name](dropped-table-mixes-labels.md)
 - [A forced recovery beside a live majority splits the cluster](forced-recovery-splits-cluster.md)
 - [A generated key column stops a subscriber](generated-key-stops-subscriber.md)
-- [A migration can need an intermediate schema at a subscriber](migration-needs-intermediate-schema.md)
 - [A name in a parameter escapes certification before the first write](name-parameter-escapes-certification.md)
 - [A range reservation in two statements repeats values](two-statement-reservation-repeats-values.md)
 - [A replica stays on a link that is too slow for small rows](replica-stays-at-slow-upstream.md)
 - [A restart beside an absent voter stops commits for 10 s](restart-beside-absent-voter-stalls-commits.md)
 - [A restarted site answers late after it reports ready](restarted-site-loses-lease.md)
 - [A restore refuses an overload if another one precedes its caller](restore-refuses-overload-around-body.md)
-- [A rewrite of a referenced table stops a subscriber before the upgrade is finalized](parent-rewrite-before-finalization-stops-subscriber.md)
 - [A rollback without a witness loses a commit](rollback-without-witness-loses-commit.md)
 - [A row that changes in memory is served](memory-error-changes-row.md)
 - [A stalled upload holds the budget for large messages for 20 s](stalled-upload-holds-budget.md)
-- [A subscriber stores a new column's values in the column whose name it takes](new-column-takes-former-name.md)
-- [A subscriber stores a new table's rows in the table whose name it takes](new-table-takes-former-name.md)
-- [A subscriber stores the wrong label in a column that becomes an enum](converted-column-swaps-labels.md)
-- [A swap of unique values reset a subscriber's own columns](swap-resets-subscriber-columns.md)
 - [An index on a function keeps the keys that an earlier release computed wrongly](other-corrections-outdate-function-index.md)
 - [An offline backup is refused just after keep-store](kept-store-refuses-offline-backup.md)
 - [An unstaged large commit delays others](unstaged-large-commit-delays-others.md)
@@ -32,7 +25,6 @@
 - [Debezium's incremental snapshot fails on a hot row](debezium-incremental-snapshot-is-empty.md)
 - [NULLIF in a function or a table's expression returns the wider type of its arguments](nullif-widens-type-in-definitions.md)
 - [One large message on slow links ends leases](large-message-on-slow-links-ends-leases.md)
-- [Shifted unique values with a USING conversion stop a subscriber](converted-unique-values-stop-subscriber.md)
 - [The first queue after a deep fall of the bandwidth outlasts the deadline](deep-link-cap-outlasts-the-deadline.md)
 - [The routes of a long chain form slowly](long-chain-forms-slowly.md)
 - [The same error at a majority outvotes the correct site](same-error-at-majority-outvotes-correct-site.md)
@@ -47,7 +39,6 @@
 
 - [%ROWTYPE kept the old columns](rows-rowtype-after-alter-table-in-block.md)
 - [(alias).column ignored column aliases](aliased-field-is-not-found.md)
-- [A login missed a role's latest settings](login-misses-own-role-default.md)
 - [A %ROWTYPE variable lost fields after DDL](rowtype-variable-loses-fields.md)
 - [A BEGIN ATOMIC body assigned the wrong column after a rename](body-assigns-wrong-column-after-rename.md)
 - [A CALL that wrote nothing committed the request id](request-id-taken-by-read-only-call.md)
@@ -105,6 +96,7 @@
 - [A dead site keeps an advisory lock](dead-site-keeps-advisory-lock.md)
 - [A deferred NOT VALID key fails on an older orphan](deferred-not-valid-key-fails-on-orphan.md)
 - [A division ran before the condition that guards it](division-precedes-its-guard.md)
+- [A dropped table sends an enum label under its former name](dropped-table-mixes-labels.md)
 - [A dump and its restore removed a leading U+FEFF](dump-round-trip-strips-bom.md)
 - [A dump cut a `char(n)` default to one character](dump-truncates-char-default.md)
 - [A dump had the constraints of an unfinished schema change](dump-has-pending-constraints.md)
@@ -142,7 +134,9 @@
 - [A locking portal with side effects returns changed rows](locking-portal-with-side-effects-returns-changed-rows.md)
 - [A locking query with more rows than its fetch size was not replayed](fetchval-with-inner-lock-is-not-replayed.md)
 - [A log repair on a slow link never makes progress](log-repair-silences-its-source.md)
+- [A login missed a role's latest settings](login-misses-own-role-default.md)
 - [A long link made a point-in-time restore end late](long-link-extends-restore.md)
+- [A migration can need an intermediate schema at a subscriber](migration-needs-intermediate-schema.md)
 - [A migration in a DO block omitted unrelated reads under load](do-block-migration-under-load-loses-updates.md)
 - [A migration in a DO block omitted unrelated reads](do-block-migration-loses-update.md)
 - [A migration of 60 tables never committed](migration-of-many-tables-never-commits.md)
@@ -224,6 +218,7 @@
 - [A rewrite duplicated a subscriber's rows](rewrite-duplicates-subscriber-rows.md)
 - [A rewrite erased the rows of a subscriber whose publication omits insert or delete](rewrite-empties-partial-subscriber.md)
 - [A rewrite of a referenced table stopped a subscriber](parent-rewrite-stops-subscriber.md)
+- [A rewrite of a referenced table stops a subscriber before the upgrade is finalized](parent-rewrite-before-finalization-stops-subscriber.md)
 - [A rewrite that was sent as updates still truncated empty tables](rewrite-beside-empty-child-stops-subscriber.md)
 - [A rewrite with unchanged keys was not sent as updates](rewrite-with-unchanged-keys-is-not-streamed.md)
 - [A role that was renamed before the upgrade lost its request ids](request-id-orphaned-by-earlier-release.md)
@@ -258,10 +253,14 @@
 - [A subquery with a MATERIALIZED query evaluated its unused columns](materialized-query-evaluates-unused-column.md)
 - [A subscriber applied changes to the wrong table after a swap of names](truncated-swap-fills-wrong-table.md)
 - [A subscriber never left a cut-off site](subscriber-stays-at-cut-off-site.md)
+- [A subscriber stores a new column's values in the column whose name it takes](new-column-takes-former-name.md)
+- [A subscriber stores a new table's rows in the table whose name it takes](new-table-takes-former-name.md)
+- [A subscriber stores the wrong label in a column that becomes an enum](converted-column-swaps-labels.md)
 - [A subscriber truncated a temporary value to a duplicate](truncated-temporary-value-stops-subscriber.md)
 - [A subscriber's initial copy omitted a generated key column](initial-copy-omits-generated-key.md)
 - [A successful dump did not restore](dump-is-not-restorable.md)
 - [A sudden cap of all links ends leases](sudden-link-cap.md)
+- [A swap of unique values reset a subscriber's own columns](swap-resets-subscriber-columns.md)
 - [A swap's temporary value failed an index expression at a subscriber](temporary-value-fails-index-expression.md)
 - [A table was truncated without the dropped table that referred to it](dropped-child-splits-truncation.md)
 - [A table's expressions ignored the search path](rows-definition-ignores-search-path.md)
@@ -434,6 +433,7 @@
 - [Sequences repeated values around setval and undone DDL](sequence-anomalies.md)
 - [Session and slot functions ignored SECURITY DEFINER](site-functions-ignore-function-owner.md)
 - [Shifted unique values stopped a subscriber if their type changed too](swap-with-type-change-stops-subscriber.md)
+- [Shifted unique values with a USING conversion stop a subscriber](converted-unique-values-stop-subscriber.md)
 - [Some statements lacked PostgreSQL's privilege checks](missing-privilege-checks.md)
 - [Statements queued for workers without a bound](statements-queue-for-workers.md)
 - [TABLE in a RETURN body blocked migrations](table-command-in-body-blocks-migrations.md)

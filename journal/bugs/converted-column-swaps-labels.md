@@ -1,6 +1,6 @@
 # A subscriber stores the wrong label in a column that becomes an enum
 
-Status: open
+Status: fixed by [recorded commits](../decisions/recorded-commits.md). The stream has the real history, and stops where a subscriber cannot follow it. The rest describes 0.3.0.
 
 Found by the independent test of the fixes at 74c840a6. 13a8d40 has it too.
 
@@ -10,4 +10,4 @@ Cause: `findRenamedLabels` examines only the column's previous type.
 
 Failed attempts: none; no fix has been tried.
 
-Test: `ChangeSenderTest.refusesAnAmbiguousNameOfANewConvertedOrDroppedObject` is expected to fail.
+Test: `PgOutputComparisonTest` and `StreamStopTest`.

@@ -1,6 +1,6 @@
 # Shifted unique values with a USING conversion stop a subscriber
 
-Status: open
+Status: fixed by [recorded commits](../decisions/recorded-commits.md). The stream has the real history, and stops where a subscriber cannot follow it. The rest describes 0.3.0.
 
 Found by the independent test of the fixes at 1cd4e56. Behind 13a8d40 the subscriber stops too, at the truncation.
 
@@ -10,4 +10,4 @@ Cause: `SubscriberConstraints` orders the net changes by the old values after a 
 
 Fix: none yet. The transaction would have to keep that expression. Failed attempts: none.
 
-Test: `ChangeSenderTest.shiftedValuesAreOrderedAcrossAConversion`, which is expected to fail.
+Test: `PgOutputComparisonTest` and `StreamStopTest`.

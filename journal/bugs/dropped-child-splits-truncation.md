@@ -1,6 +1,6 @@
 # A table was truncated without the dropped table that referred to it
 
-Status: fixed, except for a table that is filled again before it is dropped
+Status: fixed by [recorded commits](../decisions/recorded-commits.md). The stream has the real history, and stops where a subscriber cannot follow it. The rest describes 0.3.0.
 
 Found by the independent test of the change stream at 06bce0c5. 4b69c4b4 introduced it.
 

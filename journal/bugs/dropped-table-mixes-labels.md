@@ -1,6 +1,6 @@
 # A dropped table sends an enum label under its former name
 
-Status: open
+Status: fixed by [recorded commits](../decisions/recorded-commits.md). The stream now equals PostgreSQL's, behind which a subscriber stops too. The rest describes 0.3.0.
 
 Found by the independent test of the fixes at 74c840a6. It is a regression of sending the changes of a dropped table.
 
@@ -10,4 +10,4 @@ Cause: `findLabelConflict` ignores dropped tables.
 
 Failed attempts: none; no fix has been tried.
 
-Test: `ChangeSenderTest.refusesAnAmbiguousNameOfANewConvertedOrDroppedObject` is expected to fail.
+Test: `PgOutputComparisonTest` and `StreamStopTest`.

@@ -1,6 +1,6 @@
 # The stream omitted the changes of a table that their transaction drops
 
-Status: fixed, except for changes that follow a redefinition of the table, and below cluster version 4
+Status: fixed by [recorded commits](../decisions/recorded-commits.md). The stream has the real history, and stops where a subscriber cannot follow it. The rest describes 0.3.0.
 
 Found by the independent tests of the latest changes and of clients at 98b4f52. 13a8d40 has it too.
 

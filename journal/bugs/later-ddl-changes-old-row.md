@@ -1,6 +1,6 @@
 # Later DDL changed the old row of a published change
 
-Status: fixed, except for a subscriber that lacks the primary key of a table with `REPLICA IDENTITY FULL`
+Status: fixed by [recorded commits](../decisions/recorded-commits.md). The stream has the real history, and stops where a subscriber cannot follow it. The rest describes 0.3.0.
 
 Found by the independent test of clients at 93666bfc. 13a8d40 has it too.
 

@@ -1,6 +1,6 @@
 # A migration can need an intermediate schema at a subscriber
 
-Status: open
+Status: fixed by [recorded commits](../decisions/recorded-commits.md). The stream now equals PostgreSQL's, behind which a subscriber stops too. The rest describes 0.3.0.
 
 Found by the 180 migrations of the independent test of the fixes at df9280aa, five of which show it.
 
@@ -11,4 +11,4 @@ Cause: each table is sent with the definition that its writes had, as PostgreSQL
 
 Failed attempts: none. A refusal would also reject the migration for consumers that follow the stream's definitions.
 
-Test: `ChangeSenderTest.migrationSuitsOneSchemaOfASubscriber` is expected to fail.
+Test: `PgOutputComparisonTest` and `StreamStopTest`.

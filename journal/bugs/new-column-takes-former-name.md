@@ -1,6 +1,6 @@
 # A subscriber stores a new column's values in the column whose name it takes
 
-Status: open
+Status: fixed by [recorded commits](../decisions/recorded-commits.md). The stream has the real history, and stops where a subscriber cannot follow it. The rest describes 0.3.0.
 
 Found by the independent test of the fixes at 74c840a6. 13a8d40 has it too.
 
@@ -10,4 +10,4 @@ Cause: `findLaterChanges` examines only the previous columns. A refusal would al
 
 Failed attempts: none; no fix has been tried.
 
-Test: `ChangeSenderTest.refusesAnAmbiguousNameOfANewConvertedOrDroppedObject` is expected to fail.
+Test: `PgOutputComparisonTest` and `StreamStopTest`.

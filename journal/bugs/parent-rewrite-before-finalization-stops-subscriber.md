@@ -1,6 +1,6 @@
 # A rewrite of a referenced table stops a subscriber before the upgrade is finalized
 
-Status: open
+Status: fixed by [recorded commits](../decisions/recorded-commits.md). Such a rewrite is refused until the finalization. The rest describes 0.3.0.
 
 Found by: the independent test of the change stream at 13a8d40.
 
@@ -11,4 +11,4 @@ would diverge, so it starts at cluster version 4.
 
 Fix: none. Finalize the upgrade before such a migration.
 
-Test: `PublishedMigrationTest.rewriteBeforeFinalizationTruncatesNoReferencedTable`, which is expected to fail.
+Test: `PublishedMigrationTest`.

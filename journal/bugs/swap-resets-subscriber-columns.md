@@ -1,6 +1,6 @@
 # A swap of unique values reset a subscriber's own columns
 
-Status: open; fixed wherever a temporary value is found
+Status: fixed by [recorded commits](../decisions/recorded-commits.md). The stream has the real history, and stops where a subscriber cannot follow it. The rest describes 0.3.0.
 
 Found by: a review of the fixes to the change stream. No release had the bug.
 
@@ -18,5 +18,4 @@ because a check is an arbitrary function: it tries a few hundred for each scalar
 
 Cost: within such a transaction, a consumer can see a value that was never stored. A subscriber's enum needs the unused labels too.
 
-Test: `ChangeSenderTest.rewriteThatSwapsUniqueValuesDeletesNoRow`, `swapDerivesATemporaryValue`, `swapAvoidsALabelThatItsTransactionAdds` and `swapBesideANewCheckDeletesARowOnlyIfNoValueIsFree`.
-`swapWithoutAFreeValueDeletesNoRow` is expected to fail.
+Test: `PgOutputComparisonTest` and `StreamStopTest`.

@@ -1,6 +1,7 @@
 package dev.ordo.sql.catalog;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Lists;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
@@ -8,7 +9,9 @@ import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -28,12 +31,21 @@ public record PublishedTable(String schemaName, Table table, List<Membership> me
         if (catalog.getObjects(Publication.class).isEmpty()) {
             return List.of();
         }
+        Map<Integer, List<Membership>> membershipsByOid = new HashMap<>();
+        for (Publication publication : catalog.getObjects(Publication.class)) {
+            List<Membership> memberships = publication.operations().stream()
+                    .map(operation -> new Membership(publication.name(), operation))
+                    .toList();
+            List<Integer> oids = publication.hasAllTables()
+                    ? Lists.transform(catalog.getObjects(Table.class), Table::oid)
+                    : publication.tableOids();
+            oids.forEach(oid -> membershipsByOid
+                    .computeIfAbsent(oid, _ -> new ArrayList<>())
+                    .addAll(memberships));
+        }
         List<PublishedTable> tables = new ArrayList<>();
         for (Table table : catalog.getObjects(Table.class)) {
-            List<Membership> memberships = Publication.listByTable(catalog, table.oid()).stream()
-                    .flatMap(publication -> publication.operations().stream()
-                            .map(operation -> new Membership(publication.name(), operation)))
-                    .toList();
+            List<Membership> memberships = membershipsByOid.getOrDefault(table.oid(), List.of());
             if (!memberships.isEmpty()) {
                 tables.add(new PublishedTable(
                         catalog.getSchema(table.schemaOid()).name(), table, memberships, listEnums(catalog, table)));
