@@ -93,7 +93,7 @@ public final class Engine implements AutoCloseable {
 
     /** Makes the data of store, such as a restored backup, the start of a new cluster at the next seqno. */
     public static void refoundState(Store store, Configuration configuration) {
-        StateMachine.refoundState(store, configuration, Instant.EPOCH);
+        StateMachine.refoundState(store, createOfflineSqlEngine(List.of()), configuration, Instant.EPOCH);
     }
 
     /** Returns a state machine for store that decides as an engine with extraFunctions does, without a cluster. */
@@ -453,6 +453,7 @@ public final class Engine implements AutoCloseable {
         site.intents.tick(nowNanos);
         site.locks.tick(nowNanos);
         site.schemaChanges.tick(nowNanos);
+        site.indexRebuilder.tick(nowNanos);
         site.requestBackfill.tick();
         site.hotRows.tick(nowNanos);
         site.seqnoWaiters.releaseWaiters(nowNanos);

@@ -90,6 +90,7 @@ final class EngineWiring {
     final SeqnoWaiters seqnoWaiters;
 
     final SchemaChangeExpiry schemaChanges;
+    final IndexRebuilder indexRebuilder;
     final RequestFilterBackfill requestBackfill;
 
     EngineWiring(
@@ -210,6 +211,7 @@ final class EngineWiring {
                 new Committer(commitPath, random),
                 schemaChangeQueue);
         schemaChanges = new SchemaChangeExpiry(database, scheduler, lease, transactions);
+        indexRebuilder = new IndexRebuilder(database, scheduler, lease, transactions);
         requestBackfill = new RequestFilterBackfill(store, lease, submitter);
     }
 }

@@ -8,7 +8,6 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.SchemaChange;
 import dev.ordo.sql.ddl.SchemaChangeDriver;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.Transaction;
@@ -21,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Periodically cancels the online schema changes whose session has died, and confirms verified indexes. Runs on the scheduler. */
+/** Periodically cancels the online schema changes whose session has died. Runs on the scheduler. */
 final class SchemaChangeExpiry {
     private static final Logger LOGGER = LoggerFactory.getLogger(SchemaChangeExpiry.class);
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -47,9 +46,6 @@ final class SchemaChangeExpiry {
         Catalog catalog = database.loadLatestCatalog(BlockingMode.BLOCKING);
         if (!catalog.getObjects(SchemaChange.class).isEmpty()) {
             startStatement(SchemaChangeDriver.CANCEL_EXPIRED_STATEMENT);
-        } else if (database.getClusterVersion() >= ClusterVersion.CORRECTIONS
-                && !database.sqlEngine.listVerifiedIndexes(catalog).isEmpty()) {
-            startStatement("SCHEMA CHANGE CONFIRM");
         }
     }
 

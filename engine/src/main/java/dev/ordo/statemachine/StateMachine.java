@@ -51,6 +51,7 @@ public final class StateMachine {
 
     private static final long ROW_ID_BLOCK_SIZE = 1L << 36;
 
+    private final SqlEngine sqlEngine;
     private final Prefetcher prefetcher;
     private final StoreWriter writer;
     private final SequenceCounters sequences;
@@ -90,6 +91,7 @@ public final class StateMachine {
                 writer,
                 () -> HeapSizeTable.findSmallestHeap(writer, getOrderState().getConfiguration())
                         .byteCount());
+        this.sqlEngine = sqlEngine;
         this.evaluators = new SqlEvaluators(
                 sqlEngine, new Replayer(sqlEngine, dictionary, locks), dictionary, record::getClusterVersion);
 
@@ -137,7 +139,8 @@ public final class StateMachine {
     }
 
     /** Makes the data of store the start of a new cluster with configuration, at the next seqno. */
-    public static void refoundState(Store store, Configuration configuration, Instant restoreTime) {
+    public static void refoundState(
+            Store store, SqlEngine sqlEngine, Configuration configuration, Instant restoreTime) {
         long seqno = store.getPublishedSeqno() + 1;
         StoreWriter writer = store.getWriter();
         writer.beginEntry(seqno);
@@ -156,7 +159,7 @@ public final class StateMachine {
         ClusterRecord record = ClusterRecord.read(writer, BlockingMode.BLOCKING);
         int previousVersion = record.getClusterVersion();
         record.raiseVersion(ClusterVersion.SUPPORTED);
-        Migrations.runMigrations(writer, record, previousVersion);
+        Migrations.runMigrations(writer, record, previousVersion, sqlEngine);
         writer.put(SystemKeys.CLUSTER_RECORD, record.encode());
         writer.put(
                 SystemKeys.ORDER_STATE,
@@ -423,7 +426,7 @@ public final class StateMachine {
         int previousVersion = record.getClusterVersion();
         boolean isFinalized = record.finalizeUpgrade(version, getOrderState().getConfiguration());
         evaluators.handleFinalization(record.getClusterVersion());
-        Migrations.runMigrations(writer, record, previousVersion);
+        Migrations.runMigrations(writer, record, previousVersion, sqlEngine);
         if (!wasCorrected
                 && changes.isCorrectedVersion()
                 && Entry.getGeneration(getOrderState().getView()) > 0) {

@@ -4,16 +4,14 @@ import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.catalog.TableIndex;
-import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.type.SqlType;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,77 +32,42 @@ public interface DdlSupport {
         TRIGGER_CONDITION
     }
 
-    /** A bound expression on the rows of one table. */
+    /** A compiled expression on the rows of one table. */
     interface RowExpression {
-        /** Returns the result type. */
-        SqlType getType();
 
         /** Returns whether two evaluations on the same row within a statement may differ. */
         boolean isVolatile();
 
-        /** Returns whether it has the same value on a row in every session. */
-        boolean isImmutable();
-
         /** Returns whether it casts a text to an interval, which depends on IntervalStyle. */
         boolean parsesInterval();
 
-        /** Returns the columns, functions, sequences and types that the expression refers to. */
-        List<View.Dependency> getDependencies();
-
-        /** Returns the types of each date or time literal, by its source offset. */
-        Map<Integer, List<SqlType>> getDateTimeLiterals();
+        /** Returns whether it has the same value on a row in every session. */
+        boolean isImmutable();
 
         /** Evaluates the expression. */
         @Nullable
         Object evaluate(@Nullable Object[] row);
     }
 
-    /**
-     * A bound query.
-     *
-     * @param relationOids the relation that each name in a FROM clause resolved to, by its source offset
-     * @param starExpansions the quoted column list that each star stands for, by its source offset
-     * @param dateTimeLiterals the types of each date or time literal, by its source offset
-     */
-    record QueryDescription(
-            List<ResultColumn> columns,
-            List<View.Dependency> dependencies,
-            Map<Integer, Integer> relationOids,
-            Map<Integer, String> starExpansions,
-            Map<Integer, List<SqlType>> dateTimeLiterals) {}
-
-    /** Binds expression, with an assignment cast to targetType unless that is null. */
-    RowExpression bindExpression(
+    /** Binds expression for the session, with an assignment cast to targetType unless that is null. Its literals get their values now. */
+    BoundExpression analyzeExpression(
             Catalog catalog,
             @Nullable Table table,
             Expression expression,
             ExpressionKind kind,
             @Nullable SqlType targetType);
 
-    /** Returns what the names in expression denote under searchPath, whatever the privileges are. */
-    ResolvedNames resolveExpressionNames(
-            Catalog catalog,
-            @Nullable Table table,
-            Expression expression,
-            ExpressionKind kind,
-            @Nullable SqlType targetType,
-            List<String> searchPath);
+    /** As {@link #analyzeExpression}, for a stored expression that was printed with its schemas. It checks no privilege. */
+    BoundExpression analyzeQualifiedExpression(
+            Catalog catalog, Table table, Expression expression, ExpressionKind kind, @Nullable SqlType targetType);
 
-    /** As {@link #resolveExpressionNames}, for query. */
-    ResolvedNames resolveQueryNames(Catalog catalog, Query query, List<String> searchPath);
+    /** As {@link #analyzeExpression}, for a query, or for a statement in the standard body of routine. */
+    BoundStatement analyzeStatement(Catalog catalog, DmlStatement statement, @Nullable Routine routine);
 
-    /** As {@link #resolveExpressionNames}, for a statement in the body of the SQL function routine. */
-    ResolvedNames resolveBodyNames(Catalog catalog, DmlStatement statement, Routine routine, List<String> searchPath);
-
-    /** As {@link #resolveBodyNames}, for text that is not stored yet. routine is null for the query of a view. */
-    ResolvedNames resolveNewNames(
-            Catalog catalog, DmlStatement statement, @Nullable Routine routine, List<String> searchPath);
+    RowExpression compileExpression(Catalog catalog, Table table, BoundExpression expression);
 
     /** Returns the catalog as it is stored, in which the types of all objects have the current enum labels. */
     Catalog loadCatalog();
-
-    /** Binds query without running it. If isStored, it has the types of a view's stored text. */
-    QueryDescription describeQuery(Catalog catalog, Query query, boolean isStored);
 
     /** Runs query and passes its rows to consumer. */
     void runQuery(Catalog catalog, Query query, Consumer<@Nullable Object[]> consumer);
@@ -156,6 +119,6 @@ public interface DdlSupport {
     /** Fires the TRUNCATE triggers of table, and returns whether they have changed the catalog. */
     boolean fireTruncateTriggers(Table table, TriggerTiming timing);
 
-    /** Returns the indexes that {@link Index#mayBeOutdated} by catalog, and that the site has found correct. */
-    List<TableIndex> listVerifiedIndexes(Catalog catalog);
+    /** Raises 0A000 if a routine that oldCatalog lacks captures a call in another role's {@link Routine#hasAmbiguousBody} body. */
+    void checkAmbiguousBodies(Catalog oldCatalog, Catalog catalog);
 }

@@ -7,7 +7,6 @@ import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.FunctionContext;
-import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.sql.replay.PlanningLedger;
 import java.util.List;
@@ -65,14 +64,6 @@ public interface ExecutionContext extends FunctionContext {
         }
         denyReplayBefore(CORRECTED_CLUSTER_VERSION, construct);
         return false;
-    }
-
-    /** A transaction's snapshot without its own writes. Reads of keyspace are not recorded. */
-    record CommittedState(KeyValueTransaction keyspace, long seqno) {}
-
-    /** Returns null in replay. */
-    default @Nullable CommittedState openCommittedState() {
-        return null;
     }
 
     /** Returns the ledger of a replay, or null in a first execution. */

@@ -36,6 +36,7 @@ class ScriptedComparisonTest {
                 "triggers",
                 "deferrable_keys",
                 "stored_definitions",
+                "printed_definitions",
                 "volatile_evaluation",
                 "side_effects",
                 "names_and_records",

@@ -41,7 +41,7 @@ public final class TestDatabase implements ExecutionContext {
     private long lastRowId;
     private RowLocker rowLocker = RowLocker.UNCONTENDED;
     private int clusterVersion = ExecutionContext.super.getClusterVersion();
-    private long snapshotSeqno;
+
     private long chargedRowCount;
     private long rowBudget = 200_000_000;
 
@@ -168,12 +168,6 @@ public final class TestDatabase implements ExecutionContext {
         return searchPath;
     }
 
-    /** The state includes the own writes, and each call counts as a later snapshot. */
-    @Override
-    public CommittedState openCommittedState() {
-        return new CommittedState(transaction, snapshotSeqno++);
-    }
-
     public void setClusterVersion(int version) {
         clusterVersion = version;
     }
@@ -181,10 +175,6 @@ public final class TestDatabase implements ExecutionContext {
     @Override
     public int getClusterVersion() {
         return clusterVersion;
-    }
-
-    public void setSnapshotSeqno(long seqno) {
-        snapshotSeqno = seqno;
     }
 
     @Override

@@ -41,6 +41,7 @@ public final class ClusterVersion {
     public static final int CURRENT_SQL = 5;
 
     public static final int COMMIT_SECTIONS = 5;
+    public static final int BOUND_DEFINITIONS = 5;
 
     /** An origin records the change stream of its DDL, and marks the updates that move a row. */
     public static final int RECORDED_COMMITS = 5;

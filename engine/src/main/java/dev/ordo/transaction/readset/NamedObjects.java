@@ -92,6 +92,11 @@ public final class NamedObjects implements TransactionParticipant {
                             && HIDDEN_NAME.matcher(routine.body()).find()) {
                         return null;
                     }
+                    if (object instanceof SchemaObject owner) {
+                        owner.listTrees()
+                                .forEach(tree -> tree.getDependencies()
+                                        .forEach(dependency -> words.add(Integer.toString(dependency.oid()))));
+                    }
                     String json = new String(CatalogCodec.encode(object), StandardCharsets.UTF_8);
                     words.addAll(listWords(json + " " + json.replaceAll("\\\\.", " ")));
                 }

@@ -8,7 +8,6 @@ import dev.ordo.release.api.HostTransaction;
 import dev.ordo.release.api.PortableError;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.EscrowWrites;
-import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.catalog.Catalog;
@@ -204,7 +203,7 @@ final class ExportedContext implements HostContext {
 
     @Override
     public @Nullable CommittedSnapshot openCommittedState() {
-        ExecutionContext.CommittedState state = context.openCommittedState();
+        OriginContext.CommittedState state = context.openCommittedState();
         return state == null ? null : new ExportedSnapshot(state);
     }
 
@@ -315,7 +314,7 @@ final class ExportedContext implements HostContext {
         context.getDeferredConstraints().addKeyCheck(prefix);
     }
 
-    private record ExportedSnapshot(ExecutionContext.CommittedState state) implements CommittedSnapshot {
+    private record ExportedSnapshot(OriginContext.CommittedState state) implements CommittedSnapshot {
         @Override
         public HostTransaction getKeyspace() {
             return new ExportedTransaction(state.keyspace());

@@ -343,8 +343,11 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
         return getSequences().reclaimValues(previous, altered, getAttempt());
     }
 
-    @Override
-    public @Nullable CommittedState openCommittedState() {
+    /** A transaction's snapshot without its own writes. Reads of keyspace are not recorded. */
+    record CommittedState(KeyValueTransaction keyspace, long seqno) {}
+
+    @Nullable
+    CommittedState openCommittedState() {
         Snapshot snapshot = getAttempt().findSnapshot();
         return snapshot == null
                 ? null
@@ -400,8 +403,7 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
     public @Nullable ExportView getExportView() {
         ExportView.Client exportClient = client.findExportClient();
         if (exportView == null && exportClient != null) {
-            exportView = new ExportView(
-                    exportClient, state -> environment.database().sqlEngine.qualifyDefinitions(state, this));
+            exportView = new ExportView(exportClient, environment.database().sqlEngine::prepareForDump);
         }
         return exportView;
     }

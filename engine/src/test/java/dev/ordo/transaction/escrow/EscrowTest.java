@@ -184,7 +184,7 @@ class EscrowTest {
 
     @Test
     void keepsAnEscrowColumnWithItsCheck() {
-        assertThat(client.notices).anyMatch(notice -> notice.endsWith("are: sold BETWEEN 0 AND capacity"));
+        assertThat(client.notices).anyMatch(notice -> notice.endsWith("are: sold >= 0 AND sold <= capacity"));
         for (String action : List.of(
                 "ALTER price SET (escrow = true)",
                 "DROP CONSTRAINT bound",

@@ -3,7 +3,6 @@ package dev.ordo.pgwire.expression;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.pgwire.testkit.ServerFixture;
-import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,8 +39,7 @@ class NullIfTest extends ServerFixture {
         assertThat(client.queryRows("SELECT nullif(starts_at + interval '0', now()) FROM trips"))
                 .containsExactly("2024-03-31 02:30:00");
         List<String> rows = client.queryRows("TABLE starts");
-        ExpectedFailure.assertStillFails(
-                "2024-03-31 03:30:00", () -> assertThat(rows).containsExactly("2024-03-31 02:30:00"));
+        assertThat(rows).containsExactly("2024-03-31 02:30:00");
     }
 
     /** In index and clause, # stands for nullif(day, taken_at). */
@@ -73,8 +71,7 @@ class NullIfTest extends ServerFixture {
         List<String> rows = client.queryRows("""
                 CREATE FUNCTION format_day(day date) RETURNS text RETURN nullif(day, localtimestamp)::text;
                 SELECT format_day('2024-01-31')""");
-        ExpectedFailure.assertStillFails(
-                "2024-01-31 00:00:00", () -> assertThat(rows).containsExactly("2024-01-31"));
+        assertThat(rows).containsExactly("2024-01-31");
     }
 
     @Test
@@ -82,7 +79,7 @@ class NullIfTest extends ServerFixture {
         List<String> rows = client.queryRows("""
                 CREATE FUNCTION get_day() RETURNS date LANGUAGE sql AS $$SELECT date('2020-01-02 23:00-11')$$;
                 SET TIME ZONE 'UTC'; SELECT get_day()""");
-        ExpectedFailure.assertStillFails("2020-01-03", () -> assertThat(rows).containsExactly("2020-01-02"));
+        assertThat(rows).containsExactly("2020-01-02");
     }
 
     @Test
@@ -90,7 +87,6 @@ class NullIfTest extends ServerFixture {
         List<String> rows = client.queryRows("""
                 CREATE TABLE days (label text DEFAULT nullif(date '2024-01-31', localtimestamp)::text);
                 INSERT INTO days DEFAULT VALUES RETURNING label""");
-        ExpectedFailure.assertStillFails(
-                "2024-01-31 00:00:00", () -> assertThat(rows).containsExactly("2024-01-31"));
+        assertThat(rows).containsExactly("2024-01-31");
     }
 }

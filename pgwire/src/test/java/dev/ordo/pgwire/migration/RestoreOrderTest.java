@@ -142,16 +142,18 @@ class RestoreOrderTest extends ServerFixture {
     }
 
     @Test
-    void standardBodyNeedsUsageForAFunctionWithOtherPrivileges() throws IOException {
+    void standardBodyNeedsUsageOnlyWhenItIsCreated() throws IOException {
         client.queryRows("""
-                CREATE ROLE app; CREATE SCHEMA shop;
+                CREATE ROLE app; CREATE SCHEMA shop; GRANT CREATE ON SCHEMA public TO app;
                 CREATE FUNCTION shop.count_seats() RETURNS bigint SECURITY DEFINER RETURN (SELECT count(*) FROM seats);
-                CREATE FUNCTION read_count() RETURNS bigint RETURN shop.count_seats();
-                CREATE FUNCTION shop.get_count(n bigint DEFAULT shop.count_seats()) RETURNS bigint RETURN n;
-                CREATE FUNCTION read_default() RETURNS bigint RETURN shop.get_count();
-                ALTER FUNCTION read_count OWNER TO app; ALTER FUNCTION read_default OWNER TO app""");
-        assertThat(client.query("SET ROLE app; SELECT read_default()")).contains("E:42501");
-        assertThat(client.query("SET ROLE app; SELECT read_count()")).contains("E:42501");
+                CREATE FUNCTION read_count() RETURNS bigint RETURN shop.count_seats()""");
+        client.queryRows("""
+                SET ROLE app;
+                CREATE FUNCTION forge_count() RETURNS bigint LANGUAGE sql AS '/* SQL-standard body */ SELECT shop.count_seats()'""");
+        assertThat(client.queryRows("SELECT read_count()")).containsExactly("1");
+        assertThat(client.query("SELECT forge_count()")).contains("E:42501");
+        assertThat(client.query("CREATE FUNCTION copy_count() RETURNS bigint RETURN shop.count_seats()"))
+                .contains("E:42501");
     }
 
     @Test
@@ -172,14 +174,13 @@ class RestoreOrderTest extends ServerFixture {
                 .containsExactly("pg_constraint");
     }
 
-    /** This view stores no dependency on the key, as any of release 0.1.0. */
     @ParameterizedTest
     @ValueSource(strings = {"seats.id", "number", "1"})
     void viewIsDefinedAfterThePrimaryKeyThatItGroupsBy(String key) throws IOException {
-        client.queryRows("CREATE VIEW totals AS SELECT id AS number, count(*) FROM seats GROUP BY " + key);
+        client.queryRows("CREATE VIEW totals AS SELECT id AS number, sold FROM seats GROUP BY " + key);
         assertThat(client.queryRows(
                         "SELECT refclassid::regclass FROM pg_depend WHERE classid = 'pg_rewrite'::regclass"))
-                .containsExactly("pg_constraint");
+                .containsOnlyOnce("pg_constraint");
     }
 
     @Test

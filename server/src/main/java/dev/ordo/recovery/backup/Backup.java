@@ -6,7 +6,9 @@ import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.coordinator.admission.CpuPacer;
+import dev.ordo.engine.Engine;
 import dev.ordo.log.StateFile;
+import dev.ordo.recovery.api.AdminFunction;
 import dev.ordo.recovery.files.CheckpointFile;
 import dev.ordo.recovery.files.Lineage;
 import dev.ordo.recovery.files.StoreDirectories;
@@ -165,7 +167,11 @@ public final class Backup {
         return (storeDirectory, membership) -> {
             copyStore(storeDirectory, useHardLinks);
             try (RocksStore store = RocksStore.openOffline(storeDirectory, StoreFiles.OFFLINE_OPTIONS)) {
-                StateMachine.refoundState(store, membership, restoreTime);
+                StateMachine.refoundState(
+                        store,
+                        Engine.createOfflineSqlEngine(AdminFunction.defineRefusingFunctions()),
+                        membership,
+                        restoreTime);
                 store.advanceDurableLogSeqno(store.getPublishedSeqno());
             }
             return StoredOrderState.readState(storeDirectory);

@@ -1,13 +1,13 @@
 package dev.ordo.recovery.bulkimport;
 
-import com.google.common.collect.Iterables;
 import dev.ordo.sql.ResultColumn;
-import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.Dependencies;
+import dev.ordo.sql.bound.Dependency;
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
+import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.ArrayList;
@@ -29,14 +29,16 @@ final class SerialColumn {
     static List<SerialColumn> listColumns(Catalog catalog, Table table, List<ResultColumn> importedColumns) {
         List<SerialColumn> columns = new ArrayList<>();
         for (int index = 0; index < importedColumns.size(); index++) {
-            SourceExpression source =
+            StoredTree source =
                     table.getColumn(importedColumns.get(index).columnId()).defaultValue();
-            if (source != null
-                    && source.expression() instanceof Expression.FunctionCall call
-                    && call.name().name().equals("nextval")) {
-                for (Sequence sequence :
-                        Iterables.filter(NameRewriter.findReferences(catalog, source), Sequence.class)) {
-                    columns.add(new SerialColumn(index, sequence));
+            Object value = source == null ? null : source.decode(catalog);
+            if ((value instanceof BoundExpression.Cast cast ? cast.operand() : value)
+                            instanceof BoundExpression.Call call
+                    && call.function().name().equals("nextval")) {
+                for (Dependency dependency : Dependencies.of(call)) {
+                    if (catalog.findObject(dependency.oid()) instanceof Sequence sequence) {
+                        columns.add(new SerialColumn(index, sequence));
+                    }
                 }
             }
         }

@@ -14,7 +14,6 @@ import dev.ordo.sql.bound.BoundTrees;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Relation;
-import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
@@ -67,10 +66,7 @@ public final class Analyzer {
     }
 
     public BoundStatement analyzeStatement(DmlStatement statement) {
-        Routine routine = variables == null ? null : variables.findCalledRoutine();
-        if (routine != null && routine.mayHaveUnmarkedBody()) {
-            new UnmarkedBodyCheck(this, routine).checkNames(statement);
-        }
+
         return queries.analyzeStatement(statement, Scope.EMPTY, true);
     }
 

@@ -178,9 +178,8 @@ final class InsertAnalyzer {
 
     private Index getConstraint(String name) {
         return table.indexes().stream()
-                .filter(index -> index.isConstraint()
-                        && index.isReadable()
-                        && index.name().equals(name))
+                .filter(index ->
+                        index.isConstraint() && index.isValid() && index.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> SqlException.format(
                         SqlState.UNDEFINED_OBJECT,

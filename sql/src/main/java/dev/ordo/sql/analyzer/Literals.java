@@ -2,11 +2,11 @@ package dev.ordo.sql.analyzer;
 
 import com.google.common.primitives.Ints;
 import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.catalog.ObjectNames;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.function.ConstantContext;
 import dev.ordo.sql.replay.ValueCosts;
-import dev.ordo.sql.system.ObjectNames;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;

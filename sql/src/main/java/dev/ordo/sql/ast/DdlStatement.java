@@ -73,6 +73,7 @@ public sealed interface DdlStatement extends Statement {
             String language,
             String body,
             boolean hasStandardBody,
+            boolean hasReturnBody,
             String volatility,
             boolean isStrict,
             boolean isSecurityDefiner,
@@ -242,8 +243,8 @@ public sealed interface DdlStatement extends Statement {
     /** {@code SCHEMA CHANGE CANCEL oid}, or {@code CANCEL EXPIRED} if {@code oid} is 0. */
     record CancelSchemaChange(int oid) implements DdlStatement {}
 
-    /** {@code SCHEMA CHANGE CONFIRM} records in the catalog which indexes of earlier releases the site has found correct. */
-    record ConfirmIndexes() implements DdlStatement {}
+    /** {@code SCHEMA CHANGE REBUILD indexOid} starts the change that completes an outdated index. */
+    record RebuildIndex(int indexOid) implements DdlStatement {}
 
     /**
      * VACUUM, ANALYZE or LOCK TABLE, which check the tables.

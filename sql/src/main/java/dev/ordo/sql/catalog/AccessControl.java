@@ -7,8 +7,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 
 /**
  * What one role may do under one catalog. A superuser may do everything, and an owner has all
@@ -25,19 +23,13 @@ public final class AccessControl {
 
     private final boolean checksObjects;
 
-    private final Predicate<SchemaObject> needsNoUsage;
-
     public AccessControl(Catalog catalog, Role role) {
         this(catalog, role, true);
     }
 
     /** Without checksObjects, {@link #checkPrivilege(SchemaObject, Privilege)} checks only the schema. */
     public AccessControl(Catalog catalog, Role role, boolean checksObjects) {
-        this(catalog, role, checksObjects, _ -> false);
-    }
 
-    private AccessControl(Catalog catalog, Role role, boolean checksObjects, Predicate<SchemaObject> needsNoUsage) {
-        this.needsNoUsage = needsNoUsage;
         this.checksObjects = checksObjects;
         this.catalog = catalog;
         this.role = role;
@@ -59,17 +51,6 @@ public final class AccessControl {
             case EnumDefinition _ -> "type";
             case Routine routine -> routine.isProcedure() ? "procedure" : "function";
         };
-    }
-
-    /** Returns the privileges in a RETURN or BEGIN ATOMIC body of routine, whose names its owner has resolved. */
-    public AccessControl withSchemaUsageOfOwner(Routine routine, BooleanSupplier isEnabled) {
-        return catalog.findObject(routine.header().ownerOid()) instanceof Role owner
-                ? new AccessControl(
-                        catalog,
-                        role,
-                        checksObjects,
-                        object -> new AccessControl(catalog, owner).hasSchemaUsage(object) && isEnabled.getAsBoolean())
-                : this;
     }
 
     public Role getRole() {
@@ -132,7 +113,7 @@ public final class AccessControl {
 
     /** Returns whether the role may refer to {@code object} by name. */
     public boolean hasSchemaUsage(SchemaObject object) {
-        return hasPrivilege(catalog.getSchema(object.schemaOid()), Privilege.USAGE) || needsNoUsage.test(object);
+        return hasPrivilege(catalog.getSchema(object.schemaOid()), Privilege.USAGE);
     }
 
     /** Returns false if a schema called name exists, and the role lacks USAGE on it. */

@@ -17,7 +17,6 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +74,11 @@ public final class Catalog {
                         .filter(kind::isInstance)
                         .map(kind::cast)
                         .toList();
+    }
+
+    /** Returns the objects whose definitions are still stored as text. */
+    public List<SchemaObject> listUnmigratedObjects() {
+        return objects.findAll(new ObjectIndex.UnmigratedKey(), SchemaObject.class);
     }
 
     public @Nullable CatalogObject findObject(int oid) {
@@ -220,8 +224,7 @@ public final class Catalog {
         // A former serial column also owns the sequence of its earlier default.
         return column.identity() != Column.Identity.NONE
                 && (getOwnedSequences(sequence.ownerTableOid(), column.id()).size() == 1
-                        || NameRewriter.findReferences(this, Objects.requireNonNull(column.defaultValue())).stream()
-                                .anyMatch(object -> object.oid() == sequence.oid()));
+                        || requireNonNull(column.defaultValue()).dependsOn(sequence.oid()));
     }
 
     /** Returns the sequence that generates the values of the column, if that is an identity column. */
@@ -231,7 +234,7 @@ public final class Catalog {
                 .findFirst();
     }
 
-    /** Returns a copy with object in place of the one with its oid, for display only. */
+    /** Returns a copy with object in place of the one with its oid. Nothing is stored. */
     public Catalog withUnstoredObject(CatalogObject object) {
         return new Catalog(version, objects.withObject(object), sizes);
     }

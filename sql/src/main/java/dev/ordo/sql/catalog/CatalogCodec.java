@@ -12,8 +12,6 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.google.common.primitives.Bytes;
-import dev.ordo.sql.ast.SourceExpression;
-import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,22 +21,24 @@ import java.util.Set;
 
 /**
  * The stored form of a catalog object: a byte for its kind, then its record components as JSON. A
- * type is stored as {@code [oid, modifier]} and an expression as its text. Component names are thus
+ * type is stored as {@code [oid, modifier]} and a bound tree as an array with its encoding in Base64. A string in its place is the text of release 0.3.0. Component names are thus
  * part of the format that {@link CatalogVersion} numbers.
  */
 public final class CatalogCodec {
     /** Indexed by the kind byte. */
-    private static final List<Class<? extends CatalogObject>> KINDS = List.of(
+    private static final List<Class<?>> KINDS = List.of(
             EnumDefinition.class,
             Role.class,
             Schema.class,
             Table.class,
-            View.class,
+            TextFormats.TextView.class,
             Sequence.class,
-            Routine.class,
+            TextFormats.TextRoutine.class,
             Comment.class,
             SchemaChange.class,
-            Publication.class);
+            Publication.class,
+            View.class,
+            Routine.class);
 
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .visibility(PropertyAccessor.GETTER, Visibility.NONE)
@@ -47,8 +47,8 @@ public final class CatalogCodec {
             .addModule(new SimpleModule()
                     .addSerializer(SqlType.class, new TypeSerializer())
                     .addDeserializer(SqlType.class, new TypeDeserializer())
-                    .addSerializer(SourceExpression.class, new ExpressionSerializer())
-                    .addDeserializer(SourceExpression.class, new ExpressionDeserializer()))
+                    .addSerializer(StoredTree.class, new TreeSerializer())
+                    .addDeserializer(StoredTree.class, new TreeDeserializer()))
             .build();
 
     private CatalogCodec() {}
@@ -83,20 +83,11 @@ public final class CatalogCodec {
 
     /** Decodes {@code value}, whose types are in {@code catalog}. */
     public static CatalogObject decode(byte[] value, Catalog catalog) {
-        return decode(value, catalog, _ -> {});
-    }
-
-    /** Is told of each expression of an object that is being decoded. */
-    interface ExpressionListener {
-        void handleExpression(SourceExpression expression);
-    }
-
-    static CatalogObject decode(byte[] value, Catalog catalog, ExpressionListener listener) {
         try {
-            return MAPPER.readerFor(KINDS.get(value[0]))
+            Object object = MAPPER.readerFor(KINDS.get(value[0]))
                     .withAttribute(Catalog.class, catalog)
-                    .withAttribute(ExpressionListener.class, listener)
                     .readValue(value, 1, value.length - 1);
+            return object instanceof TextFormats.TextObject text ? text.convert() : (CatalogObject) object;
         } catch (IOException e) {
             throw new UncheckedIOException("cannot decode a catalog object of kind=" + value[0], e);
         }
@@ -119,20 +110,26 @@ public final class CatalogCodec {
         }
     }
 
-    private static final class ExpressionSerializer extends JsonSerializer<SourceExpression> {
+    private static final class TreeSerializer extends JsonSerializer<StoredTree> {
         @Override
-        public void serialize(SourceExpression expression, JsonGenerator output, SerializerProvider provider)
-                throws IOException {
-            output.writeString(expression.text());
+        public void serialize(StoredTree tree, JsonGenerator output, SerializerProvider provider) throws IOException {
+            DefinitionText source = tree.findSource();
+            if (source != null) {
+                output.writeString(source.text());
+            } else {
+                output.writeStartArray();
+                output.writeBinary(tree.getEncoding());
+                output.writeEndArray();
+            }
         }
     }
 
-    private static final class ExpressionDeserializer extends JsonDeserializer<SourceExpression> {
+    private static final class TreeDeserializer extends JsonDeserializer<StoredTree> {
         @Override
-        public SourceExpression deserialize(JsonParser input, DeserializationContext context) throws IOException {
-            SourceExpression expression = Parser.parseExpression(input.getText());
-            ((ExpressionListener) context.getAttribute(ExpressionListener.class)).handleExpression(expression);
-            return expression;
+        public StoredTree deserialize(JsonParser input, DeserializationContext context) throws IOException {
+            return input.isExpectedStartArrayToken()
+                    ? StoredTree.ofEncoding(context.readValue(input, byte[][].class)[0])
+                    : StoredTree.ofText(new DefinitionText(input.getText()));
         }
     }
 }

@@ -1,8 +1,5 @@
 package dev.ordo.sql.catalog;
 
-import com.google.common.base.CharMatcher;
-import dev.ordo.sql.ast.SourceExpression;
-import java.util.List;
 import java.util.Objects;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -17,21 +14,23 @@ record CatalogSizes(PSortedMap<Integer, ObjectSize> sizesByOid, long heapBytes) 
     /** An object's entries in the maps of {@link ObjectIndex}. */
     private static final long OBJECT_OVERHEAD_BYTES = 512;
 
-    /** The nodes of a parsed expression, for each operator or separator in its text. */
-    private static final long SYMBOL_BYTES = 128;
-
-    private static final CharMatcher SYMBOLS = CharMatcher.anyOf("!#%&(*+,-/:<=>?@[^|~ \t\n\r\f");
+    /** The compiled form of a {@link StoredTree}. */
+    private static final long HEAP_BYTES_PER_TREE_BYTE = 4;
 
     record ObjectSize(int storedBytes, long heapBytes) {}
 
-    /** Adds the object with oid, whose stored form has storedBytes, and holds expressions. */
-    CatalogSizes withObject(int oid, int storedBytes, List<SourceExpression> expressions) {
+    /** Adds object, whose stored form has storedBytes. */
+    CatalogSizes withObject(CatalogObject object, int storedBytes) {
         long objectBytes = OBJECT_OVERHEAD_BYTES + HEAP_BYTES_PER_STORED_BYTE * storedBytes;
-        for (SourceExpression expression : expressions) {
-            objectBytes += SYMBOL_BYTES * SYMBOLS.countIn(expression.text());
+        if (object instanceof SchemaObject owner) {
+            objectBytes += HEAP_BYTES_PER_TREE_BYTE
+                    * owner.listTrees().stream()
+                            .mapToLong(StoredTree::getByteCount)
+                            .sum();
         }
+
         return new CatalogSizes(
-                sizesByOid.plus(oid, new ObjectSize(storedBytes, objectBytes)), heapBytes + objectBytes);
+                sizesByOid.plus(object.oid(), new ObjectSize(storedBytes, objectBytes)), heapBytes + objectBytes);
     }
 
     CatalogSizes withoutObject(int oid) {

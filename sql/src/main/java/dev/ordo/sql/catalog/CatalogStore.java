@@ -6,6 +6,7 @@ import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Loads the catalog that a transaction sees, and caches it by version. Thread-safe. */
@@ -19,6 +20,7 @@ public final class CatalogStore {
     private record LoadedCatalog(byte[] versionValue, StoredCatalog stored) {}
 
     private final StoredCatalog emptyCatalog;
+    private final UnaryOperator<Catalog> textReader;
     /** Evicts the least recently used. A policy based on frequency would refuse new versions. */
     private final Cache<CatalogVersion, StoredCatalog> catalogs = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -31,8 +33,14 @@ public final class CatalogStore {
 
     private volatile @Nullable LoadedCatalog mostRecent;
 
-    /** Creates a store whose catalogs also contain {@code systemRelations}. */
+    /** Creates a store whose catalogs also contain {@code systemRelations}, and whose unmigrated definitions cannot be used. */
     public CatalogStore(List<SystemRelation> systemRelations) {
+        this(systemRelations, UnaryOperator.identity());
+    }
+
+    /** @param textReader makes the definitions of {@link Catalog#listUnmigratedObjects} usable */
+    public CatalogStore(List<SystemRelation> systemRelations, UnaryOperator<Catalog> textReader) {
+        this.textReader = textReader;
         ObjectIndex objects = ObjectIndex.EMPTY;
         for (SystemRelation relation : systemRelations) {
             objects = objects.withObject(relation);
@@ -70,11 +78,12 @@ public final class CatalogStore {
                         ? parent.loadChild(entry, transaction)
                         : (loaded == null ? emptyCatalog : loaded.stored())
                                 .loadByComparison(entry.version(), transaction);
+                read = read.withUsableCatalog(textReader.apply(read.catalog()));
                 catalog = Objects.requireNonNullElse(catalogs.asMap().putIfAbsent(entry.version(), read), read);
             }
             loaded = new LoadedCatalog(versionValue, catalog);
             mostRecent = loaded;
         }
-        return loaded.stored().catalog();
+        return loaded.stored().usableCatalog();
     }
 }

@@ -1,7 +1,6 @@
 package dev.ordo.sql.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
@@ -24,8 +23,8 @@ public record Column(
         String name,
         SqlType type,
         boolean notNull,
-        @Nullable SourceExpression defaultValue,
-        @Nullable SourceExpression generation,
+        @Nullable StoredTree defaultValue,
+        @Nullable StoredTree generation,
         Identity identity,
         @Nullable String missingValue,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Escrow escrow,
@@ -105,12 +104,12 @@ public record Column(
                 hasConvertedValues);
     }
 
-    public Column withDefault(@Nullable SourceExpression newDefault, Identity newIdentity) {
+    public Column withDefault(@Nullable StoredTree newDefault, Identity newIdentity) {
         return new Column(
                 id, name, type, notNull, newDefault, generation, newIdentity, missingValue, escrow, hasConvertedValues);
     }
 
-    public Column withGeneration(@Nullable SourceExpression newGeneration) {
+    public Column withGeneration(@Nullable StoredTree newGeneration) {
         return new Column(
                 id,
                 name,

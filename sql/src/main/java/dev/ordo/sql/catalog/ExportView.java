@@ -1,18 +1,14 @@
 package dev.ordo.sql.catalog;
 
-import com.google.common.base.Ascii;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
-import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.ObjectName;
-import dev.ordo.sql.ast.SourceExpression;
-import dev.ordo.sql.ast.SyntaxTrees;
-import dev.ordo.sql.keyspace.KeyValueTransaction;
-import dev.ordo.sql.parser.Parser;
-import dev.ordo.sql.parser.TextEditor;
+import dev.ordo.sql.bound.BoundTrees;
+import dev.ordo.sql.bound.FunctionId;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +34,12 @@ public final class ExportView {
     public record GeneratedColumn(Table table, Column column) {}
 
     private final Client client;
-    private final Function<KeyValueTransaction, Catalog> qualifier;
+    private final UnaryOperator<Catalog> qualifier;
     private @Nullable Catalog qualifiedCatalog;
     private @Nullable CatalogVersion cachedVersion;
     private @Nullable Catalog cachedCatalog;
 
-    public ExportView(Client client, Function<KeyValueTransaction, Catalog> qualifier) {
+    public ExportView(Client client, UnaryOperator<Catalog> qualifier) {
         this.qualifier = qualifier;
         this.client = client;
     }
@@ -75,35 +71,36 @@ public final class ExportView {
             }
             triggerOid++;
         }
-        if (client == Client.PG_DUMP) {
-            for (Table table : result.getObjects(Table.class)) {
-                result = result.withUnstoredObject(table.mapExpressions(ExportView::replaceExtensionCalls));
-            }
-        }
+
         cachedVersion = catalog.getVersion();
         cachedCatalog = result;
         return result;
     }
 
-    /** Returns catalog, which is that of transaction, with its definitions as this client must see them. */
-    public Catalog qualifyDefinitions(Catalog catalog, KeyValueTransaction transaction) {
+    /** Returns catalog with its definitions as this client must see them. */
+    public Catalog qualifyDefinitions(Catalog catalog) {
         if (qualifiedCatalog == null || !qualifiedCatalog.getVersion().equals(catalog.getVersion())) {
-            qualifiedCatalog = client == Client.PG_DUMP ? qualifier.apply(transaction) : catalog;
+            qualifiedCatalog = client == Client.PG_DUMP ? replaceExtensionCalls(qualifier.apply(catalog)) : catalog;
         }
         return qualifiedCatalog;
     }
 
-    /** PostgreSQL has this alias only in an extension, which a dump does not create. */
-    private static SourceExpression replaceExtensionCalls(SourceExpression expression) {
-        if (!Ascii.toLowerCase(expression.text()).contains(UUID_ALIAS)) {
-            return expression;
+    private static Catalog replaceExtensionCalls(Catalog catalog) {
+        Catalog result = catalog;
+        for (Table table : catalog.getObjects(Table.class)) {
+            result = result.withUnstoredObject(
+                    table.mapExpressions(expression -> replaceExtensionCalls(expression, catalog)));
         }
-        TextEditor editor = new TextEditor(expression.text());
-        SyntaxTrees.findAll(Parser.parseExpression(expression.text()), Expression.FunctionCall.class).stream()
-                .filter(call ->
-                        call.name().schema() == null && call.name().name().equals(UUID_ALIAS))
-                .forEach(call -> editor.replaceName(call.name().position(), "gen_random_uuid"));
-        return Parser.parseExpression(editor.getText());
+        return result;
+    }
+
+    /** PostgreSQL has this alias only in an extension, which a dump does not create. */
+    private static StoredTree replaceExtensionCalls(StoredTree expression, Catalog catalog) {
+        return StoredTree.of(BoundTrees.transform(
+                expression.decode(catalog),
+                node -> node instanceof FunctionId function && function.name().equals(UUID_ALIAS)
+                        ? new FunctionId("gen_random_uuid", List.of())
+                        : node));
     }
 
     /** Returns the column of catalog for whose expression the trigger with triggerOid stands, or null. */

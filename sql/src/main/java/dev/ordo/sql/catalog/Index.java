@@ -2,11 +2,12 @@ package dev.ordo.sql.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.TableConstraint.Deferrability;
+import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param predicate the condition of a partial index
  * @param deferral null unless it is a deferrable constraint, whose entries are stored like those of a non-unique index
- * @param hasZoneHistory whether the index is known to have been built with the historical offsets of MSK
+ * @param hasZoneHistory whether release 0.3.0 has built or verified the entries with the historical offsets of MSK
+ * @param functionRevision the revision in {@link FunctionRevisions} that has computed the entries, or 0 if none is recorded
  */
 public record Index(
         int oid,
@@ -22,10 +24,11 @@ public record Index(
         int storageId,
         Kind kind,
         List<Key> keys,
-        @Nullable SourceExpression predicate,
+        @Nullable StoredTree predicate,
         State state,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Deferrability deferral,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasZoneHistory)
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasZoneHistory,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int functionRevision)
         implements TableMember {
 
     /** What created the index. */
@@ -45,7 +48,9 @@ public record Index(
          */
         WRITE_ONLY,
         /** The index is complete. */
-        READABLE
+        READABLE,
+        /** As {@link #WRITE_ONLY}, while the index is rebuilt after a change of its functions. It still refuses all duplicates. */
+        OUTDATED
     }
 
     /**
@@ -54,17 +59,26 @@ public record Index(
      * @param type the type of the column or expression
      */
     public record Key(
-            int columnId,
-            @Nullable SourceExpression expression,
-            SqlType type,
-            boolean descending,
-            boolean nullsFirst) {}
+            int columnId, @Nullable StoredTree expression, SqlType type, boolean descending, boolean nullsFirst) {}
 
     /** Returns the name that PostgreSQL derives from a key's {@code expression}. */
     public static String getKeyName(Expression expression) {
         return switch (expression) {
             case Expression.ColumnReference column -> column.name();
             case Expression.FunctionCall call -> call.name().name();
+            default -> "expr";
+        };
+    }
+
+    /** As the other overload, for a stored expression. */
+    public static String getKeyName(StoredTree expression, Catalog catalog) {
+        return switch (expression.decode(catalog)) {
+            case BoundExpression.Call call
+            when !call.function().isOperator() -> call.function().name();
+            case BoundExpression.RoutineCall call ->
+                catalog.getObject(call.routineOid(), Routine.class).name();
+            case BoundExpression.Coalesce _ -> "coalesce";
+            case BoundExpression.NullIf _ -> "nullif";
             default -> "expr";
         };
     }
@@ -85,22 +99,61 @@ public record Index(
 
     /** Returns whether queries may use the index. */
     public boolean isReadable() {
-        return state == State.READABLE;
+        return state == State.READABLE && !hasOutdatedText();
     }
 
-    /** Returns whether the entries may be those of release 0.1.0, in which the time zone MSK was always UTC+3. */
-    public boolean mayBeOutdated(Catalog catalog) {
-        return !hasZoneHistory
-                && getExpressions().stream().anyMatch(expression -> ZoneDependence.mayUseMsk(expression, catalog));
+    /** Returns whether the index is in force, but rows may lack their correct entries. */
+    public boolean isOutdated() {
+        return state == State.OUTDATED || (state == State.READABLE && hasOutdatedText());
     }
 
-    public Index withZoneHistory() {
-        return new Index(oid, name, storageId, kind, keys, predicate, state, deferral, true);
+    private boolean hasOutdatedText() {
+        boolean isOutdated = hasOutdatedResults(predicate);
+        for (int i = 0; i < keys.size(); i++) {
+            isOutdated |= hasOutdatedResults(keys.get(i).expression);
+        }
+        return isOutdated;
+    }
+
+    private static boolean hasOutdatedResults(@Nullable StoredTree expression) {
+        DefinitionText source = expression == null ? null : expression.findSource();
+        return source != null && source.hasOutdatedResults();
+    }
+
+    /** Returns whether the first build has finished, so that clients can rely on the index. */
+    public boolean isValid() {
+        return state != State.WRITE_ONLY;
+    }
+
+    /** Returns a copy whose entries in newStorageId are all computed by the present functions. */
+    public Index withNewEntries(int newStorageId) {
+        return new Index(
+                oid,
+                name,
+                newStorageId,
+                kind,
+                keys,
+                predicate,
+                state,
+                deferral,
+                false,
+                getExpressions().isEmpty() ? 0 : FunctionRevisions.CURRENT);
+    }
+
+    /** Returns a copy in which the mappers have replaced the expressions. */
+    public Index mapExpressions(UnaryOperator<StoredTree> keyMapper, UnaryOperator<StoredTree> predicateMapper) {
+        return withDefinition(
+                keys.stream()
+                        .map(key -> key.expression == null
+                                ? key
+                                : new Key(0, keyMapper.apply(key.expression), key.type, key.descending, key.nullsFirst))
+                        .toList(),
+                predicate == null ? null : predicateMapper.apply(predicate));
     }
 
     /** Returns the expressions of the keys, then the predicate. */
-    public List<SourceExpression> getExpressions() {
-        List<SourceExpression> expressions = new ArrayList<>();
+    public List<StoredTree> getExpressions() {
+        List<StoredTree> expressions = new ArrayList<>();
         for (Key key : keys) {
             if (key.expression() != null) {
                 expressions.add(key.expression());
@@ -119,23 +172,28 @@ public record Index(
 
     @Override
     public Index withName(String newName) {
-        return new Index(oid, newName, storageId, kind, keys, predicate, state, deferral, hasZoneHistory);
+        return new Index(
+                oid, newName, storageId, kind, keys, predicate, state, deferral, hasZoneHistory, functionRevision);
     }
 
     public Index withKind(Kind newKind) {
-        return new Index(oid, name, storageId, newKind, keys, predicate, state, deferral, hasZoneHistory);
+        return new Index(
+                oid, name, storageId, newKind, keys, predicate, state, deferral, hasZoneHistory, functionRevision);
     }
 
     public Index withStorage(int newStorageId) {
-        return new Index(oid, name, newStorageId, kind, keys, predicate, state, deferral, hasZoneHistory);
+        return new Index(
+                oid, name, newStorageId, kind, keys, predicate, state, deferral, hasZoneHistory, functionRevision);
     }
 
-    public Index withDefinition(List<Key> newKeys, @Nullable SourceExpression newPredicate) {
-        return new Index(oid, name, storageId, kind, newKeys, newPredicate, state, deferral, hasZoneHistory);
+    public Index withDefinition(List<Key> newKeys, @Nullable StoredTree newPredicate) {
+        return new Index(
+                oid, name, storageId, kind, newKeys, newPredicate, state, deferral, hasZoneHistory, functionRevision);
     }
 
     public Index withState(State newState) {
-        return new Index(oid, name, storageId, kind, keys, predicate, newState, deferral, hasZoneHistory);
+        return new Index(
+                oid, name, storageId, kind, keys, predicate, newState, deferral, hasZoneHistory, functionRevision);
     }
 
     public Index withDeferrability(Deferrability deferrability) {
@@ -148,6 +206,7 @@ public record Index(
                 predicate,
                 state,
                 deferrability == Deferrability.NOT_DEFERRABLE ? null : deferrability,
-                hasZoneHistory);
+                hasZoneHistory,
+                functionRevision);
     }
 }

@@ -33,6 +33,9 @@ final class ObjectIndex {
     /** Finds the objects of {@code kind} that refer to a column, or to a whole object if columnId is 0. */
     record ReferenceKey(Class<?> kind, int oid, int columnId) implements Key {}
 
+    /** Finds the objects that are stored in the format of release 0.3.0. */
+    record UnmigratedKey() implements Key {}
+
     private final PSortedMap<Integer, CatalogObject> objectsByOid;
     private final PMap<Key, PSortedSet<Integer>> oidsByKey;
 
@@ -52,6 +55,9 @@ final class ObjectIndex {
             case Publication publication -> keys.add(new NameKey(Publication.class, 0, publication.name()));
             case SchemaChange _ -> {}
         }
+        if (object instanceof SchemaObject owner && awaitsMigration(owner)) {
+            keys.add(new UnmigratedKey());
+        }
         if (object instanceof Sequence sequence) {
             keys.add(new ReferenceKey(Sequence.class, sequence.ownerTableOid(), sequence.ownerColumnId()));
         }
@@ -65,6 +71,12 @@ final class ObjectIndex {
             table.foreignKeys().forEach(key -> keys.add(new ReferenceKey(Table.class, key.referencedTableOid(), 0)));
         }
         return keys;
+    }
+
+    private static boolean awaitsMigration(SchemaObject object) {
+        return object instanceof Routine routine
+                ? routine.awaitsMigration()
+                : object.listTrees().stream().anyMatch(tree -> tree.findSource() != null);
     }
 
     /** Returns a copy that has {@code object}, in place of any with its oid. */

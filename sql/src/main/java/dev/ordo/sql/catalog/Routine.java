@@ -2,14 +2,11 @@ package dev.ordo.sql.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
-import dev.ordo.sql.ast.ParsedStatement;
-import dev.ordo.sql.ast.Query;
-import dev.ordo.sql.ast.SourceExpression;
-import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.bound.StandardBody;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  *     the type of the output parameter if there is one; void for a procedure without any
  * @param returnRelationOid the table or view whose row type is returned, or 0
  * @param searchPath the search path that the body runs with, or null for the caller's
- * @param bodyStatus null if none applies, and below cluster version 4
+ * @param body the text of a quoted body. With a standardBody, it is empty once the routine is migrated
+ * @param standardBody the {@link StandardBody} of RETURN or BEGIN ATOMIC
+ * @param hasAmbiguousBody whether body is from a release that stored standard bodies like quoted ones
+ * @param awaitsMigration whether the routine is still stored in the format of release 0.3.0
  */
 public record Routine(
         ObjectHeader header,
@@ -30,28 +30,19 @@ public record Routine(
         boolean returnsSet,
         Language language,
         String body,
+        @Nullable StoredTree standardBody,
         Volatility volatility,
         boolean isStrict,
         boolean isSecurityDefiner,
         @Nullable List<String> searchPath,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BodyStatus bodyStatus)
+        boolean hasAmbiguousBody,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsMigration)
         implements SchemaObject {
-
-    /** Starts a RETURN or BEGIN ATOMIC body. Unlike a catalog field, earlier releases accept it, and a dump keeps it. */
-    public static final String STANDARD_BODY_MARKER = "/* SQL-standard body */ ";
 
     /** The languages of a body. */
     public enum Language {
         SQL,
         PLPGSQL
-    }
-
-    /** What the text of a SQL body does not tell. */
-    public enum BodyStatus {
-        /** It was written as a string, although {@link #mayHaveUnmarkedBody} would hold for its text. */
-        QUOTED,
-        /** DROP with CASCADE has removed an object that it names, so PostgreSQL would have dropped the routine. */
-        CASCADED
     }
 
     /** The declared volatility. */
@@ -70,32 +61,29 @@ public record Routine(
             @Nullable String name,
             ParameterMode mode,
             SqlType type,
-            @Nullable SourceExpression defaultValue,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int relationOid) {}
-
-    public boolean hasStandardBody() {
-        return language == Language.SQL && body.startsWith(STANDARD_BODY_MARKER);
+            @Nullable StoredTree defaultValue,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int relationOid) {
+        public Parameter withDefault(StoredTree newDefault) {
+            return new Parameter(name, mode, type, newDefault, relationOid);
+        }
     }
 
-    /** Earlier releases stored a RETURN or BEGIN ATOMIC body like a string without surrounding spaces or a final semicolon. */
-    public boolean mayHaveUnmarkedBody() {
-        return language == Language.SQL
-                && bodyStatus == null
-                && !hasStandardBody()
-                && body.equals(body.strip())
-                && !body.endsWith(";");
+    /** Returns null if the routine runs the text of {@link #body}. */
+    public @Nullable StandardBody findStandardBody(Catalog catalog) {
+        return standardBody != null && standardBody.decode(catalog) instanceof StandardBody tree ? tree : null;
     }
 
-    /** Returns whether the body also has the form in which they stored RETURN. Other bodies are mostly strings. */
-    public boolean mayHaveUnmarkedReturn() {
-        List<ParsedStatement> statements =
-                mayHaveUnmarkedBody() && body.startsWith("SELECT ") ? Parser.parseScript(body) : List.of();
-        return statements.size() == 1
-                && statements.getFirst().statement() instanceof Query query
-                && query.body() instanceof Query.Select select
-                && select.from().isEmpty()
-                && select.items().size() == 1
-                && select.items().getFirst().alias() == null;
+    /** Returns the size of the body, in either form. */
+    public int getBodyLength() {
+        return standardBody != null ? standardBody.getByteCount() : body.length();
+    }
+
+    @Override
+    public List<StoredTree> listTrees() {
+        return Stream.concat(
+                        parameters.stream().flatMap(parameter -> Stream.ofNullable(parameter.defaultValue)),
+                        Stream.ofNullable(standardBody))
+                .toList();
     }
 
     public boolean isTriggerFunction() {
@@ -138,19 +126,8 @@ public record Routine(
                 .equals(types.stream().map(SqlType::oid).toList());
     }
 
-    /** Returns a copy in which {@code mapper} has replaced every default value. */
-    public Routine mapExpressions(UnaryOperator<SourceExpression> mapper) {
-        List<Parameter> newParameters = parameters.stream()
-                .map(parameter -> parameter.defaultValue() == null
-                        ? parameter
-                        : new Parameter(
-                                parameter.name(),
-                                parameter.mode(),
-                                parameter.type(),
-                                mapper.apply(parameter.defaultValue()),
-                                parameter.relationOid()))
-                .toList();
-        return copy(header, newParameters, body, bodyStatus);
+    public Routine withParameters(List<Parameter> newParameters) {
+        return copy(header, newParameters, body, standardBody, awaitsMigration);
     }
 
     /** Returns the parameters that form the result. */
@@ -162,19 +139,42 @@ public record Routine(
 
     @Override
     public Routine withHeader(ObjectHeader newHeader) {
-        return copy(newHeader, parameters, body, bodyStatus);
+        return copy(newHeader, parameters, body, standardBody, awaitsMigration);
     }
 
-    public Routine withBody(String newBody) {
-        return copy(header, parameters, newBody, bodyStatus);
+    public Routine withBody(String newBody, @Nullable StoredTree newStandardBody) {
+        return copy(header, parameters, newBody, newStandardBody, awaitsMigration);
     }
 
-    public Routine withBodyStatus(@Nullable BodyStatus newStatus) {
-        return copy(header, parameters, body, newStatus);
+    public Routine withSearchPath(List<String> newSearchPath) {
+        return new Routine(
+                header,
+                isProcedure,
+                parameters,
+                returnType,
+                returnRelationOid,
+                returnsSet,
+                language,
+                body,
+                standardBody,
+                volatility,
+                isStrict,
+                isSecurityDefiner,
+                newSearchPath,
+                hasAmbiguousBody,
+                awaitsMigration);
+    }
+
+    public Routine markMigrated() {
+        return copy(header, parameters, body, standardBody, false);
     }
 
     private Routine copy(
-            ObjectHeader newHeader, List<Parameter> newParameters, String newBody, @Nullable BodyStatus newStatus) {
+            ObjectHeader newHeader,
+            List<Parameter> newParameters,
+            String newBody,
+            @Nullable StoredTree newStandardBody,
+            boolean newAwaitsMigration) {
         return new Routine(
                 newHeader,
                 isProcedure,
@@ -184,10 +184,12 @@ public record Routine(
                 returnsSet,
                 language,
                 newBody,
+                newStandardBody,
                 volatility,
                 isStrict,
                 isSecurityDefiner,
                 searchPath,
-                newStatus);
+                hasAmbiguousBody,
+                newAwaitsMigration);
     }
 }

@@ -1,5 +1,7 @@
 package dev.ordo.sql.catalog;
 
+import java.util.List;
+
 /** A catalog object that belongs to a schema. */
 public sealed interface SchemaObject extends CatalogObject permits Relation, EnumDefinition, Routine {
     /** Returns the schema, owner and privileges. */
@@ -21,5 +23,10 @@ public sealed interface SchemaObject extends CatalogObject permits Relation, Enu
     /** Returns the oid of the object's schema. */
     default int schemaOid() {
         return header().schemaOid();
+    }
+
+    /** Returns all bound trees in the definition. */
+    default List<StoredTree> listTrees() {
+        return List.of();
     }
 }

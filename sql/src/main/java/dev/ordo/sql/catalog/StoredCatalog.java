@@ -1,6 +1,5 @@
 package dev.ordo.sql.catalog;
 
-import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.ArrayList;
@@ -18,13 +17,20 @@ import org.pcollections.TreePMap;
 /**
  * A catalog with the stored form of its objects, so that another version is loaded by decoding only what differs.
  *
+ * @param usableCatalog catalog with the trees of its unmigrated definitions, which another version cannot share
  * @param unsharedHeapBytes the size of the objects that it does not share with the version that it was loaded from
  */
-record StoredCatalog(Catalog catalog, PSortedMap<Integer, byte[]> valuesByOid, long unsharedHeapBytes) {
+record StoredCatalog(
+        Catalog catalog, Catalog usableCatalog, PSortedMap<Integer, byte[]> valuesByOid, long unsharedHeapBytes) {
     private static final byte[] DELETED = {};
 
     static StoredCatalog createEmpty(ObjectIndex systemObjects) {
-        return new StoredCatalog(new Catalog(CatalogVersion.INITIAL, systemObjects), TreePMap.empty(), 0);
+        Catalog catalog = new Catalog(CatalogVersion.INITIAL, systemObjects);
+        return new StoredCatalog(catalog, catalog, TreePMap.empty(), 0);
+    }
+
+    StoredCatalog withUsableCatalog(Catalog newUsableCatalog) {
+        return new StoredCatalog(catalog, newUsableCatalog, valuesByOid, unsharedHeapBytes);
     }
 
     /** Loads the version of entry, whose parent is this one. */
@@ -74,13 +80,13 @@ record StoredCatalog(Catalog catalog, PSortedMap<Integer, byte[]> valuesByOid, l
         newValues.sort(Comparator.comparing(value -> !CatalogCodec.isEnum(value))); // The other objects refer to enums.
         long sharedHeapBytes = sizes.heapBytes();
         for (byte[] value : newValues) {
-            List<SourceExpression> expressions = new ArrayList<>();
-            CatalogObject object = CatalogCodec.decode(value, new Catalog(version, objects), expressions::add);
+
+            CatalogObject object = CatalogCodec.decode(value, new Catalog(version, objects));
             objects = objects.withObject(object);
-            sizes = sizes.withObject(object.oid(), value.length, expressions);
+            sizes = sizes.withObject(object, value.length);
         }
-        return new StoredCatalog(
-                new Catalog(version, objects, sizes), newValuesByOid, sizes.heapBytes() - sharedHeapBytes);
+        Catalog changed = new Catalog(version, objects, sizes);
+        return new StoredCatalog(changed, changed, newValuesByOid, sizes.heapBytes() - sharedHeapBytes);
     }
 
     /** The types in an object embed an enum's name and labels, so the users of a changed enum are decoded again. */

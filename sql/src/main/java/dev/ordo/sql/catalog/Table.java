@@ -4,10 +4,10 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Iterables;
-import dev.ordo.sql.ast.SourceExpression;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -123,8 +123,21 @@ public record Table(
         return withColumns(replaceOrAppend(columns, column, Column::id));
     }
 
+    @Override
+    public List<StoredTree> listTrees() {
+        return Stream.<Stream<@Nullable StoredTree>>of(
+                        columns.stream().map(Column::defaultValue),
+                        columns.stream().map(Column::generation),
+                        checks.stream().map(CheckConstraint::condition),
+                        indexes.stream().flatMap(index -> index.getExpressions().stream()),
+                        triggers.stream().map(Trigger::condition))
+                .flatMap(trees -> trees)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
     /** Returns a copy in which {@code mapper} has replaced every stored expression but the conditions of triggers. */
-    public Table mapExpressions(UnaryOperator<SourceExpression> mapper) {
+    public Table mapExpressions(UnaryOperator<StoredTree> mapper) {
         return withColumns(columns.stream()
                         .map(column -> column.withDefault(mapNullable(column.defaultValue(), mapper), column.identity())
                                 .withGeneration(mapNullable(column.generation(), mapper)))
@@ -133,21 +146,11 @@ public record Table(
                         .map(check -> check.withCondition(mapper.apply(check.condition())))
                         .toList())
                 .withIndexes(indexes.stream()
-                        .map(index -> index.withDefinition(
-                                index.keys().stream()
-                                        .map(key -> new Index.Key(
-                                                key.columnId(),
-                                                mapNullable(key.expression(), mapper),
-                                                key.type(),
-                                                key.descending(),
-                                                key.nullsFirst()))
-                                        .toList(),
-                                mapNullable(index.predicate(), mapper)))
+                        .map(index -> index.mapExpressions(mapper, mapper))
                         .toList());
     }
 
-    private static @Nullable SourceExpression mapNullable(
-            @Nullable SourceExpression expression, UnaryOperator<SourceExpression> mapper) {
+    private static @Nullable StoredTree mapNullable(@Nullable StoredTree expression, UnaryOperator<StoredTree> mapper) {
         return expression == null ? null : mapper.apply(expression);
     }
 
@@ -240,7 +243,7 @@ public record Table(
     }
 
     /** Returns a copy in which {@code mapper} has replaced the condition of every trigger. */
-    public Table mapTriggerConditions(UnaryOperator<SourceExpression> mapper) {
+    public Table mapTriggerConditions(UnaryOperator<StoredTree> mapper) {
         return withTriggers(triggers.stream().map(trigger -> trigger.mapCondition(mapper)));
     }
 

@@ -2,9 +2,6 @@ package dev.ordo.sql.catalog;
 
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
-import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.ast.SourceExpression;
-import dev.ordo.sql.ast.SyntaxTrees;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -22,17 +19,13 @@ public record Trigger(
         List<TriggerEvent> events,
         List<Integer> columnIds,
         boolean isForEachRow,
-        @Nullable SourceExpression condition,
+        @Nullable StoredTree condition,
         int routineOid,
         List<String> arguments,
         boolean isEnabled) {
-    /** Returns whether UPDATE OF or the condition names {@code column}. */
-    public boolean usesColumn(Column column) {
-        return columnIds.contains(column.id())
-                || (condition != null
-                        && SyntaxTrees.findAll(condition, Expression.ColumnReference.class).stream()
-                                .anyMatch(reference -> reference.table() != null
-                                        && reference.name().equals(column.name())));
+    /** Returns whether UPDATE OF or the condition names {@code column} of the trigger's {@code table}. */
+    public boolean usesColumn(Table table, Column column) {
+        return columnIds.contains(column.id()) || (condition != null && condition.dependsOn(table, column));
     }
 
     public Trigger withName(String newName) {
@@ -43,11 +36,11 @@ public record Trigger(
         return copy(name, condition, newIsEnabled);
     }
 
-    Trigger mapCondition(UnaryOperator<SourceExpression> mapper) {
+    Trigger mapCondition(UnaryOperator<StoredTree> mapper) {
         return condition == null ? this : copy(name, mapper.apply(condition), isEnabled);
     }
 
-    private Trigger copy(String newName, @Nullable SourceExpression newCondition, boolean newIsEnabled) {
+    private Trigger copy(String newName, @Nullable StoredTree newCondition, boolean newIsEnabled) {
         return new Trigger(
                 oid,
                 newName,

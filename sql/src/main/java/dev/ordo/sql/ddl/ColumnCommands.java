@@ -13,8 +13,8 @@ import dev.ordo.sql.catalog.Column.Identity;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.function.ConstantContext;
@@ -88,12 +88,13 @@ final class ColumnCommands {
     /** Checks that no generated column refers to a generated column. */
     static void checkGenerations(Table table) {
         for (Column column : table.columns()) {
-            for (String name :
-                    column.generation() == null ? List.<String>of() : DdlContext.getColumnNames(column.generation())) {
-                if (table.getColumn(name).generation() != null) {
+            for (Column input : column.generation() == null
+                    ? List.<Column>of()
+                    : column.generation().listColumns(table)) {
+                if (input.generation() != null) {
                     throw new SqlException(
                             SqlState.INVALID_OBJECT_DEFINITION,
-                            "cannot use generated column \"" + name + "\" in column generation expression");
+                            "cannot use generated column \"" + input.name() + "\" in column generation expression");
                 }
             }
         }
@@ -151,12 +152,17 @@ final class ColumnCommands {
         Sequence sequence = new SequenceCommands(context).createOwnedSequence(table, column, options);
         String name =
                 Identifiers.quoteLiteral(Identifiers.quote(context.getCatalog().getQualifiedName(sequence)));
-        context.editor.put(table.withColumn(
-                column.withDefault(Parser.parseExpression("nextval(" + name + "::regclass)"), identity)));
+        context.editor.put(table.withColumn(column.withDefault(
+                context.prepareForStorage(
+                        table,
+                        Parser.parseExpression("pg_catalog.nextval(" + name + "::regclass)"),
+                        ExpressionKind.DEFAULT,
+                        column.type()),
+                identity)));
     }
 
     private void putDefault(Table table, Column column, @Nullable SourceExpression value) {
-        SourceExpression stored =
+        StoredTree stored =
                 value == null ? null : context.prepareForStorage(table, value, ExpressionKind.DEFAULT, column.type());
         context.editor.put(table.withColumn(column.withDefault(stored, Identity.NONE)));
     }
@@ -183,9 +189,8 @@ final class ColumnCommands {
     /** Gives the existing rows a value in the last column of {@code newTable}. Returns whether all got the same one. */
     private boolean fillNewColumn(Table table, Table newTable) {
         Column column = newTable.columns().getLast();
-        SourceExpression source = column.generation() != null ? column.generation() : column.defaultValue();
-        RowExpression expression =
-                source == null ? null : context.bind(newTable, source, ExpressionKind.CHECK, column.type());
+        StoredTree source = column.generation() != null ? column.generation() : column.defaultValue();
+        RowExpression expression = source == null ? null : context.compile(newTable, source);
         if (expression != null && !expression.isImmutable()) {
             context.execution.reportSchemaEvent(new SchemaEvent.IrreproducibleValues(table.oid(), column.name()));
         }
@@ -216,17 +221,7 @@ final class ColumnCommands {
         if (table.findColumn(action.newName()) != null) {
             throw new SqlException(SqlState.DUPLICATE_COLUMN, describeDuplicate(table, action.newName()));
         }
-        context.editor.put(table.withColumn(column.withName(action.newName()))
-                .mapExpressions(expression -> DdlContext.renameColumn(expression, action.column(), action.newName()))
-                .mapTriggerConditions(
-                        condition -> TriggerCommands.renameColumn(condition, action.column(), action.newName())));
-        ViewColumnRenamer renamer =
-                new ViewColumnRenamer(context.getCatalog().getQualifiedName(table), action.column(), action.newName());
-        for (View view : context.getCatalog().getObjects(View.class)) {
-            if (view.dependencies().contains(new View.Dependency(table.oid(), column.id()))) {
-                context.editor.put(view.withQueryText(renamer.rewriteQuery(view.queryText())));
-            }
-        }
+        context.editor.put(table.withColumn(column.withName(action.newName())));
     }
 
     void setDefault(Table table, AlterTableAction.SetDefault action) {

@@ -2,26 +2,20 @@ package dev.ordo.sql.ddl;
 
 import dev.ordo.sql.DdlSupport.ExpressionKind;
 import dev.ordo.sql.DdlSupport.RowExpression;
-import dev.ordo.sql.ResolvedNames;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SequenceOption;
-import dev.ordo.sql.ast.SourceExpression;
-import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.parser.Identifiers;
-import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
-import dev.ordo.sql.type.ValueContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,15 +52,9 @@ final class ColumnTypeChange {
             }
             newTable = newTable.withColumn(change.createNewColumn());
         }
-        for (ColumnTypeChange change : changes) {
-            if (!isWidening(
-                    change.column.type().scalarType().withoutModifier(),
-                    change.newType.scalarType().withoutModifier())) {
-                newTable = new LiteralTypeKeeper(context, table, change.column).addCasts(newTable);
-            }
-            change.checkValueSource(newTable);
-        }
-        newTable = rebindMembers(context, newTable);
+        ColumnCommands.checkColumns(newTable.columns());
+        RetypedExpressions expressions = new RetypedExpressions(context, table, newTable);
+        newTable = expressions.rebindAll();
         if (changes.stream().anyMatch(ColumnTypeChange::needsRewrite)) {
             ConversionCheck check = new ConversionCheck(context, table, newTable);
             changes.forEach(change -> check.addColumn(change.column, change.action.conversion()));
@@ -78,21 +66,13 @@ final class ColumnTypeChange {
             });
         } else {
             context.editor.put(newTable);
-            revalidateExpressions(context, table, newTable);
+            revalidateExpressions(context, newTable, expressions::mayHaveOtherResults);
         }
         changes.forEach(ColumnTypeChange::updateDependents);
     }
 
     /** Rebuilds the indexes and repeats the checks whose expressions call other functions on the widened columns. */
-    private static void revalidateExpressions(DdlContext context, Table oldTable, Table newTable) {
-        Predicate<SourceExpression> hasChanged = expression -> {
-            ResolvedNames oldNames = StoredDefinition.createRowExpression(oldTable, expression)
-                    .resolveNames(context.getCatalog(), context.support);
-            ResolvedNames newNames = StoredDefinition.createRowExpression(newTable, expression)
-                    .resolveNames(context.getCatalog(), context.support);
-            return !oldNames.targets().equals(newNames.targets())
-                    || !oldNames.operators().equals(newNames.operators());
-        };
+    private static void revalidateExpressions(DdlContext context, Table newTable, Predicate<StoredTree> hasChanged) {
         RowValidator validator = new RowValidator(context, newTable);
         newTable.checks().stream()
                 .filter(check -> check.isValidated() && hasChanged.test(check.condition()))
@@ -104,19 +84,18 @@ final class ColumnTypeChange {
     }
 
     private Column createNewColumn() {
-        // Earlier releases cannot decode the property.
-        boolean convertsGeneratedValues = column.generation() != null
-                && !column.type().equals(newType)
-                && context.execution.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION;
+
+        boolean convertsGeneratedValues =
+                column.generation() != null && !column.type().equals(newType);
         return column.withType(newType).withConvertedValues(column.hasConvertedValues() || convertsGeneratedValues);
     }
 
     private RowExpression bindConversion() {
-        SourceExpression source = action.conversion() != null
-                ? new ExpressionQualifier(context, table.schemaOid(), table, ExpressionKind.CHECK, newType)
-                        .qualifyNames(action.conversion())
-                : Parser.parseExpression(Identifiers.quote(column.name()));
-        return context.bind(table, source, ExpressionKind.CHECK, newType);
+        Expression source = action.conversion() != null
+                ? action.conversion().expression()
+                : Expression.ColumnReference.of(column.name());
+        return context.support.compileExpression(
+                context.getCatalog(), table, context.analyze(table, source, ExpressionKind.CHECK, newType));
     }
 
     private boolean needsRewrite() {
@@ -154,67 +133,25 @@ final class ColumnTypeChange {
     }
 
     private void checkDependents() {
-        for (View view : context.getCatalog().getObjects(View.class)) {
-            if (view.dependencies().contains(new View.Dependency(table.oid(), column.id()))) {
-                throw new SqlException(
-                                SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view or rule")
-                        .withDetail("view %s depends on column \"%s\"".formatted(view.name(), column.name()));
-            }
-        }
-        for (Trigger trigger : table.triggers()) {
-            if (trigger.usesColumn(column)) {
-                throw new SqlException(
-                                SqlState.FEATURE_NOT_SUPPORTED,
-                                "cannot alter type of a column used in a trigger definition")
-                        .withDetail("trigger %s depends on column \"%s\"".formatted(trigger.name(), column.name()));
-            }
-        }
-        for (Column other : table.columns()) {
-            if (other.generation() != null
-                    && DdlContext.getColumnNames(other.generation()).contains(column.name())) {
-                throw new SqlException(
-                        SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a generated column");
+        for (DependencyFinder.Dependent dependent : new DependencyFinder(context).findDependents(table, column)) {
+            String usage = switch (dependent) {
+                case DependencyFinder.DependentMember(Table _, ForeignKey _) -> null;
+                case DependencyFinder.DependentObject(View _) -> "by a view or rule";
+                case DependencyFinder.DependentObject _ -> "by a function or procedure";
+                case DependencyFinder.DependentTrigger _ -> "in a trigger definition";
+                case DependencyFinder.DependentColumn _ -> "by a generated column";
+                default -> "by a row constructor";
+            };
+            if (usage != null) {
+                throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of a column used " + usage)
+                        .withDetail("%s depends on column \"%s\""
+                                .formatted(DropCommands.describe(dependent), column.name()));
             }
         }
         if (column.generation() != null && action.conversion() != null) {
             throw new SqlException(
                     SqlState.INVALID_COLUMN_DEFINITION, "cannot specify USING when altering type of generated column");
         }
-    }
-
-    private void checkValueSource(Table newTable) {
-        SourceExpression valueSource = column.generation() != null
-                ? column.generation()
-                : newTable.getColumn(column.id()).defaultValue();
-        if (valueSource != null) {
-            context.bind(newTable, valueSource, ExpressionKind.CHECK, newType);
-        }
-    }
-
-    /** Checks the constraints and indexes of newTable against its column types, and gives the index keys those types. */
-    private static Table rebindMembers(DdlContext context, Table newTable) {
-        ColumnCommands.checkColumns(newTable.columns());
-        for (CheckConstraint check : newTable.checks()) {
-            context.bind(newTable, check.condition(), ExpressionKind.CHECK, Types.BOOL);
-        }
-        List<Index> indexes = new ArrayList<>();
-        for (Index index : newTable.indexes()) {
-            if (index.predicate() != null) {
-                context.bind(newTable, index.predicate(), ExpressionKind.IMMUTABLE, Types.BOOL);
-            }
-            indexes.add(index.withDefinition(
-                    index.keys().stream()
-                            .map(key -> new IndexCommands(context)
-                                    .createKey(
-                                            newTable,
-                                            key.columnId(),
-                                            key.expression(),
-                                            key.descending(),
-                                            key.nullsFirst()))
-                            .toList(),
-                    index.predicate()));
-        }
-        return newTable.withIndexes(List.copyOf(indexes));
     }
 
     private static boolean isWidening(SqlType oldType, SqlType newType) {

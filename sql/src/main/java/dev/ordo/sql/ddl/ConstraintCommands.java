@@ -26,8 +26,6 @@ final class ConstraintCommands {
     /** ADD PRIMARY KEY rewrites a table of up to this many rows in key order, and indexes a larger one. */
     static final int MAX_CLUSTERING_ROW_COUNT = 100_000;
 
-    private static final int DEFERRABLE_KEYS_CLUSTER_VERSION = 3;
-
     private final DdlContext context;
 
     ConstraintCommands(DdlContext context) {
@@ -192,11 +190,7 @@ final class ConstraintCommands {
                         table,
                         key.isPrimary() ? List.of() : key.columns(),
                         key.isPrimary() ? "pkey" : "key");
-        Index index = indexes.defineIndex(table, name, kind, keys, null).withDeferrability(key.deferrability());
-        if (index.isDeferrable()) {
-            context.requireClusterVersion(DEFERRABLE_KEYS_CLUSTER_VERSION, "deferrable keys");
-        }
-        return index;
+        return indexes.defineIndex(table, name, kind, keys, null).withDeferrability(key.deferrability());
     }
 
     private Index getIndexForConstraint(Table table, String indexName) {

@@ -4,8 +4,7 @@ import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.catalog.Publication;
-import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
@@ -53,7 +52,7 @@ public final class DdlExecutor {
 
     static String execute(DdlStatement statement, DdlContext context) {
         String commandTag = getCommandTag(statement);
-        StoredDefinitionGuard guard = new StoredDefinitionGuard(context);
+        Catalog oldCatalog = context.getCatalog();
         switch (statement) {
             case DdlStatement.CreateSchema create -> new SchemaCommands(context).createSchema(create);
             case DdlStatement.CreateExtension create -> new SchemaCommands(context).createExtension(create.name());
@@ -88,21 +87,21 @@ public final class DdlExecutor {
             case DdlStatement.StartSchemaChange start -> commandTag = new SchemaChangeCommands(context).start(start);
             case DdlStatement.AdvanceSchemaChange step -> commandTag = new SchemaChangeCommands(context).advance(step);
             case DdlStatement.FinishSchemaChange finish -> new SchemaChangeCommands(context).finish(finish.oid());
-            case DdlStatement.ConfirmIndexes _ -> new IndexCommands(context).confirmVerifiedIndexes();
+            case DdlStatement.RebuildIndex rebuild ->
+                commandTag = new SchemaChangeCommands(context).startRebuild(rebuild.indexOid());
             case DdlStatement.CancelSchemaChange cancel -> new SchemaChangeCommands(context).cancel(cancel.oid());
         }
-        guard.preserveDefinitions(statement);
+        if (context.editor.getChangedOids().stream()
+                .anyMatch(oid -> context.getCatalog().findObject(oid) instanceof Routine)) {
+            context.support.checkAmbiguousBodies(oldCatalog, context.getCatalog());
+        }
         if (statement instanceof DdlStatement.RenameEnumLabel rename) {
             new EnumCommands(context).rebuildLabelIndexes(rename);
         }
         if (statement instanceof DdlStatement.Drop drop && drop.cascade()) {
             context.getCatalog().getObjects(Table.class).forEach(EscrowCommands::checkColumns);
         }
-        if (context.execution.getClusterVersion() < Publication.MIN_CLUSTER_VERSION) {
-            context.getCatalog()
-                    .getObjects(Relation.class)
-                    .forEach(relation -> relation.columns().forEach(column -> context.checkTypeVersion(column.type())));
-        }
+
         return commandTag;
     }
 
@@ -138,7 +137,7 @@ public final class DdlExecutor {
             case DdlStatement.StartSchemaChange _,
                     DdlStatement.AdvanceSchemaChange _,
                     DdlStatement.FinishSchemaChange _,
-                    DdlStatement.ConfirmIndexes _,
+                    DdlStatement.RebuildIndex _,
                     DdlStatement.CancelSchemaChange _ -> SCHEMA_CHANGE_TAG;
         };
     }

@@ -1,18 +1,16 @@
 package dev.ordo.sql.ddl;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
-import dev.ordo.sql.DdlSupport.ExpressionKind;
-import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.bound.Dependency;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.EnumDefinition;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
-import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.catalog.Trigger;
@@ -20,8 +18,8 @@ import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Finds what would break if an object or a column were dropped. */
 final class DependencyFinder {
@@ -38,11 +36,10 @@ final class DependencyFinder {
 
     record DependentDefault(Table table, Column column) implements Dependent {}
 
-    private final DdlContext context;
     private final Catalog catalog;
 
     DependencyFinder(DdlContext context) {
-        this.context = context;
+
         this.catalog = context.getCatalog();
     }
 
@@ -53,9 +50,14 @@ final class DependencyFinder {
 
     /** Returns the direct dependents of {@code object}, other than its own parts. */
     List<Dependent> findDependents(SchemaObject object) {
+        Predicate<StoredTree> isDependent = tree -> tree.dependsOn(object.oid())
+                || (object instanceof Table table
+                        && table.indexes().stream().anyMatch(index -> tree.dependsOn(index.oid())));
         List<Dependent> dependents = new ArrayList<>();
         for (SchemaObject other : Iterables.concat(catalog.getObjects(View.class), catalog.getObjects(Routine.class))) {
-            if (other.oid() != object.oid() && dependsOn(other, object)) {
+            if (other.oid() != object.oid()
+                    && (hasInSignature(other, object)
+                            || other.listTrees().stream().anyMatch(isDependent))) {
                 dependents.add(new DependentObject(other));
             }
         }
@@ -64,89 +66,76 @@ final class DependencyFinder {
                 dependents.add(new DependentMember(catalog.getTable(key.tableOid()), key));
             }
         }
-        if (!(object instanceof Table || object instanceof View)) {
-            catalog.getObjects(Table.class).forEach(table -> addTableParts(table, object, dependents));
+        for (Table table : catalog.getObjects(Table.class)) {
+            if (table.oid() != object.oid()) {
+                addTableParts(table, object.oid(), isDependent, dependents);
+            }
         }
         return dependents;
     }
 
-    private boolean dependsOn(SchemaObject dependent, SchemaObject object) {
+    private static boolean hasInSignature(SchemaObject dependent, SchemaObject object) {
         return switch (dependent) {
-            case View view ->
-                view.dependencies().stream().anyMatch(dependency -> dependency.oid() == object.oid())
-                        || view.columns().stream().anyMatch(column -> usesType(column.type(), object));
+            case View view -> view.columns().stream().anyMatch(column -> usesType(column.type(), object));
             case Routine routine ->
                 routine.usesRowType(object.oid())
                         || usesType(routine.returnType(), object)
-                        || routine.parameters().stream()
-                                .anyMatch(parameter -> usesType(parameter.type(), object)
-                                        || refersTo(null, parameter.defaultValue(), object));
+                        || routine.parameters().stream().anyMatch(parameter -> usesType(parameter.type(), object));
             default -> false;
         };
     }
 
-    private void addTableParts(Table table, SchemaObject object, List<Dependent> dependents) {
+    /** Adds the parts of table that have a dependent tree, or the type or trigger function with referencedOid. */
+    private static void addTableParts(
+            Table table, int referencedOid, Predicate<StoredTree> isDependent, List<Dependent> dependents) {
         for (Column column : table.columns()) {
-            if (usesType(column.type(), object) || refersTo(table, column.generation(), object)) {
+            if (column.type().scalarType().oid() == referencedOid
+                    || (column.generation() != null && isDependent.test(column.generation()))) {
                 dependents.add(new DependentColumn(table, column));
-            } else if (refersTo(table, column.defaultValue(), object)) {
+            } else if (column.defaultValue() != null && isDependent.test(column.defaultValue())) {
                 dependents.add(new DependentDefault(table, column));
             }
         }
         for (Trigger trigger : table.triggers()) {
-            if (trigger.routineOid() == object.oid()
-                    || refersTo(table, trigger.condition(), ExpressionKind.TRIGGER_CONDITION, object)) {
+            if (trigger.routineOid() == referencedOid
+                    || (trigger.condition() != null && isDependent.test(trigger.condition()))) {
                 dependents.add(new DependentTrigger(table, trigger));
             }
         }
         for (CheckConstraint check : table.checks()) {
-            if (refersTo(table, check.condition(), object)) {
+            if (isDependent.test(check.condition())) {
                 dependents.add(new DependentMember(table, check));
             }
         }
         for (Index index : table.indexes()) {
-            if (index.getExpressions().stream().anyMatch(expression -> refersTo(table, expression, object))) {
+            if (index.getExpressions().stream().anyMatch(isDependent)) {
                 dependents.add(new DependentMember(table, index));
             }
         }
     }
 
-    private boolean refersTo(@Nullable Table table, @Nullable SourceExpression expression, SchemaObject object) {
-        return refersTo(table, expression, ExpressionKind.CHECK, object);
-    }
-
-    private boolean refersTo(
-            @Nullable Table table, @Nullable SourceExpression expression, ExpressionKind kind, SchemaObject object) {
-        // Most expressions do not contain the name, and need no parsing. Quotes in a name would be escaped.
-        boolean hasPlainName = object.name().indexOf('"') < 0 && object.name().indexOf('\'') < 0;
-        if (expression == null
-                || (hasPlainName && !Ascii.toLowerCase(expression.text()).contains(Ascii.toLowerCase(object.name())))) {
-            return false;
-        }
-        if (object instanceof Routine) {
-            // Only the binder knows which overload a call means.
-            return context.bind(table, expression, kind, null).getDependencies().stream()
-                    .anyMatch(dependency -> dependency.oid() == object.oid());
-        }
-        return NameRewriter.findReferences(catalog, expression).stream()
-                .anyMatch(referenced -> referenced.oid() == object.oid());
-    }
-
-    /** Returns the views, triggers, generated columns and foreign keys that read {@code column}. */
-    List<Dependent> findDependents(Table table, Column column) {
+    /** Returns everything whose tree has dependency. */
+    private List<Dependent> findTreeDependents(Dependency dependency) {
+        Predicate<StoredTree> isDependent = tree -> tree.getDependencies().contains(dependency);
         List<Dependent> dependents = new ArrayList<>();
-        for (View view : catalog.getObjects(View.class)) {
-            if (view.dependencies().contains(new View.Dependency(table.oid(), column.id()))) {
-                dependents.add(new DependentObject(view));
+        for (SchemaObject object : catalog.getObjects(SchemaObject.class)) {
+            if (object instanceof Table table) {
+                addTableParts(table, dependency.oid(), isDependent, dependents);
+            } else if (object.listTrees().stream().anyMatch(isDependent)) {
+                dependents.add(new DependentObject(object));
             }
         }
-        table.triggers().stream()
-                .filter(trigger -> trigger.usesColumn(column))
-                .forEach(trigger -> dependents.add(new DependentTrigger(table, trigger)));
-        for (Column other : table.columns()) {
-            if (other.generation() != null
-                    && DdlContext.getColumnNames(other.generation()).contains(column.name())) {
-                dependents.add(new DependentColumn(table, other));
+        return dependents;
+    }
+
+    /** Returns what uses {@code column}, other than the members that are dropped with it. */
+    List<Dependent> findDependents(Table table, Column column) {
+        List<Dependent> dependents = findTreeDependents(new Dependency(table.oid(), column.id()));
+        dependents.removeIf(dependent ->
+                dependent instanceof DependentMember member && member.table().oid() == table.oid());
+        for (Trigger trigger : table.triggers()) {
+            if (trigger.usesColumn(table, column) && !dependents.contains(new DependentTrigger(table, trigger))) {
+                dependents.add(new DependentTrigger(table, trigger));
             }
         }
         for (ForeignKey key : catalog.getReferencingKeys(table.oid())) {
@@ -159,15 +148,13 @@ final class DependencyFinder {
         return dependents;
     }
 
-    /** Returns the foreign keys that rely on {@code member}, and the views that group by it. */
+    /** Returns the foreign keys that rely on {@code member}, and the definitions that name it or group by it. */
     List<Dependent> findDependents(Table table, TableMember member) {
-        return Stream.<Dependent>concat(
+        return Stream.concat(
                         catalog.getReferencingKeys(table.oid()).stream()
                                 .filter(key -> key.referencedIndexOid() == member.oid())
                                 .map(key -> new DependentMember(catalog.getTable(key.tableOid()), key)),
-                        catalog.getObjects(View.class).stream()
-                                .filter(view -> view.dependencies().contains(new View.Dependency(member.oid(), 0)))
-                                .map(DependentObject::new))
+                        findTreeDependents(new Dependency(member.oid(), 0)).stream())
                 .toList();
     }
 
@@ -178,13 +165,11 @@ final class DependencyFinder {
                 .filter(key -> key.columnIds().contains(column.id()))
                 .forEach(members::add);
         table.checks().stream()
-                .filter(check -> DdlContext.getColumnNames(check.condition()).contains(column.name()))
+                .filter(check -> check.condition().dependsOn(table, column))
                 .forEach(members::add);
         table.indexes().stream()
                 .filter(index -> index.getColumnIds().contains(column.id())
-                        || index.getExpressions().stream()
-                                .anyMatch(expression ->
-                                        DdlContext.getColumnNames(expression).contains(column.name())))
+                        || index.getExpressions().stream().anyMatch(expression -> expression.dependsOn(table, column)))
                 .forEach(members::add);
         return members;
     }

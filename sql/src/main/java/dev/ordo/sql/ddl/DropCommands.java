@@ -256,8 +256,10 @@ final class DropCommands {
                 case DependentColumn column -> dropColumn(ownerOid, column.column());
                 case DependentDefault(Table _, Column column) -> {
                     Table table = context.getTable(ownerOid);
-                    context.editor.put(
-                            table.withColumn(table.getColumn(column.id()).withDefault(null, Column.Identity.NONE)));
+                    if (table.findColumn(column.name()) != null) {
+                        context.editor.put(
+                                table.withColumn(table.getColumn(column.id()).withDefault(null, Column.Identity.NONE)));
+                    }
                 }
             }
         }
@@ -278,7 +280,7 @@ final class DropCommands {
         return AccessControl.describeKind(object) + " " + object.name();
     }
 
-    private static String describe(Dependent dependent) {
+    static String describe(Dependent dependent) {
         return switch (dependent) {
             case DependentObject(SchemaObject object) -> describe(object);
             case DependentMember(Table table, TableMember member) ->

@@ -2,29 +2,32 @@ package dev.ordo.sql.ddl;
 
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.ast.DdlStatement;
-import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.QualifiedName;
-import dev.ordo.sql.ast.SourceExpression;
-import dev.ordo.sql.ast.SyntaxTrees;
+import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.BoundTrees;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.EnumDefinition;
 import dev.ordo.sql.catalog.ObjectHeader;
 import dev.ordo.sql.catalog.Schema;
+import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.function.ConstantContext;
 import dev.ordo.sql.parser.Identifiers;
-import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.EnumLabel;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TextFormat;
+import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** CREATE TYPE AS ENUM and ALTER TYPE. Rows store a label's sort key, so no change rewrites them. */
 final class EnumCommands {
@@ -122,19 +125,8 @@ final class EnumCommands {
         List<EnumLabel> labels = new ArrayList<>(definition.labels());
         int index = getLabelIndex(labels, statement.label());
         checkNewLabel(labels, statement.newLabel(), false);
-        Set<Integer> userOids = new HashSet<>();
         for (Table table : context.getCatalog().getObjects(Table.class)) {
-            if (table.columns().stream().anyMatch(column -> DependencyFinder.usesType(column.type(), definition))) {
-                userOids.add(table.oid());
-                renameInTable(table, definition, statement);
-            }
-        }
-        userOids.add(definition.oid());
-        for (View view : context.getCatalog().getObjects(View.class)) {
-            if (view.dependencies().stream().anyMatch(dependency -> userOids.contains(dependency.oid()))) {
-                userOids.add(view.oid());
-                checkUnmentioned(Parser.parseQuery(view.queryText()), view.name(), statement.label());
-            }
+            renameMissingValues(table, definition, statement);
         }
         labels.set(index, new EnumLabel(statement.newLabel(), labels.get(index).sortKey()));
         context.editor.put(new EnumDefinition(definition.header(), definition.arrayOid(), List.copyOf(labels)));
@@ -145,11 +137,10 @@ final class EnumCommands {
         int enumOid = getOwnedEnum(statement.name()).oid();
         Catalog catalog = context.support.loadCatalog();
         for (Table table : catalog.getObjects(Table.class)) {
-            Predicate<SourceExpression> readsLabels =
-                    expression -> StoredDefinition.createRowExpression(table, expression)
-                            .resolveNames(catalog, context.support)
-                            .castEnumOids()
-                            .contains(enumOid);
+            Predicate<StoredTree> readsLabels =
+                    expression -> BoundTrees.findAll(expression.decode(catalog), BoundExpression.Cast.class).stream()
+                            .anyMatch(cast -> (cast.type().scalarType().oid() == enumOid)
+                                    != (cast.operand().type().scalarType().oid() == enumOid));
             for (Column column : table.columns()) {
                 if (column.generation() != null && readsLabels.test(column.generation())) {
                     throw SqlException.unsupported(
@@ -161,41 +152,20 @@ final class EnumCommands {
         }
     }
 
-    /** Renames the label where it is the whole default or missing value of a column, and refuses other uses. */
-    private void renameInTable(Table table, EnumDefinition definition, DdlStatement.RenameEnumLabel statement) {
-        Table renamed = table;
+    /** The missing value of a column is its text, unlike a constant in a bound tree. */
+    private void renameMissingValues(Table table, EnumDefinition definition, DdlStatement.RenameEnumLabel statement) {
+        UnaryOperator<@Nullable Object> renamer =
+                label -> statement.label().equals(label) ? statement.newLabel() : label;
         for (Column column : table.columns()) {
-            Column newColumn = column;
-            if (column.type().oid() == definition.oid()) {
-                if (statement.label().equals(column.missingValue())) {
-                    newColumn = newColumn.withMissingValue(statement.newLabel());
-                }
-                if (column.defaultValue() != null && isLabel(column.defaultValue(), statement.label())) {
-                    newColumn = newColumn.withDefault(
-                            Parser.parseExpression(Identifiers.quoteLiteral(statement.newLabel())), column.identity());
-                }
-            } else if (column.type().oid() == definition.arrayOid() && column.missingValue() != null) {
-                checkUnmentioned(new Expression.StringLiteral(column.missingValue()), table.name(), statement.label());
-            }
-            renamed = renamed.withColumn(newColumn);
-        }
-        checkUnmentioned(renamed, table.name(), statement.label());
-        context.editor.put(renamed);
-    }
-
-    private static boolean isLabel(SourceExpression source, String label) {
-        Expression expression =
-                source.expression() instanceof Expression.Cast cast ? cast.operand() : source.expression();
-        return expression.equals(new Expression.StringLiteral(label));
-    }
-
-    private static void checkUnmentioned(Object tree, String relationName, String label) {
-        for (Expression.StringLiteral literal : SyntaxTrees.findAll(tree, Expression.StringLiteral.class)) {
-            if (literal.value().equals(label)
-                    || (literal.value().startsWith("{") && literal.value().contains(label))) {
-                throw SqlException.unsupported(
-                        "renaming the enum label \"%s\" while an expression of \"%s\" contains it"
-                                .formatted(label, relationName));
+            if (column.missingValue() != null && DependencyFinder.usesType(column.type(), definition)) {
+                SqlType type = column.type().isArray() ? Types.TEXT.arrayType() : Types.TEXT;
+                Object value = TextFormat.parse(type, column.missingValue(), ConstantContext.INSTANCE);
+                Object renamed = type.isArray()
+                        ? Values.asList(value).stream().map(renamer).toList()
+                        : Objects.requireNonNull(renamer.apply(value));
+                context.editor.put(context.getTable(table.oid())
+                        .withColumn(
+                                column.withMissingValue(TextFormat.format(type, renamed, ConstantContext.INSTANCE))));
             }
         }
     }

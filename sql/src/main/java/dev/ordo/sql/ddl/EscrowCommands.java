@@ -1,22 +1,24 @@
 package dev.ordo.sql.ddl;
 
 import dev.ordo.sql.ast.AlterTableAction;
+import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.deparse.Deparser;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.TypeKind;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Declares escrow columns, and keeps each with a valid type and the CHECK constraint that bounds it. */
 final class EscrowCommands {
-    private static final int MIN_CLUSTER_VERSION = 3;
 
     private EscrowCommands() {}
 
     static void setEscrow(DdlContext context, Table table, AlterTableAction.SetEscrow action) {
-        context.requireClusterVersion(MIN_CLUSTER_VERSION, "escrow columns");
+
         Column.Escrow escrow = action.needsCheck() ? Column.Escrow.CHECKED : Column.Escrow.UNCHECKED;
         context.editor.put(
                 table.withColumn(table.getColumn(action.column()).withEscrow(action.isEscrow() ? escrow : null)));
@@ -64,18 +66,22 @@ final class EscrowCommands {
                                 .formatted(table.name()));
                 if (set.needsCheck()) {
                     context.sendNotice("the only bounds enforced on escrow column \"%s\" are: %s"
-                            .formatted(
-                                    set.column(), String.join("; ", findBounds(table, table.getColumn(set.column())))));
+                            .formatted(set.column(), formatBounds(context, table, table.getColumn(set.column()))));
                 }
             }
         }
     }
 
-    private static List<String> findBounds(Table table, Column column) {
+    private static List<CheckConstraint> findBounds(Table table, Column column) {
         return table.checks().stream()
-                .filter(check -> check.isValidated()
-                        && DdlContext.getColumnNames(check.condition()).contains(column.name()))
-                .map(check -> check.condition().text())
+                .filter(check -> check.isValidated() && check.condition().dependsOn(table, column))
                 .toList();
+    }
+
+    private static String formatBounds(DdlContext context, Table table, Column column) {
+        Deparser deparser = new Deparser(context.getCatalog(), context.searchPath, context.execution, true);
+        return findBounds(table, column).stream()
+                .map(check -> deparser.formatExpression(table, check.condition()))
+                .collect(Collectors.joining("; "));
     }
 }

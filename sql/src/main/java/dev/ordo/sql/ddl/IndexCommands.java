@@ -3,23 +3,20 @@ package dev.ordo.sql.ddl;
 import dev.ordo.sql.DdlSupport.ExpressionKind;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
-import dev.ordo.sql.type.ValueContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE INDEX, and the definition of the indexes behind constraints. */
 final class IndexCommands {
-    private static final int JSONB_KEY_CLUSTER_VERSION = 3;
+
     private static final int MAX_KEY_COUNT = 32;
 
     private final DdlContext context;
@@ -55,15 +52,14 @@ final class IndexCommands {
         List<Index.Key> keys = statement.elements().stream()
                 .map(element -> createKey(table, element))
                 .toList();
-        SourceExpression predicate = statement.predicate() == null
+        StoredTree predicate = statement.predicate() == null
                 ? null
                 : context.prepareForStorage(table, statement.predicate(), ExpressionKind.IMMUTABLE, Types.BOOL);
         return defineIndex(
                 table, name, statement.isUnique() ? Index.Kind.UNIQUE_INDEX : Index.Kind.PLAIN, keys, predicate);
     }
 
-    Index defineIndex(
-            Table table, String name, Index.Kind kind, List<Index.Key> keys, @Nullable SourceExpression predicate) {
+    Index defineIndex(Table table, String name, Index.Kind kind, List<Index.Key> keys, @Nullable StoredTree predicate) {
         context.checkRelationName(table.schemaOid(), name, false);
         if (keys.size() > MAX_KEY_COUNT) {
             throw new SqlException(
@@ -78,20 +74,9 @@ final class IndexCommands {
                 predicate,
                 Index.State.WRITE_ONLY,
                 null,
-                false);
-        // Earlier releases cannot decode the property.
-        return index.mayBeOutdated(context.getCatalog())
-                        && context.execution.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION
-                ? index.withZoneHistory()
-                : index;
-    }
-
-    void confirmVerifiedIndexes() {
-        context.checkFeatureSupported(ValueContext.CORRECTED_CLUSTER_VERSION, "SCHEMA CHANGE CONFIRM");
-        for (TableIndex verified : context.support.listVerifiedIndexes(context.getCatalog())) {
-            context.editor.put(context.getTable(verified.table().oid())
-                    .withMember(verified.index().withZoneHistory()));
-        }
+                false,
+                0);
+        return index.withNewEntries(index.storageId());
     }
 
     private Index.Key createKey(Table table, DdlStatement.IndexElement element) {
@@ -99,26 +84,22 @@ final class IndexCommands {
             return createKey(
                     table, table.getColumn(column.name()).id(), null, element.descending(), element.nullsFirst());
         }
-        SourceExpression expression =
-                context.prepareForStorage(table, element.expression(), ExpressionKind.IMMUTABLE, null);
+        StoredTree expression = context.prepareForStorage(table, element.expression(), ExpressionKind.IMMUTABLE, null);
         return createKey(table, 0, expression, element.descending(), element.nullsFirst());
     }
 
     /** Creates a key on {@code expression}, or on the column {@code columnId} if that is null. */
     Index.Key createKey(
-            Table table, int columnId, @Nullable SourceExpression expression, boolean descending, boolean nullsFirst) {
+            Table table, int columnId, @Nullable StoredTree expression, boolean descending, boolean nullsFirst) {
         SqlType type = expression == null
                 ? table.getColumn(columnId).type()
-                : context.bind(table, expression, ExpressionKind.IMMUTABLE, null)
-                        .getType();
+                : expression.decodeExpression(context.getCatalog(), table).type();
         if (!KeyCodec.isSupported(type)) {
             throw new SqlException(
                     SqlState.UNDEFINED_OBJECT,
                     "data type " + type.displayName() + " has no default operator class for access method \"btree\"");
         }
-        if (type.scalarType().kind() == TypeKind.JSONB) {
-            context.checkFeatureSupported(JSONB_KEY_CLUSTER_VERSION, "a jsonb key");
-        }
+
         return new Index.Key(columnId, expression, type, descending, nullsFirst);
     }
 }

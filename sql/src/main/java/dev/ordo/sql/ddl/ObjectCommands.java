@@ -6,13 +6,11 @@ import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.catalog.AccessControl;
-import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogObject;
 import dev.ordo.sql.catalog.Comment;
 import dev.ordo.sql.catalog.EnumDefinition;
 import dev.ordo.sql.catalog.Grant;
 import dev.ordo.sql.catalog.Index;
-import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Relation;
@@ -25,7 +23,6 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.catalog.TableTrigger;
-import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +39,7 @@ final class ObjectCommands {
 
     void rename(DdlStatement.Rename statement) {
         String newName = statement.newName();
-        Catalog oldCatalog = context.getCatalog();
+
         switch (resolver.findOwnedObject(statement.object(), statement.ifExists())) {
             case TableIndex(var table, var index) ->
                 new ConstraintCommands(context).renameMember(table, index, newName);
@@ -53,12 +50,8 @@ final class ObjectCommands {
             case Schema schema -> {
                 new SchemaCommands(context).checkSchemaName(newName, false);
                 context.editor.put(new Schema(schema.oid(), newName, schema.ownerOid(), schema.grants()));
-                updateStoredNames(oldCatalog);
             }
-            case SchemaObject object -> {
-                move(object, oldCatalog.getSchema(object.schemaOid()), newName);
-                updateStoredNames(oldCatalog);
-            }
+            case SchemaObject object -> move(object, context.getCatalog().getSchema(object.schemaOid()), newName);
             case null, default -> {}
         }
     }
@@ -73,7 +66,7 @@ final class ObjectCommands {
             throw SqlException.unsupported(
                     "changing the schema of \"" + statement.object().name() + "\" by itself");
         }
-        Catalog oldCatalog = context.getCatalog();
+
         Schema schema = context.getCreationSchema(new QualifiedName(statement.schema(), object.name()));
         if (schema.oid() == object.schemaOid()) {
             return;
@@ -82,7 +75,6 @@ final class ObjectCommands {
             table.indexes().forEach(index -> context.checkRelationName(schema.oid(), index.name(), false));
         }
         getWithOwnedSequences(object).forEach(member -> move(member, schema, member.name()));
-        updateStoredNames(oldCatalog);
     }
 
     private List<SchemaObject> getWithOwnedSequences(SchemaObject object) {
@@ -101,35 +93,10 @@ final class ObjectCommands {
                 if (new RoutineCommands(context).findOverload(schema, name, routine.getInputTypes()) != null) {
                     throw RoutineCommands.createDuplicateError(name);
                 }
-                boolean isOverloaded = context.getCatalog()
-                                .getRoutines(context.getCatalog().getQualifiedName(routine), List.of())
-                                .size()
-                        > 1;
-                if (isOverloaded) {
-                    throw SqlException.unsupported("renaming or moving the overloaded function " + routine.name());
-                }
             }
         }
         context.editor.put(
                 object.withHeader(object.header().withSchema(schema.oid()).withName(name)));
-    }
-
-    /** Rewrites all stored SQL, whose names are those of {@code oldCatalog}, with the current names. */
-    private void updateStoredNames(Catalog oldCatalog) {
-        Catalog catalog = context.getCatalog();
-        NameRewriter rewriter = NameRewriter.createForRenames(oldCatalog, catalog);
-        for (SchemaObject object : catalog.getObjects(SchemaObject.class)) {
-            SchemaObject rewritten = switch (object) {
-                case Table table ->
-                    table.mapExpressions(rewriter::rewriteExpression).mapTriggerConditions(rewriter::rewriteExpression);
-                case Routine routine -> routine.mapExpressions(rewriter::rewriteExpression);
-                case View view -> view.withQueryText(rewriter.rewriteQuery(view.queryText()));
-                default -> object;
-            };
-            if (!rewritten.equals(object)) {
-                context.editor.put(rewritten);
-            }
-        }
     }
 
     void changeOwner(DdlStatement.ChangeOwner statement) {

@@ -23,7 +23,7 @@ final class PublicationCommands {
     }
 
     void createPublication(DdlStatement.CreatePublication statement) {
-        context.checkFeatureSupported(Publication.MIN_CLUSTER_VERSION, "a publication");
+
         context.access.checkDatabaseCreatePrivilege();
         if (statement.hasAllTables()) {
             context.access.checkSuperuser("create a publication FOR ALL TABLES");
@@ -89,7 +89,7 @@ final class PublicationCommands {
     }
 
     void setIdentity(Table table, boolean isFull) {
-        context.checkFeatureSupported(Publication.MIN_CLUSTER_VERSION, "REPLICA IDENTITY");
+
         context.editor.put(table.withFullIdentity(isFull));
     }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates and alters roles and their memberships. The catalog receives only the verifier of a password. */
 final class RoleCommands {
-    private static final int SESSION_OPTIONS_CLUSTER_VERSION = 3;
+
     private static final int MAX_SETTINGS_LENGTH = 16 << 10;
 
     private final DdlContext context;
@@ -91,7 +91,7 @@ final class RoleCommands {
             }
         });
         if (name != null && statement.value() != null) {
-            context.checkFeatureSupported(SESSION_OPTIONS_CLUSTER_VERSION, "ALTER ROLE ... SET");
+
             checkSetting(name, statement.value());
             settings.put(name, statement.value());
         }
@@ -108,12 +108,7 @@ final class RoleCommands {
 
     private void putWithOptions(Role role, DdlStatement.RoleOptions options) {
         int connectionLimit = Objects.requireNonNullElse(options.connectionLimit(), role.getMaxSessionCount());
-        if (connectionLimit >= 0) {
-            context.checkFeatureSupported(SESSION_OPTIONS_CLUSTER_VERSION, "CONNECTION LIMIT");
-        }
-        if (Boolean.TRUE.equals(options.canReplicate())) {
-            context.checkFeatureSupported(SESSION_OPTIONS_CLUSTER_VERSION, "REPLICATION");
-        }
+
         context.editor.put(new Role(
                 role.oid(),
                 role.name(),

@@ -3,21 +3,27 @@ package dev.ordo.sql.ddl;
 import dev.ordo.sql.DdlSupport.ExpressionKind;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
+import dev.ordo.sql.ast.DmlStatement;
+import dev.ordo.sql.ast.ParsedStatement;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.TypeName;
+import dev.ordo.sql.bound.BoundStatement;
+import dev.ordo.sql.bound.StandardBody;
 import dev.ordo.sql.catalog.Grant;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.catalog.Schema;
+import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
-import dev.ordo.sql.type.ValueContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -35,7 +41,7 @@ final class RoutineCommands {
 
     void createRoutine(DdlStatement.CreateFunction statement) {
         Schema schema = context.getCreationSchema(statement.name());
-        List<Routine.Parameter> parameters = createParameters(schema, statement.parameters(), statement.isProcedure());
+        List<Routine.Parameter> parameters = createParameters(statement.parameters(), statement.isProcedure());
         Relation returnRelation = findRowType(statement.returnType());
         Routine routine = new Routine(
                 context.createHeader(schema, statement.name().name())
@@ -47,17 +53,13 @@ final class RoutineCommands {
                 statement.returnsSet(),
                 Routine.Language.valueOf(statement.language().toUpperCase(Locale.ROOT)),
                 statement.body(),
+                null,
                 Routine.Volatility.valueOf(statement.volatility().toUpperCase(Locale.ROOT)),
                 statement.isStrict(),
                 statement.isSecurityDefiner(),
                 statement.searchPath(),
-                null);
-        if (statement.hasStandardBody()) {
-            routine = StandardBodies.qualifyNames(routine, context);
-        } else if (routine.mayHaveUnmarkedBody()
-                && context.execution.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
-            routine = routine.withBodyStatus(Routine.BodyStatus.QUOTED);
-        }
+                false,
+                false);
         if (routine.isTriggerFunction()) {
             new TriggerCommands(context).checkFunction(routine);
         }
@@ -72,8 +74,42 @@ final class RoutineCommands {
             checkReplacement(existing, routine);
             routine = routine.withHeader(existing.header());
         }
+        if (statement.hasStandardBody()) {
+            routine = routine.withBody("", StoredTree.of(analyzeBody(routine, statement.hasReturnBody())));
+        }
         context.editor.put(routine);
         context.support.validateRoutine(context.getCatalog(), routine);
+    }
+
+    /** Binds the text of routine, which was written as a RETURN or BEGIN ATOMIC body. */
+    private StandardBody analyzeBody(Routine routine, boolean isReturn) {
+        checkDefinition(
+                routine.language() == Routine.Language.SQL, "inline SQL function body only valid for language SQL");
+        List<BoundStatement> statements = new ArrayList<>();
+        try {
+            for (ParsedStatement parsed : Parser.parseScript(routine.body())) {
+                if (!(parsed.statement() instanceof DmlStatement statement)) {
+                    throw SqlException.unsupported("a utility statement in an unquoted SQL function body");
+                }
+                statements.add(analyzeBodyStatement(statement, routine));
+            }
+        } catch (SqlException e) {
+            throw e.withPosition(0);
+        }
+        return new StandardBody(statements, isReturn);
+    }
+
+    /** Only a call that fits no other function denotes routine itself. Thus the dump of a recursive routine can be restored. */
+    private BoundStatement analyzeBodyStatement(DmlStatement statement, Routine routine) {
+        try {
+            return context.support.analyzeStatement(context.getCatalog(), statement, routine);
+        } catch (SqlException e) {
+            if (e.state() != SqlState.UNDEFINED_FUNCTION) {
+                throw e;
+            }
+            return context.support.analyzeStatement(
+                    context.getCatalog().withUnstoredObject(routine), statement, routine);
+        }
     }
 
     static SqlException createDuplicateError(String name) {
@@ -90,7 +126,7 @@ final class RoutineCommands {
     }
 
     private List<Routine.Parameter> createParameters(
-            Schema schema, List<DdlStatement.FunctionParameter> definitions, boolean isProcedure) {
+            List<DdlStatement.FunctionParameter> definitions, boolean isProcedure) {
         if (definitions.size() > MAX_PARAMETER_COUNT) {
             throw new SqlException(
                     SqlState.TOO_MANY_ARGUMENTS,
@@ -134,7 +170,11 @@ final class RoutineCommands {
                     type,
                     defaultValue == null
                             ? null
-                            : context.prepareForStorage(schema.oid(), null, defaultValue, ExpressionKind.DEFAULT, type),
+                            : StoredTree.of(context.analyze(
+                                    null,
+                                    defaultValue.expression(),
+                                    ExpressionKind.DEFAULT,
+                                    relation == null ? type : RowTypes.getRowType(relation))),
                     relation == null ? 0 : relation.oid()));
         }
         return List.copyOf(parameters);
@@ -181,6 +221,17 @@ final class RoutineCommands {
                         && existing.returnRelationOid() == routine.returnRelationOid()
                         && describeOutputs(existing).equals(describeOutputs(routine)),
                 "cannot change return type of existing function");
+        // Stored calls rely on both.
+        for (int i = 0; i < existing.getInputParameters().size(); i++) {
+            Routine.Parameter oldParameter = existing.getInputParameters().get(i);
+            Routine.Parameter parameter = routine.getInputParameters().get(i);
+            checkDefinition(
+                    oldParameter.name() == null || oldParameter.name().equals(parameter.name()),
+                    "cannot change name of input parameter \"" + oldParameter.name() + "\"");
+            checkDefinition(
+                    oldParameter.defaultValue() == null || parameter.defaultValue() != null,
+                    "cannot remove parameter defaults from existing function");
+        }
     }
 
     private static List<String> describeOutputs(Routine routine) {

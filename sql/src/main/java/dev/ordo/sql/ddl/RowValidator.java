@@ -1,13 +1,11 @@
 package dev.ordo.sql.ddl;
 
-import dev.ordo.sql.DdlSupport.ExpressionKind;
 import dev.ordo.sql.DdlSupport.RowExpression;
 import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -43,7 +41,7 @@ final class RowValidator {
     }
 
     RowValidator requireCheck(CheckConstraint check) {
-        RowExpression condition = context.bind(table, check.condition(), ExpressionKind.CHECK, Types.BOOL);
+        RowExpression condition = context.compile(table, check.condition());
         requirements.add(row -> {
             if (condition.evaluate(row) instanceof Boolean isSatisfied && !isSatisfied) {
                 throw new SqlException(

@@ -14,11 +14,13 @@ import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.SchemaChange;
 import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -85,10 +87,26 @@ final class SchemaChangeCommands {
             return DdlExecutor.getCommandTag(statement);
         }
         context.execution.reportSchemaEvent(new SchemaEvent.OnlineChangeStart(change.oid()));
+        return putChange(change);
+    }
+
+    private String putChange(SchemaChange change) {
         context.editor.put(change);
         SchemaChangeProgress.createInitial(context.execution.getTransactionTimestamp())
                 .write(context.transaction, change);
         return SchemaChangeDriver.formatPendingTag(change.oid());
+    }
+
+    /** Starts to fill an outdated index. Returns the tag of the pending change, or the final one if there is nothing to do. */
+    String startRebuild(int indexOid) {
+        TableIndex found = context.getCatalog().findIndex(indexOid);
+        if (found == null || !found.index().isOutdated()) {
+            return "SCHEMA CHANGE";
+        }
+        context.access.checkOwnership(found.table());
+        Table table = requireNoChange(found.table());
+        return putChange(
+                new SchemaChange(context.editor.allocateOid(), table.oid(), List.of(indexOid), List.of(), false));
     }
 
     private static boolean addsPrimaryKey(DdlStatement statement) {
@@ -142,7 +160,12 @@ final class SchemaChangeCommands {
                 .collect(Collectors.joining(" AND "));
         String name = NameGenerator.generateName(
                 context.getCatalog(), table, columns.stream().map(Column::name).toList(), "not_null");
-        return new CheckConstraint(context.editor.allocateOid(), name, Parser.parseExpression(condition), false);
+        return new CheckConstraint(
+                context.editor.allocateOid(),
+                name,
+                context.prepareForStorage(
+                        table, Parser.parseExpression(condition), DdlSupport.ExpressionKind.CHECK, Types.BOOL),
+                false);
     }
 
     private int putMember(int tableOid, TableMember member) {

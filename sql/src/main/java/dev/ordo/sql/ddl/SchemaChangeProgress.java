@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextKey the row key at which the next step starts; null before the first step
  * @param lastKey the greatest row key when the first step ran; writers have covered later rows
  */
-record SchemaChangeProgress(
+public record SchemaChangeProgress(
         long updatedAtMicros, boolean isComplete, byte @Nullable [] nextKey, byte @Nullable [] lastKey) {
     /** A change without a step for this long is abandoned, and anyone may cancel it. */
     private static final long EXPIRY_MICROS = TimeUnit.SECONDS.toMicros(20);
@@ -25,6 +25,11 @@ record SchemaChangeProgress(
 
     static SchemaChangeProgress createInitial(long timestampMicros) {
         return new SchemaChangeProgress(timestampMicros, false, null, null);
+    }
+
+    /** Makes the next step of change start at the first row. */
+    public static void restart(KeyValueTransaction transaction, SchemaChange change) {
+        createInitial(read(transaction, change).updatedAtMicros).write(transaction, change);
     }
 
     static SchemaChangeProgress read(KeyValueTransaction transaction, SchemaChange change) {

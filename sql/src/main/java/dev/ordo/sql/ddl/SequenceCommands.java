@@ -16,7 +16,6 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
-import dev.ordo.sql.type.ValueContext;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -132,8 +131,7 @@ final class SequenceCommands {
         if (previous != null
                 && previous.start() == sequence.start()
                 && previous.increment() == sequence.increment()
-                && findOption(options, SequenceOption.Restart.class).isEmpty()
-                && context.execution.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+                && findOption(options, SequenceOption.Restart.class).isEmpty()) {
             // The counter continues, so sites may reserve values until the commit.
             checkBounds(
                     sequence,

@@ -103,7 +103,7 @@ final class TableCommands {
                 schema,
                 statement.name().name(),
                 ViewCommands.createColumns(
-                        context.support.describeQuery(queryCatalog, statement.query(), false),
+                        context.support.analyzeStatement(queryCatalog, statement.query(), null),
                         statement.columnNames()));
         if (!statement.withData()) {
             return DdlExecutor.getCommandTag(statement);
@@ -127,11 +127,7 @@ final class TableCommands {
         }
         Table oldTable = context.getTableForChange(statement.name());
         int tableOid = oldTable.oid();
-        if (statement.actions().stream()
-                .anyMatch(action ->
-                        action instanceof AlterTableAction.DropColumn || action instanceof AlterTableAction.SetType)) {
-            new ViewCommands(context).refreshDependencies(oldTable);
-        }
+
         Set<String> conversionInputs = new HashSet<>();
         for (AlterTableAction action : statement.actions()) {
             if (action instanceof AlterTableAction.SetType set && set.conversion() != null) {

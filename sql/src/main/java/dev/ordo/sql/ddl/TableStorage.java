@@ -1,11 +1,11 @@
 package dev.ordo.sql.ddl;
 
 import dev.ordo.sql.ast.DdlStatement;
-import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.SchemaEvent;
+import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
 import java.util.List;
 import java.util.function.Consumer;
@@ -65,7 +65,7 @@ final class TableStorage {
     }
 
     /** Builds each index of {@code table} again that has an expression for which {@code isOutdated} is true. */
-    void rebuildIndexes(Table table, Predicate<SourceExpression> isOutdated) {
+    void rebuildIndexes(Table table, Predicate<StoredTree> isOutdated) {
         Predicate<Index> needsRebuild = index -> index.getExpressions().stream().anyMatch(isOutdated);
         if (table.indexes().stream().noneMatch(needsRebuild)) {
             return;
@@ -73,7 +73,7 @@ final class TableStorage {
         for (Index index :
                 new SchemaChangeCommands(context).requireNoChange(table).indexes()) {
             if (needsRebuild.test(index)) {
-                Index rebuilt = index.withStorage(context.editor.allocateStorageId());
+                Index rebuilt = index.withNewEntries(context.editor.allocateStorageId());
                 Table newTable =
                         context.support.loadCatalog().getTable(table.oid()).withMember(rebuilt);
                 context.editor.put(newTable);
@@ -89,6 +89,7 @@ final class TableStorage {
         List<Index> indexes = table.indexes().stream()
                 .map(index ->
                         index.withStorage(table.isClustered(index) ? storageId : context.editor.allocateStorageId()))
+                .map(index -> index.isOutdated() ? index.withState(Index.State.READABLE) : index)
                 .toList();
         return table.withStorage(storageId, indexes)
                 .withColumns(table.columns().stream()

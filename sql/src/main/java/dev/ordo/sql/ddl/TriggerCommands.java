@@ -7,31 +7,26 @@ import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
-import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.QualifiedName;
-import dev.ordo.sql.ast.SourceExpression;
-import dev.ordo.sql.ast.SyntaxTrees;
+import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.BoundTrees;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.parser.Identifiers;
-import dev.ordo.sql.parser.Parser;
-import dev.ordo.sql.parser.TextEditor;
 import dev.ordo.sql.type.Types;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, renames, enables and disables triggers. */
 final class TriggerCommands {
-    private static final int MIN_CLUSTER_VERSION = 3;
 
     private static final Set<String> POSTGRES_TRIGGER_FUNCTIONS =
             Set.of("suppress_redundant_updates_trigger", "tsvector_update_trigger", "tsvector_update_trigger_column");
@@ -43,7 +38,7 @@ final class TriggerCommands {
     }
 
     void createTrigger(DdlStatement.CreateTrigger statement) {
-        context.requireClusterVersion(MIN_CLUSTER_VERSION, "triggers");
+
         if (context.getRelation(statement.table()) instanceof View) {
             throw SqlException.unsupported("a trigger on the view \"" + statement.table() + "\"");
         }
@@ -52,7 +47,7 @@ final class TriggerCommands {
         if (statement.isForEachRow() && statement.events().contains(TriggerEvent.TRUNCATE)) {
             throw SqlException.unsupported("a TRUNCATE trigger FOR EACH ROW");
         }
-        SourceExpression condition = prepareCondition(table, statement);
+        StoredTree condition = prepareCondition(table, statement);
         Routine function = getFunction(statement.function());
         Trigger existing = table.findTrigger(statement.name());
         if (existing != null) {
@@ -99,7 +94,7 @@ final class TriggerCommands {
 
     /** Checks the definition of a function that returns {@code trigger}. */
     void checkFunction(Routine function) {
-        context.requireClusterVersion(MIN_CLUSTER_VERSION, "trigger functions");
+
         if (function.language() != Routine.Language.PLPGSQL
                 || !function.parameters().isEmpty()
                 || function.returnsSet()) {
@@ -110,22 +105,14 @@ final class TriggerCommands {
         }
     }
 
-    private @Nullable SourceExpression prepareCondition(Table table, DdlStatement.CreateTrigger statement) {
+    private @Nullable StoredTree prepareCondition(Table table, DdlStatement.CreateTrigger statement) {
         if (statement.condition() == null) {
             return null;
         }
-        SourceExpression condition =
-                context.prepareForStorage(table, statement.condition(), ExpressionKind.TRIGGER_CONDITION, Types.BOOL);
-        // The dependency on a column is found by its qualified name.
-        if (!SyntaxTrees.findAll(condition, Expression.FieldSelection.class).isEmpty()) {
-            throw SqlException.unsupported("a field selection in a trigger's WHEN condition")
-                    .withHint("Write NEW.name or OLD.name.");
-        }
-        SyntaxTrees.findAll(condition, Expression.Star.class)
-                .forEach(star -> checkRecordExists(star.table(), statement));
-        SyntaxTrees.findAll(condition, Expression.ColumnReference.class)
-                .forEach(column ->
-                        checkRecordExists(Objects.requireNonNullElse(column.table(), column.name()), statement));
+        BoundExpression condition = context.analyze(
+                table, statement.condition().expression(), ExpressionKind.TRIGGER_CONDITION, Types.BOOL);
+        BoundTrees.findAll(condition, BoundExpression.Parameter.class)
+                .forEach(record -> checkRecordExists(!isNewRecord(record), statement));
         // A dump, which is restored with an empty search path, can have such a trigger from before the column or from
         // release 0.2.0.
         if (!context.isRestore()
@@ -135,26 +122,28 @@ final class TriggerCommands {
                     SqlState.INVALID_OBJECT_DEFINITION,
                     "BEFORE trigger's WHEN condition cannot reference NEW generated columns");
         }
-        return condition;
+        return StoredTree.of(condition);
     }
 
-    private static boolean readsNewGeneratedColumn(SourceExpression condition, Table table) {
-        List<Expression.ColumnReference> references = SyntaxTrees.findAll(condition, Expression.ColumnReference.class);
-        boolean readsWholeRow = references.stream()
-                        .anyMatch(reference ->
-                                reference.table() == null && reference.name().equals("new"))
-                || SyntaxTrees.findAll(condition, Expression.Star.class).stream()
-                        .anyMatch(star -> "new".equals(star.table()));
+    private static boolean readsNewGeneratedColumn(BoundExpression condition, Table table) {
+        List<Integer> columnIds = BoundTrees.findAll(condition, BoundExpression.FieldSelection.class).stream()
+                .filter(field -> isNewRecord(field.operand()))
+                .map(BoundExpression.FieldSelection::columnId)
+                .toList();
+        boolean readsWholeRow = BoundTrees.findAll(condition, BoundExpression.Parameter.class).stream()
+                        .filter(TriggerCommands::isNewRecord)
+                        .count()
+                > columnIds.size();
         return table.columns().stream()
-                .filter(column -> column.generation() != null)
-                .anyMatch(column -> readsWholeRow
-                        || references.stream()
-                                .anyMatch(reference -> "new".equals(reference.table())
-                                        && reference.name().equals(column.name())));
+                .anyMatch(column -> column.generation() != null && (readsWholeRow || columnIds.contains(column.id())));
     }
 
-    private static void checkRecordExists(@Nullable String recordName, DdlStatement.CreateTrigger statement) {
-        boolean isOld = "old".equals(recordName);
+    private static boolean isNewRecord(BoundExpression expression) {
+        return expression instanceof BoundExpression.Parameter record && record.index() == 1;
+    }
+
+    private static void checkRecordExists(boolean isOld, DdlStatement.CreateTrigger statement) {
+
         TriggerEvent eventWithoutRecord = isOld ? TriggerEvent.INSERT : TriggerEvent.DELETE;
         if (!statement.isForEachRow() || statement.events().contains(eventWithoutRecord)) {
             throw new SqlException(
@@ -164,19 +153,6 @@ final class TriggerCommands {
                                     statement.isForEachRow() ? eventWithoutRecord : "statement",
                                     isOld ? "OLD" : "NEW"));
         }
-    }
-
-    /** Renames a column in the stored condition of a trigger. */
-    static SourceExpression renameColumn(SourceExpression condition, String name, String newName) {
-        TextEditor editor = new TextEditor(condition.text());
-        for (Expression.ColumnReference column : SyntaxTrees.findAll(condition, Expression.ColumnReference.class)) {
-            if (column.table() != null) {
-                editor.replaceName(
-                        column.position(),
-                        column.table() + "." + Identifiers.quote(column.name().equals(name) ? newName : column.name()));
-            }
-        }
-        return Parser.parseExpression(editor.getText());
     }
 
     void renameTrigger(Table table, Trigger trigger, String newName) {

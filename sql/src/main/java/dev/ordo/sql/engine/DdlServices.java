@@ -1,19 +1,27 @@
 package dev.ordo.sql.engine;
 
 import dev.ordo.sql.DdlSupport;
-import dev.ordo.sql.ResolvedNames;
 import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.analyzer.AnalysisContext;
+import dev.ordo.sql.analyzer.Analyzer;
+import dev.ordo.sql.analyzer.Dialect;
+import dev.ordo.sql.analyzer.RoutineParameters;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.BoundQuery;
+import dev.ordo.sql.bound.BoundStatement;
+import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.codec.KeyCodec;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
@@ -23,10 +31,10 @@ import dev.ordo.sql.executor.table.TableTriggers;
 import dev.ordo.sql.executor.table.TableWriter;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.planner.Environment;
+import dev.ordo.sql.planner.StatementPlanner;
 import dev.ordo.sql.planner.TableCompiler;
 import dev.ordo.sql.plpgsql.CompiledRoutine;
-import dev.ordo.sql.textbinder.RoutineParameters;
-import dev.ordo.sql.textbinder.StatementPlanner;
+import dev.ordo.sql.replay.PlanningBudget;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -64,64 +72,100 @@ final class DdlServices implements DdlSupport {
     }
 
     @Override
-    public RowExpression bindExpression(
+    public BoundExpression analyzeExpression(
             Catalog catalog,
             @Nullable Table table,
             Expression expression,
             ExpressionKind kind,
             @Nullable SqlType targetType) {
-        return dev.ordo.sql.textbinder.TableCompiler.bindExpression(
-                getEnvironment(catalog), table, expression, kind, targetType, execution);
+        AnalysisContext context = createAnalysisContext(catalog, true);
+        return checkExpression(
+                context, table, kind, new Analyzer(context).analyzeExpression(table, kind, expression, targetType));
     }
 
     @Override
-    public ResolvedNames resolveExpressionNames(
-            Catalog catalog,
-            @Nullable Table table,
-            Expression expression,
-            ExpressionKind kind,
-            @Nullable SqlType targetType,
-            List<String> searchPath) {
-        return dev.ordo.sql.textbinder.TableCompiler.resolveNames(
-                getEnvironment(catalog), table, expression, kind, targetType, searchPath, execution);
+    public BoundExpression analyzeQualifiedExpression(
+            Catalog catalog, Table table, Expression expression, ExpressionKind kind, @Nullable SqlType targetType) {
+        AnalysisContext context = createAnalysisContext(catalog, false);
+        return checkExpression(
+                context, table, kind, new Analyzer(context).analyzeExpression(table, kind, expression, targetType));
+    }
+
+    /** With usesSession, names follow the search path and the privileges of the session. */
+    private AnalysisContext createAnalysisContext(Catalog catalog, boolean usesSession) {
+        Environment environment = getEnvironment(catalog);
+        return new AnalysisContext(
+                catalog,
+                environment.getFunctions(),
+                environment.getSiteObjects(),
+                usesSession ? new AccessControl(catalog, catalog.getRole(execution.getRoleName())) : null,
+                usesSession ? execution.getExpandedSearchPath() : List.of(),
+                Dialect.STANDARD,
+                execution);
+    }
+
+    /** Returns expression, or raises the errors that only its compilation finds. */
+    private BoundExpression checkExpression(
+            AnalysisContext context, @Nullable Table table, ExpressionKind kind, BoundExpression expression) {
+        if (!TableCompiler.compileExpression(getEnvironment(context.catalog()), table, expression, context.access())
+                        .isImmutable()
+                && kind == ExpressionKind.IMMUTABLE) {
+            throw new SqlException(
+                    SqlState.INVALID_OBJECT_DEFINITION,
+                    "functions in an index or generation expression must be marked IMMUTABLE");
+        }
+        return expression;
     }
 
     @Override
-    public ResolvedNames resolveQueryNames(Catalog catalog, Query query, List<String> searchPath) {
-        return execution.bindWithStoredPath(
-                searchPath, () -> createPlanner(catalog).resolveNames(query));
+    public BoundStatement analyzeStatement(Catalog catalog, DmlStatement statement, @Nullable Routine routine) {
+        RoutineParameters parameters = routine == null ? null : new RoutineParameters(catalog, routine);
+        BoundStatement bound = new Analyzer(
+                        createAnalysisContext(catalog, true),
+                        parameters == null ? List.of() : parameters.getTypes(),
+                        parameters,
+                        new PlanningBudget(false, execution::reserveWorkingMemory))
+                .analyzeStatement(statement);
+        if (routine == null && bound instanceof BoundQuery query) {
+            createPlanner(catalog).describeQuery(query);
+        }
+        return bound;
     }
 
     @Override
-    public ResolvedNames resolveBodyNames(
-            Catalog catalog, DmlStatement statement, Routine routine, List<String> searchPath) {
-        return execution.bindWithStoredPath(
-                searchPath, () -> createBodyPlanner(catalog, routine).resolveNames(statement));
+    public RowExpression compileExpression(Catalog catalog, Table table, BoundExpression expression) {
+        TableCompiler.CompiledExpression compiled = TableCompiler.compileExpression(
+                getEnvironment(catalog), table, expression, execution.getAccessControl());
+        return new EvaluableExpression(compiled, execution);
     }
 
-    @Override
-    public ResolvedNames resolveNewNames(
-            Catalog catalog, DmlStatement statement, @Nullable Routine routine, List<String> searchPath) {
-        return execution.bindWithStoredPath(
-                searchPath,
-                () -> (routine == null ? createPlanner(catalog) : createBodyPlanner(catalog, routine))
-                        .resolveNewNames(statement));
-    }
+    private record EvaluableExpression(TableCompiler.CompiledExpression compiled, Execution execution)
+            implements RowExpression {
+        @Override
+        public boolean isVolatile() {
+            return compiled.value().isVolatile();
+        }
 
-    private StatementPlanner createBodyPlanner(Catalog catalog, Routine routine) {
-        RoutineParameters parameters = new RoutineParameters(catalog, routine);
-        return new StatementPlanner(getEnvironment(catalog), execution, parameters.getTypes(), parameters);
+        @Override
+        public boolean isImmutable() {
+            return compiled.isImmutable();
+        }
+
+        @Override
+        public boolean parsesInterval() {
+            return compiled.parsesInterval();
+        }
+
+        @Override
+        public @Nullable Object evaluate(@Nullable Object[] row) {
+            return compiled.value().evaluate(Frame.forRow(execution, row));
+        }
     }
 
     @Override
     public Catalog loadCatalog() {
         execution.reloadCatalog();
         return execution.getCatalog();
-    }
-
-    @Override
-    public QueryDescription describeQuery(Catalog catalog, Query query, boolean isStored) {
-        return createPlanner(catalog).describeQuery(query, isStored);
     }
 
     @Override
@@ -138,7 +182,7 @@ final class DdlServices implements DdlSupport {
 
     @Override
     public void validateRoutine(Catalog catalog, Routine routine) {
-        CompiledRoutine.validate(routine, catalog, engine.getPlans()::plan);
+        CompiledRoutine.validate(routine, catalog, engine.getPlans());
     }
 
     @Override
@@ -255,7 +299,7 @@ final class DdlServices implements DdlSupport {
     }
 
     @Override
-    public List<TableIndex> listVerifiedIndexes(Catalog catalog) {
-        return engine.listVerifiedIndexes(catalog);
+    public void checkAmbiguousBodies(Catalog oldCatalog, Catalog catalog) {
+        engine.getAmbiguousBodies().checkCalls(oldCatalog, catalog, execution.getAccessControl());
     }
 }

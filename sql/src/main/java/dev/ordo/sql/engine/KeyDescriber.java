@@ -24,7 +24,8 @@ final class KeyDescriber {
             String tableName = catalog.getQualifiedName(table).toString();
             for (Index index : table.indexes()) {
                 if (index.storageId() == storageId) {
-                    return new KeyDescription(tableName, describeValues(table, index, in, context), table.oid());
+                    return new KeyDescription(
+                            tableName, describeValues(catalog, table, index, in, context), table.oid());
                 }
             }
             if (table.storageId() == storageId) {
@@ -44,7 +45,8 @@ final class KeyDescriber {
         return HexFormat.of().formatHex(bytes);
     }
 
-    private static String describeValues(Table table, Index index, ByteReader in, ValueContext context) {
+    private static String describeValues(
+            Catalog catalog, Table table, Index index, ByteReader in, ValueContext context) {
         List<@Nullable Object> values = new ArrayList<>();
         try {
             while (values.size() < index.keys().size() && in.remaining() > 0) {
@@ -56,6 +58,7 @@ final class KeyDescriber {
         }
         return values.isEmpty()
                 ? "(all rows)"
-                : TableLayout.describeKey(table, index.keys().subList(0, values.size()), values.toArray(), context);
+                : TableLayout.describeKey(
+                        catalog, table, index.keys().subList(0, values.size()), values.toArray(), context);
     }
 }

@@ -1,17 +1,14 @@
 package dev.ordo.sql.engine;
 
-import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ExecutionContext;
-import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.catalog.CatalogObject;
 import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableMember;
-import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.table.ForeignKeyLink;
 import dev.ordo.sql.executor.table.IndexLayout;
@@ -76,10 +73,18 @@ public final class NewMembers {
                                 selected.checks().stream().map(CheckConstraint::condition),
                                 selected.indexes().stream().flatMap(index -> index.getExpressions().stream()))
                         .allMatch(expression -> {
-                            List<CatalogObject> objects = listUsedObjects(services, newCatalog, selected, expression);
-                            return objects != null
-                                    && objects.stream().noneMatch(Routine.class::isInstance)
-                                    && objects.equals(listUsedObjects(services, oldCatalog, selected, expression));
+                            // The old catalog evaluates it.
+                            return expression.getDependencies().stream()
+                                            .allMatch(dependency -> dependency.oid() == tableOid
+                                                    || (newCatalog.findObject(dependency.oid())
+                                                                    instanceof SchemaObject object
+                                                            && !(object instanceof Routine)
+                                                            && object.equals(oldCatalog.findObject(object.oid()))))
+                                    && services.compileExpression(
+                                                    newCatalog,
+                                                    selected,
+                                                    expression.decodeExpression(newCatalog, selected))
+                                            .isImmutable();
                         });
         return isSupported ? selected : null;
     }
@@ -117,22 +122,6 @@ public final class NewMembers {
                         .filter(key ->
                                 isNew.test(key) && !key.columnIds().stream().allMatch(isNullInOldRows))
                         .toList());
-    }
-
-    /** Returns the other objects that expression uses, or null unless it is valid and immutable in catalog. */
-    private static @Nullable List<CatalogObject> listUsedObjects(
-            DdlServices services, Catalog catalog, Table table, SourceExpression expression) {
-        try {
-            return services
-                    .bindExpression(catalog, table, expression.expression(), DdlSupport.ExpressionKind.IMMUTABLE, null)
-                    .getDependencies()
-                    .stream()
-                    .filter(dependency -> dependency.oid() != table.oid())
-                    .map(dependency -> catalog.getObject(dependency.oid(), CatalogObject.class))
-                    .toList();
-        } catch (SqlException _) {
-            return null;
-        }
     }
 
     /** Returns whether selected, a result of {@link #selectMembers}, requires nothing of a row. */

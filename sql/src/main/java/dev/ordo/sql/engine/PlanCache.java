@@ -13,6 +13,7 @@ import dev.ordo.sql.ast.ParsedStatement;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.ast.Statement;
+import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
@@ -22,16 +23,13 @@ import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.executor.StatementRunner;
 import dev.ordo.sql.executor.TriggerCall;
-import dev.ordo.sql.executor.expression.StatefulFunctions;
 import dev.ordo.sql.executor.plan.DmlPlan;
-import dev.ordo.sql.executor.table.IndexVerifier;
 import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.planner.Environment;
 import dev.ordo.sql.planner.StatementPlanner;
 import dev.ordo.sql.plpgsql.CompiledRoutine;
 import dev.ordo.sql.plpgsql.PlanFactory;
-import dev.ordo.sql.system.SystemFunctions;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
@@ -43,7 +41,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans statements, and keeps the plans of the most recently used versions of the catalog. */
-final class PlanCache implements StatementRunner {
+final class PlanCache implements StatementRunner, PlanFactory {
     private static final int MAX_CATALOG_COUNT = 6;
 
     /** The bound on each of a catalog's three caches. */
@@ -92,17 +90,14 @@ final class PlanCache implements StatementRunner {
     private final SqlEngine engine;
     private final SiteObjects siteObjects;
     private final FunctionRegistry functions;
-    private final IndexVerifier indexVerifier = new IndexVerifier();
 
     /** Most recently created first. */
     private volatile List<Generation> generations = List.of();
 
-    PlanCache(SqlEngine engine, SiteObjects siteObjects) {
+    PlanCache(SqlEngine engine, FunctionRegistry functions, SiteObjects siteObjects) {
         this.engine = engine;
         this.siteObjects = siteObjects;
-        this.functions = FunctionRegistry.getBuiltin()
-                .extend(StatefulFunctions.createDefinitions(siteObjects.functions()))
-                .extend(SystemFunctions.DEFINITIONS);
+        this.functions = functions;
     }
 
     Environment getEnvironment(Execution execution) {
@@ -111,8 +106,7 @@ final class PlanCache implements StatementRunner {
 
     /** Creates an environment that is not cached, for a catalog in the middle of a DDL statement. */
     Environment createEnvironment(Catalog catalog, Execution execution) {
-        return new Environment(
-                catalog, functions, siteObjects, indexVerifier, execution.getClusterVersion(), execution.isReplay());
+        return new Environment(catalog, functions, siteObjects, execution.getClusterVersion(), execution.isReplay());
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -289,9 +283,20 @@ final class PlanCache implements StatementRunner {
     }
 
     /** Plans statement without caching it. */
-    StatementPlan plan(
+    @Override
+    public StatementPlan plan(
             Statement statement, List<SqlType> parameterTypes, @Nullable Variables variables, Execution execution) {
+        Routine routine = variables == null ? null : variables.findCalledRoutine();
+        if (routine != null && routine.hasAmbiguousBody()) {
+            engine.getAmbiguousBodies()
+                    .checkStatement(execution.getCatalog(), routine, statement, execution.getExpandedSearchPath());
+        }
         return plan(statement, createPlanner(parameterTypes, variables, execution));
+    }
+
+    @Override
+    public StatementPlan plan(BoundStatement statement, Execution execution) {
+        return createPlanner(List.of(), null, execution).planDml(statement);
     }
 
     private StatementPlan plan(Statement statement, StatementPlanner planner) {
@@ -315,10 +320,6 @@ final class PlanCache implements StatementRunner {
         };
     }
 
-    IndexVerifier getIndexVerifier() {
-        return indexVerifier;
-    }
-
     @Override
     public StatementPlan getPlan(String text, List<SqlType> parameterTypes, Execution execution) {
         StatementPlan plan = getStatement(text, parameterTypes, execution).findValidPlan(execution);
@@ -336,7 +337,7 @@ final class PlanCache implements StatementRunner {
                 .chargePlanning(
                         routine.oid(),
                         routine,
-                        routine.body().length(),
+                        routine.getBodyLength(),
                         () -> loadRoutine(routine, null, execution),
                         _ -> 0)
                 .call(resultType, arguments, execution);
@@ -349,7 +350,7 @@ final class PlanCache implements StatementRunner {
                 .chargePlanning(
                         List.of(function.oid(), "trigger", call.table().oid()),
                         function,
-                        function.body().length(),
+                        function.getBodyLength(),
                         () -> loadRoutine(function, call.table(), execution),
                         _ -> 0)
                 .callTrigger(call, execution);
@@ -360,7 +361,7 @@ final class PlanCache implements StatementRunner {
         // The calling statement may have replaced or dropped the routine since it was planned.
         if (!routine.equals(catalog.findObject(routine.oid()))
                 || (triggerTable != null && !triggerTable.equals(catalog.findObject(triggerTable.oid())))) {
-            return compileRoutine(routine, triggerTable, this::plan, execution);
+            return compileRoutine(routine, triggerTable, this, execution);
         }
         Cache<RoutineKey, CachedRoutine> routines = getGeneration(execution).routines;
         RoutineKey key = new RoutineKey(
@@ -371,8 +372,9 @@ final class PlanCache implements StatementRunner {
         return routines.get(
                         key,
                         _ -> new CachedRoutine(
-                                compileRoutine(routine, triggerTable, createWeighingFactory(routines, key), execution),
-                                estimateTextBytes(routine.body())))
+                                compileRoutine(
+                                        routine, triggerTable, new WeighingFactory(this, routines, key), execution),
+                                BYTES_PER_ENTRY + BYTES_PER_CHARACTER * routine.getBodyLength()))
                 .compiled;
     }
 
@@ -382,16 +384,27 @@ final class PlanCache implements StatementRunner {
         return new CompiledRoutine(routine, triggerTable, execution.getCatalog(), factory);
     }
 
-    /** Returns a factory that adds the size of each plan to the entry of routines with key. */
-    private PlanFactory createWeighingFactory(Cache<RoutineKey, CachedRoutine> routines, RoutineKey key) {
-        return (statement, types, variables, execution) -> {
-            StatementPlan plan = plan(statement, types, variables, execution);
+    /** Adds the size of each plan to the entry of routines with key. */
+    private record WeighingFactory(PlanFactory planner, Cache<RoutineKey, CachedRoutine> routines, RoutineKey key)
+            implements PlanFactory {
+        @Override
+        public StatementPlan plan(
+                Statement statement, List<SqlType> parameterTypes, @Nullable Variables variables, Execution execution) {
+            return addWeight(planner.plan(statement, parameterTypes, variables, execution));
+        }
+
+        @Override
+        public StatementPlan plan(BoundStatement statement, Execution execution) {
+            return addWeight(planner.plan(statement, execution));
+        }
+
+        private StatementPlan addWeight(StatementPlan plan) {
             routines.asMap()
                     .computeIfPresent(
                             key,
                             (_, cached) ->
                                     new CachedRoutine(cached.compiled, cached.byteCount + plan.estimateHeapBytes()));
             return plan;
-        };
+        }
     }
 }

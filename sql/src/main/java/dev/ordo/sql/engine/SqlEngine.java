@@ -13,20 +13,24 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
-import dev.ordo.sql.ddl.DumpedDefinitions;
 import dev.ordo.sql.ddl.StagedLoads;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.StatementPlan;
+import dev.ordo.sql.executor.expression.StatefulFunctions;
 import dev.ordo.sql.executor.table.DeferrableKey;
 import dev.ordo.sql.executor.table.ForeignKeyLink;
+import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.keyspace.RowFilter;
+import dev.ordo.sql.legacy.AmbiguousBodies;
+import dev.ordo.sql.legacy.DefinitionMigration;
+import dev.ordo.sql.legacy.TextDefinitionReader;
 import dev.ordo.sql.planner.Environment;
 import dev.ordo.sql.planner.StatementPlanner;
+import dev.ordo.sql.system.SystemFunctions;
 import dev.ordo.sql.system.SystemRelations;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.ValueContext;
@@ -40,18 +44,29 @@ public final class SqlEngine {
     /** The cost in replay of searching one table for the name of a constraint. */
     private static final long CONSTRAINT_LOOKUP_COST = 500;
 
-    private final CatalogStore catalogStore = new CatalogStore(SystemRelations.ALL);
+    private final CatalogStore catalogStore;
+    private final AmbiguousBodies ambiguousBodies;
     private final PlanCache plans;
     private final SiteObjects siteObjects;
 
     /** Creates an engine whose statements can use siteObjects. */
     public SqlEngine(SiteObjects siteObjects) {
-        this.plans = new PlanCache(this, siteObjects);
+        FunctionRegistry functions = FunctionRegistry.getBuiltin()
+                .extend(StatefulFunctions.createDefinitions(siteObjects.functions()))
+                .extend(SystemFunctions.DEFINITIONS);
+        this.catalogStore =
+                new CatalogStore(SystemRelations.ALL, new TextDefinitionReader(functions, siteObjects)::attachTrees);
+        this.ambiguousBodies = new AmbiguousBodies(functions, siteObjects);
         this.siteObjects = siteObjects;
+        this.plans = new PlanCache(this, functions, siteObjects);
     }
 
     public SiteObjects getSiteObjects() {
         return siteObjects;
+    }
+
+    AmbiguousBodies getAmbiguousBodies() {
+        return ambiguousBodies;
     }
 
     public CatalogStore getCatalogStore() {
@@ -250,10 +265,9 @@ public final class SqlEngine {
         return createExecution(transaction, context);
     }
 
-    /** Returns the catalog of transaction as a dump must show it. */
-    public Catalog qualifyDefinitions(KeyValueTransaction transaction, ExecutionContext context) {
-        Execution execution = createExecution(transaction, context);
-        return DumpedDefinitions.qualifyNames(execution.getCatalog(), new DdlServices(this, execution));
+    /** Returns catalog as a dump must show it. */
+    public Catalog prepareForDump(Catalog catalog) {
+        return ambiguousBodies.addSearchPaths(catalog);
     }
 
     /** Describes key, or the prefix of one, by the catalog of transaction. */
@@ -261,8 +275,8 @@ public final class SqlEngine {
         return KeyDescriber.describeKey(catalogStore.load(transaction), key, context);
     }
 
-    /** As {@link dev.ordo.sql.DdlSupport#listVerifiedIndexes}. */
-    public List<TableIndex> listVerifiedIndexes(Catalog catalog) {
-        return plans.getIndexVerifier().listVerifiedIndexes(catalog);
+    /** Runs the {@link DefinitionMigration} on transaction. */
+    public void migrateDefinitions(KeyValueTransaction transaction) {
+        new DefinitionMigration(transaction, catalogStore.load(transaction)).migrateAll();
     }
 }

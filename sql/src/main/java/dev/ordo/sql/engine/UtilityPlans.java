@@ -80,7 +80,7 @@ final class UtilityPlans {
     record Do(String body, PlanCache plans) implements Command {
         @Override
         public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
-            CompiledRoutine.runBlock(body, plans::plan, execution);
+            CompiledRoutine.runBlock(body, plans, execution);
             return new CompletedResult("DO");
         }
     }

@@ -10,6 +10,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogContext;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.ExportView;
+import dev.ordo.sql.catalog.ObjectNames;
 import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Sequence;
@@ -22,16 +23,15 @@ import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.sql.replay.ValueCosts;
-import dev.ordo.sql.system.ObjectNames;
 import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
 import dev.ordo.sql.type.WorkBudget;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -69,7 +69,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     private @Nullable String roleOverride;
 
     private @Nullable List<String> searchPathOverride;
-    private boolean isPathStored;
+
     private boolean isWriteAllowed = true;
     private int depth;
     private long memoryBytes;
@@ -99,10 +99,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     /** Whether an index's own expressions are being evaluated, and not the body of a routine that they call. */
     public boolean isMaintainingIndex;
 
-    /** Set by {@link #reportZoneHistoryRead}, for {@link dev.ordo.sql.executor.table.OutdatedEntries}. */
-    public boolean hasReadZoneHistory;
-
-    private @Nullable Set<Integer> repairedIndexOids;
+    private @Nullable Map<Integer, long[]> keyHashesByIndexOid;
 
     public Execution(
             StatementRunner runner,
@@ -141,7 +138,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     /** Takes over the catalog and the settings as later statements of the transaction have left them. */
     public void reloadSession() {
-        repairedIndexOids = null;
+        keyHashesByIndexOid = null;
         catalog = catalogStore.load(ForwardingTransaction.withUnrecordedReads(transaction));
         accessControl = null;
         reloadSettings();
@@ -149,7 +146,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     /** Reads the catalog again after the statement may have changed it. */
     public void reloadCatalog() {
-        repairedIndexOids = null; // A rollback may have undone the repairs.
+        keyHashesByIndexOid = null; // A rollback may have restored rows.
         catalog = catalogStore.load(transaction);
         accessControl = null;
     }
@@ -172,21 +169,9 @@ public final class Execution implements CatalogContext, ExecutionContext {
                 : path;
     }
 
-    /** Runs binding, which must cache no plan, with all schemas of the storedPath of a definition. */
-    public <T> T bindWithStoredPath(List<String> storedPath, Supplier<T> binding) {
-        boolean wasPathStored = isPathStored;
-        isPathStored = true;
-        try {
-            return runAs(null, storedPath, true, binding);
-        } finally {
-            isPathStored = wasPathStored;
-        }
-    }
-
     /** Returns whether the path has a schema without USAGE. Like the key of a cached plan, that depends on the role and the path. */
     public boolean skipsSchemas() {
-        return !isPathStored
-                && catalog.findRole(getRoleName()) != null
+        return catalog.findRole(getRoleName()) != null
                 && !Catalog.expandSearchPath(getSearchPath(), getRoleName()).stream()
                         .allMatch(getAccessControl()::maySearchSchema);
     }
@@ -624,17 +609,12 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public Catalog getDisplayedCatalog() {
         ExportView view = getExportView();
-        return view == null ? getCatalog() : view.qualifyDefinitions(getCatalog(), transaction);
+        return view == null ? getCatalog() : view.qualifyDefinitions(getCatalog());
     }
 
     @Override
     public @Nullable ExportView getExportView() {
         return context.getExportView();
-    }
-
-    @Override
-    public @Nullable CommittedState openCommittedState() {
-        return context.openCommittedState();
     }
 
     @Override
@@ -689,16 +669,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
         return context.reclaimSequenceValues(previous, altered);
     }
 
-    @Override
-    public void reportZoneHistoryRead() {
-        hasReadZoneHistory = true;
-    }
-
-    /** Returns false if the statement has already repaired the index with indexOid. */
-    public boolean markIndexRepaired(int indexOid) {
-        if (repairedIndexOids == null) {
-            repairedIndexOids = new HashSet<>();
+    /** Returns the sorted hashes of the keys of each outdated index whose table the statement has searched. */
+    public Map<Integer, long[]> getKeyHashesByIndexOid() {
+        if (keyHashesByIndexOid == null) {
+            keyHashesByIndexOid = new HashMap<>();
         }
-        return repairedIndexOids.add(indexOid);
+        return keyHashesByIndexOid;
     }
 }

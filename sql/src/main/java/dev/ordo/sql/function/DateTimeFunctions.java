@@ -23,14 +23,10 @@ import dev.ordo.sql.type.Interval;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
-import java.time.LocalDate;
 import java.util.List;
 
 /** Operators, constructors and clock functions of the date and time types. */
 final class DateTimeFunctions {
-    /** The last change of MSK was in 2014. The margin covers keys that truncate a time to its year. */
-    private static final long MSK_HISTORY_END =
-            DateTimes.toTimestamp(DateTimes.fromLocalDate(LocalDate.of(2016, 1, 1)), 0);
 
     private DateTimeFunctions() {}
 
@@ -123,13 +119,7 @@ final class DateTimeFunctions {
     }
 
     static SqlTimeZone parseZone(Definitions.Call call, int argumentIndex) {
-        if (call.getText(argumentIndex).equalsIgnoreCase("msk")) {
-            call.context().denyReplayBefore(3, "the time zone MSK");
-            // The second argument is the converted time, except in make_timestamptz, where it is a month.
-            if (call.getLong(1) < MSK_HISTORY_END) {
-                call.context().reportZoneHistoryRead();
-            }
-        }
+
         return SqlTimeZone.parseWithAbbreviations(call.getText(argumentIndex));
     }
 

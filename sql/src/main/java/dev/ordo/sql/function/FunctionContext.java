@@ -27,7 +27,4 @@ public interface FunctionContext extends ValueContext {
 
     /** Charges units to the {@link dev.ordo.sql.type.WorkBudget}, if there is one, and throws past it. */
     default void chargeBudget(long units) {}
-
-    /** Reports the conversion of a time at which the offset of MSK may not have been UTC+3. */
-    default void reportZoneHistoryRead() {}
 }

@@ -131,7 +131,7 @@ final class CommandParser {
 
     private Statement parseSchemaChange() {
         tokens.expect("change");
-        return switch (tokens.expectAny("start", "step", "finish", "confirm", "cancel")) {
+        return switch (tokens.expectAny("start", "step", "finish", "rebuild", "cancel")) {
             case "start" -> {
                 boolean isForcedOnline = tokens.accept("online");
                 boolean isCreate = tokens.expectAny("create", "alter").equals("create");
@@ -148,7 +148,7 @@ final class CommandParser {
                 yield new DdlStatement.AdvanceSchemaChange(oid, parsePositiveInteger());
             }
             case "finish" -> new DdlStatement.FinishSchemaChange(parsePositiveInteger());
-            case "confirm" -> new DdlStatement.ConfirmIndexes();
+            case "rebuild" -> new DdlStatement.RebuildIndex(parsePositiveInteger());
             default -> new DdlStatement.CancelSchemaChange(tokens.accept("expired") ? 0 : parsePositiveInteger());
         };
     }

@@ -20,6 +20,7 @@ final class RoutineParser {
     private @Nullable String language;
     private @Nullable String body;
     private boolean hasStandardBody;
+    private boolean hasReturnBody;
     private String volatility = "volatile";
     private boolean isStrict;
     private boolean isSecurityDefiner;
@@ -83,6 +84,7 @@ final class RoutineParser {
                 language,
                 body,
                 hasStandardBody,
+                hasReturnBody,
                 volatility,
                 isStrict,
                 isSecurityDefiner,
@@ -142,6 +144,7 @@ final class RoutineParser {
             body = tokens.expectString();
         } else if (tokens.accept("return")) {
             hasStandardBody = true;
+            hasReturnBody = true;
             body = "SELECT " + parser.parseSourceExpression().text();
             parser.expressions.resetParameterCount(); // $n denotes a parameter of the function, not of this statement.
             language = language == null ? "sql" : language;

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles the calls of built-in functions and of routines. */
@@ -119,7 +120,9 @@ final class CallCompiler {
                         value != null
                                 ? value
                                 : context.compileStored(
-                                        routine, context.definitions.getParameterDefault(routine, parameter)));
+                                        routine,
+                                        Objects.requireNonNull(parameter.defaultValue())
+                                                .decode(context.catalog, BoundExpression.class)));
             }
         }
         ResolvedFunction function = createFunction(routine, call.type());

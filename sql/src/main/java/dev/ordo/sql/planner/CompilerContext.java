@@ -2,7 +2,6 @@ package dev.ordo.sql.planner;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.ordo.sql.analyzer.StoredDefinitions;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Column;
@@ -21,10 +20,8 @@ import dev.ordo.sql.planner.optimizer.PlanningContext;
 import dev.ordo.sql.planner.optimizer.ScalarFactory;
 import dev.ordo.sql.replay.PlanningBudget;
 import dev.ordo.sql.type.CastContext;
-import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** The state that the compilers of one statement share. */
 final class CompilerContext extends PlanningContext {
     final Environment environment;
-    final StoredDefinitions definitions;
+
     final QueryCompiler queries = new QueryCompiler(this);
 
     /** The slots that hold the working tables of recursive queries. */
@@ -54,10 +51,6 @@ final class CompilerContext extends PlanningContext {
 
     /** Whether the owners of the definitions that the statement uses need their privileges. */
     boolean checksDefinitions = true;
-
-    /** Null in replay, and after planning. */
-    @Nullable
-    VerifiedIndexes verifiedIndexes;
 
     /** Whether the statement is the query of a cursor that skips the locked rows which have changed since it was opened. */
     boolean isLockingCursor;
@@ -84,7 +77,7 @@ final class CompilerContext extends PlanningContext {
                 environment.getFunctions(),
                 new PlanningBudget(environment.isReplay(), memoryReservation));
         this.environment = environment;
-        this.definitions = environment.getDefinitions();
+
         this.access = access;
     }
 
@@ -127,7 +120,8 @@ final class CompilerContext extends PlanningContext {
 
     /** Returns the value that column of table gets when a statement gives none. */
     Scalar compileDefault(Table table, Column column) {
-        BoundExpression expression = definitions.getDefault(table, column);
+        BoundExpression expression =
+                column.defaultValue() == null ? null : column.defaultValue().decodeExpression(catalog, table);
         if (expression == null) {
             return new Scalar.Constant(column.type(), null);
         }
@@ -144,40 +138,17 @@ final class CompilerContext extends PlanningContext {
     public Scalar compileKey(LogicalPlan.TableRows rows, Index.Key key) {
         return key.expression() == null
                 ? rows.columns.get(rows.table.getColumnIndex(key.columnId())).value()
-                : compileStored(rows, definitions.getTableExpression(rows.table, key.expression(), null));
+                : compileStored(rows, key.expression().decodeExpression(catalog, rows.table));
     }
 
     @Override
     public Scalar compilePredicate(LogicalPlan.TableRows rows, Index index) {
-        return compileStored(
-                rows, definitions.getTableExpression(rows.table, requireNonNull(index.predicate()), Types.BOOL));
+        return compileStored(rows, requireNonNull(index.predicate()).decodeExpression(catalog, rows.table));
     }
 
     @Override
     protected TableLayout getLayout(Table table) {
         return environment.getLayout(table);
-    }
-
-    /** Those that may need a verification come last, and replay has none of them. */
-    @Override
-    protected List<Index> listIndexes(Table table) {
-        return table.indexes().stream()
-                .filter(index -> verifiedIndexes != null || !index.mayBeOutdated(catalog))
-                .sorted(Comparator.comparing(index -> index.mayBeOutdated(catalog)))
-                .toList();
-    }
-
-    @Override
-    protected boolean tryAdmitIndex(Table table, Index index, boolean avoidsScan) {
-        if (!index.mayBeOutdated(catalog)) {
-            return true;
-        }
-        // A verification takes about as long as the scan of the table that it avoids.
-        boolean isAdmitted = verifiedIndexes != null && verifiedIndexes.tryAdmit(table, index, avoidsScan);
-        if (isAdmitted) {
-            budget.denyReplay("an index that may depend on the time zone MSK");
-        }
-        return isAdmitted;
     }
 
     /** Ignores a relationOid of 0, which stands for a type of no relation. */

@@ -2,13 +2,11 @@ package dev.ordo.sql.planner;
 
 import com.google.common.base.Suppliers;
 import dev.ordo.sql.SiteObjects;
-import dev.ordo.sql.analyzer.StoredDefinitions;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.executor.table.DeferrableKey;
-import dev.ordo.sql.executor.table.IndexVerifier;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.executor.table.TableWriter;
 import dev.ordo.sql.function.FunctionRegistry;
@@ -24,7 +22,7 @@ public final class Environment {
     private final Catalog catalog;
     private final FunctionRegistry functions;
     private final SiteObjects siteObjects;
-    private final IndexVerifier indexVerifier;
+
     private final int clusterVersion;
     private final boolean isReplay;
     private final Map<Table, TableLayout> layouts = Collections.synchronizedMap(new IdentityHashMap<>());
@@ -37,7 +35,6 @@ public final class Environment {
             Catalog catalog,
             FunctionRegistry functions,
             SiteObjects siteObjects,
-            IndexVerifier indexVerifier,
             int clusterVersion,
             boolean isReplay) {
         this.isReplay = isReplay;
@@ -45,11 +42,6 @@ public final class Environment {
         this.catalog = catalog;
         this.functions = functions;
         this.siteObjects = siteObjects;
-        this.indexVerifier = indexVerifier;
-    }
-
-    public IndexVerifier getIndexVerifier() {
-        return indexVerifier;
     }
 
     public Catalog getCatalog() {
@@ -71,10 +63,6 @@ public final class Environment {
 
     public SiteObjects getSiteObjects() {
         return siteObjects;
-    }
-
-    public StoredDefinitions getDefinitions() {
-        return new StoredDefinitions(catalog, functions, siteObjects);
     }
 
     public TableLayout getLayout(Table table) {

@@ -247,7 +247,7 @@ final class InsertCompiler {
     }
 
     private boolean isArbiter(Index index, LogicalPlan.TableRows keyRows, Set<Scalar> keys, List<Scalar> known) {
-        return index.isReadable()
+        return index.isValid()
                 && keys.equals(index.keys().stream()
                         .map(key -> context.compileKey(keyRows, key))
                         .collect(Collectors.toSet()))

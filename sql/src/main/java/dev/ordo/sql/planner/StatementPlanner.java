@@ -2,7 +2,9 @@ package dev.ordo.sql.planner;
 
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.RowInserter;
+import dev.ordo.sql.analyzer.AnalysisContext;
 import dev.ordo.sql.analyzer.Analyzer;
+import dev.ordo.sql.analyzer.Dialect;
 import dev.ordo.sql.analyzer.TargetTables;
 import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
@@ -72,12 +74,17 @@ public final class StatementPlanner {
         this.context = new CompilerContext(environment, access, execution::reserveWorkingMemory);
         this.analysisBudget = new PlanningBudget(environment.isReplay(), execution::reserveWorkingMemory);
         this.analyzer = new Analyzer(
-                context.definitions.createStatementContext(
-                        access, searchPath, variables == null ? null : variables.findCalledRoutine()),
+                new AnalysisContext(
+                        catalog,
+                        environment.getFunctions(),
+                        environment.getSiteObjects(),
+                        access,
+                        searchPath,
+                        Dialect.ofBody(variables == null ? null : variables.findCalledRoutine()),
+                        null),
                 parameterTypes,
                 variables,
                 analysisBudget);
-        context.verifiedIndexes = environment.isReplay() ? null : new VerifiedIndexes(environment, execution);
     }
 
     /** Omits the checks of the privileges on relations and routines. The plan must then never run. */
@@ -137,7 +144,9 @@ public final class StatementPlanner {
     }
 
     private <T> T rewrite(T tree) {
-        return new ViewExpander(context.catalog, context.definitions::getViewQuery, analysisBudget).expand(tree);
+        return new ViewExpander(
+                        context.catalog, view -> view.query().decode(context.catalog, BoundQuery.class), analysisBudget)
+                .expand(tree);
     }
 
     /** Plans the query of COPY TO for a table. */
@@ -195,16 +204,13 @@ public final class StatementPlanner {
 
     private DmlPlan createPlan(CompiledQuery query, boolean returnsRows, String tagPrefix) {
         PhysicalPlan plan = context.planner.plan(query.source());
-        Operator root = context.verifiedIndexes == null
-                ? plan.operator()
-                : context.verifiedIndexes.addSnapshotChecks(plan.operator());
-        context.verifiedIndexes = null;
+
         DmlPlan.Effect effect = context.needsSnapshot
                         || (context.callsVolatileRoutine && context.tableScanCount + context.stableCallCount > 0)
                 ? DmlPlan.Effect.INTERLEAVED_WRITE
                 : context.isWriting || context.callsVolatileRoutine ? DmlPlan.Effect.WRITE : DmlPlan.Effect.NONE;
         return new DmlPlan(
-                root,
+                plan.operator(),
                 PhysicalPlanner.toArray(query.getValues()),
                 returnsRows
                         ? query.columns().stream()

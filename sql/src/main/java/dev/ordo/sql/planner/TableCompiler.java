@@ -18,7 +18,6 @@ import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.executor.table.TableTriggers;
 import dev.ordo.sql.executor.table.TableWriter;
 import dev.ordo.sql.planner.optimizer.LogicalPlan;
-import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -65,8 +64,7 @@ public final class TableCompiler {
                 .sorted(Comparator.comparing(CheckConstraint::name))
                 .map(check -> new TableWriter.Check(
                         check.name(),
-                        context.compileStored(
-                                rows, context.definitions.getTableExpression(table, check.condition(), Types.BOOL))))
+                        context.compileStored(rows, check.condition().decodeExpression(catalog, table))))
                 .toList();
         List<TableWriter.Generation> generations = new ArrayList<>();
         for (int i = 0; i < table.columns().size(); i++) {
@@ -74,9 +72,7 @@ public final class TableCompiler {
             if (column.generation() != null) {
                 generations.add(new TableWriter.Generation(
                         i,
-                        context.compileStored(
-                                rows,
-                                context.definitions.getTableExpression(table, column.generation(), column.type())),
+                        context.compileStored(rows, column.generation().decodeExpression(catalog, table)),
                         restoredTable.columns().get(i).generation() == null));
             }
         }
@@ -123,7 +119,7 @@ public final class TableCompiler {
     private static Scalar compileCondition(Environment environment, Table table, Trigger trigger) {
         CompilerContext context = createContext(environment, table);
         return context.compileStored(
-                table, context.definitions.getTriggerCondition(table, requireNonNull(trigger.condition())));
+                table, requireNonNull(trigger.condition()).decodeExpression(context.catalog, table));
     }
 
     /** Compiles expression of a DDL statement on the rows of table, if any. The role of access needs EXECUTE unless that is null. */

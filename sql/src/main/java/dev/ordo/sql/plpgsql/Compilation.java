@@ -2,7 +2,6 @@ package dev.ordo.sql.plpgsql;
 
 import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.ast.DdlStatement;
-import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
@@ -97,8 +96,8 @@ final class Compilation {
         return type;
     }
 
-    /** Returns statement, bound to the variables that are now in scope. */
-    EmbeddedSql embed(Statement statement, String text) {
+    /** Returns statement, a syntax tree or a bound one, with the variables that are now in scope. */
+    EmbeddedSql embed(Object statement, String text) {
         hasDdl |= statement instanceof DdlStatement;
         return new EmbeddedSql(
                 statement,

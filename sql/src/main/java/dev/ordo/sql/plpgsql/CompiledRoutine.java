@@ -3,6 +3,7 @@ package dev.ordo.sql.plpgsql;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.analyzer.Variables;
+import dev.ordo.sql.bound.StandardBody;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.RowTypes;
@@ -91,9 +92,14 @@ public final class CompiledRoutine {
 
     private Step compileSql() {
         compilation.precedence = Variables.Precedence.COLUMN;
-        List<EmbeddedSql> statements = Parser.parseScript(routine.body()).stream()
-                .map(parsed -> compilation.embed(parsed.statement(), parsed.text()))
-                .toList();
+        StandardBody standardBody = routine.findStandardBody(compilation.catalog);
+        List<EmbeddedSql> statements = standardBody != null
+                ? standardBody.statements().stream()
+                        .map(statement -> compilation.embed(statement, ""))
+                        .toList()
+                : Parser.parseScript(routine.body()).stream()
+                        .map(parsed -> compilation.embed(parsed.statement(), parsed.text()))
+                        .toList();
         return activation -> {
             for (int i = 0; i < statements.size(); i++) {
                 boolean isLast = i == statements.size() - 1;

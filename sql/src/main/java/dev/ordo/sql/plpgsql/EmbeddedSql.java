@@ -3,9 +3,11 @@ package dev.ordo.sql.plpgsql;
 import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.PlanVersion;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.executor.plan.DmlPlan;
@@ -24,7 +26,9 @@ final class EmbeddedSql {
             List<SqlType> variableTypes,
             @Nullable SqlType rowType) {}
 
-    private final Statement statement;
+    /** A {@link Statement}, or the {@link BoundStatement} of a standard body. */
+    private final Object statement;
+
     private final String text;
     private final Compilation compilation;
     private final @Nullable Variable lastVariable;
@@ -32,7 +36,7 @@ final class EmbeddedSql {
     private volatile @Nullable CachedPlan cachedPlan;
 
     EmbeddedSql(
-            Statement statement,
+            Object statement,
             String text,
             Compilation compilation,
             @Nullable Variable lastVariable,
@@ -45,7 +49,7 @@ final class EmbeddedSql {
     }
 
     Statement getStatement() {
-        return statement;
+        return (Statement) statement;
     }
 
     /** Runs the statement and keeps up to maxRowCount of its rows. */
@@ -100,14 +104,20 @@ final class EmbeddedSql {
         CachedPlan cached = cachedPlan;
         List<SqlType> types = activation.types;
         if (cached == null || !cached.version.isValidFor(activation.execution) || !cached.variableTypes.equals(types)) {
-            StatementPlan plan = compilation
-                    .planFactory
-                    .plan(statement, types, new VisibleVariables(types), activation.execution)
-                    .withSourceText(text);
+            StatementPlan plan = createPlan(types, activation.execution);
             cached = new CachedPlan(new PlanVersion(plan, activation.execution), types, QueryRows.createRowType(plan));
             cachedPlan = cached;
         }
         return cached;
+    }
+
+    private StatementPlan createPlan(List<SqlType> types, Execution execution) {
+        return statement instanceof BoundStatement bound
+                ? compilation.planFactory.plan(bound, execution)
+                : compilation
+                        .planFactory
+                        .plan(getStatement(), types, new VisibleVariables(types), execution)
+                        .withSourceText(text);
     }
 
     private final class VisibleVariables implements Variables {

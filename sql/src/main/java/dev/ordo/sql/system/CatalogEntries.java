@@ -1,7 +1,7 @@
 package dev.ordo.sql.system;
 
-import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.ast.SyntaxTrees;
+import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.BoundTrees;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Column;
@@ -32,14 +32,19 @@ final class CatalogEntries {
     /** A constraint of a table. */
     record ConstraintEntry(Table table, TableMember member) {
         /** A reference to the whole row has the id 0. */
-        List<Integer> getColumnIds() {
+        List<Integer> getColumnIds(Catalog catalog) {
             return switch (member) {
                 case Index index -> index.getColumnIds();
                 case ForeignKey key -> key.columnIds();
                 case CheckConstraint check ->
-                    SyntaxTrees.findAll(check.condition(), Expression.ColumnReference.class).stream()
-                            .map(reference -> table.findColumn(reference.name()))
-                            .map(column -> column == null ? 0 : column.id())
+                    BoundTrees.findAll(check.condition().decode(catalog), BoundExpression.class).stream()
+                            .<Integer>mapMulti((node, ids) -> {
+                                if (node instanceof BoundExpression.ColumnReference column) {
+                                    ids.accept(column.columnId());
+                                } else if (node instanceof BoundExpression.WholeRow) {
+                                    ids.accept(0);
+                                }
+                            })
                             .distinct()
                             .toList();
             };
@@ -69,12 +74,12 @@ final class CatalogEntries {
     }
 
     /** Returns the keys of an index as the columns that pg_attribute shows. */
-    static List<Column> listKeyColumns(TableIndex entry) {
+    static List<Column> listKeyColumns(Catalog catalog, TableIndex entry) {
         List<Column> columns = new ArrayList<>();
         for (Index.Key key : entry.index().keys()) {
             String name = key.columnId() != 0
                     ? entry.table().getColumn(key.columnId()).name()
-                    : Index.getKeyName(Objects.requireNonNull(key.expression()).expression());
+                    : Index.getKeyName(Objects.requireNonNull(key.expression()), catalog);
             columns.add(Column.of(columns.size() + 1, name, key.type()));
         }
         return columns;

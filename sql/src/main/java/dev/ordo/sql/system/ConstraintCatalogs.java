@@ -9,20 +9,21 @@ import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.SchemaChange;
 import dev.ordo.sql.catalog.SystemRelation;
-import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
-import dev.ordo.sql.system.CatalogEntries.ConstraintEntry;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** pg_index, pg_constraint and the other relations that describe indexes and constraints. */
 final class ConstraintCatalogs {
     private ConstraintCatalogs() {}
 
     static List<SystemRelation> createAll() {
-        return List.of(createIndex(), createIndexes(), createConstraint(), createSchemaChanges());
+        return List.of(
+                createIndex(),
+                createIndexes(),
+                createConstraint(),
+                createSchemaChanges(),
+                OutdatedDefinitions.createView());
     }
 
     private static SystemRelation createIndex() {
@@ -37,7 +38,7 @@ final class ConstraintCatalogs {
                 .addConstants("indisexclusion bool", false)
                 .add("indimmediate bool", entry -> !entry.index().isDeferrable())
                 .addConstants("indisclustered bool", false)
-                .add("indisvalid bool", entry -> entry.index().isReadable())
+                .add("indisvalid bool", entry -> entry.index().isValid())
                 .addConstants("indcheckxmin bool", false)
                 .addConstants("indisready bool, indislive bool", true)
                 .addConstants("indisreplident bool", false)
@@ -55,21 +56,23 @@ final class ConstraintCatalogs {
                         entry -> entry.index().keys().stream()
                                 .map(key -> (key.descending() ? 1 : 0) | (key.nullsFirst() ? 2 : 0))
                                 .toList())
-                .add("indexprs pg_node_tree", ConstraintCatalogs::joinKeyExpressions)
+                .add(
+                        "indexprs pg_node_tree",
+                        entry -> entry.index().getColumnIds().contains(0)
+                                ? TreeReference.format(
+                                        TreeReference.Kind.INDEX_KEYS,
+                                        entry.table(),
+                                        entry.index().oid())
+                                : null)
                 .add(
                         "indpred pg_node_tree",
                         entry -> entry.index().predicate() == null
                                 ? null
-                                : "(" + entry.index().predicate().text() + ")")
+                                : TreeReference.format(
+                                        TreeReference.Kind.INDEX_PREDICATE,
+                                        entry.table(),
+                                        entry.index().oid()))
                 .build();
-    }
-
-    private static @Nullable String joinKeyExpressions(TableIndex entry) {
-        String text = entry.index().keys().stream()
-                .filter(key -> key.columnId() == 0)
-                .map(key -> Objects.requireNonNull(key.expression()).text())
-                .collect(Collectors.joining(", "));
-        return text.isEmpty() ? null : text;
     }
 
     private static SystemRelation createIndexes() {
@@ -78,9 +81,7 @@ final class ConstraintCatalogs {
                 .add("tablename name", entry -> entry.table().name())
                 .add("indexname name", entry -> entry.index().name())
                 .addConstants("tablespace name", null)
-                .add(
-                        "indexdef text",
-                        (catalog, entry) -> new DefinitionFormatter(catalog, List.of()).formatIndex(entry, false))
+                .add("indexdef text", (catalog, entry) -> new DefinitionFormatter(catalog).formatIndex(entry, false))
                 .build();
     }
 
@@ -118,7 +119,7 @@ final class ConstraintCatalogs {
                 .addConstants("conislocal bool", true)
                 .addConstants("coninhcount int4", 0)
                 .add("connoinherit bool", entry -> !(entry.member() instanceof CheckConstraint))
-                .add("conkey _int2", ConstraintEntry::getColumnIds)
+                .add("conkey _int2", (catalog, entry) -> entry.getColumnIds(catalog))
                 .add(
                         "confkey _int2",
                         entry -> entry.member() instanceof ForeignKey key ? key.referencedColumnIds() : null)
@@ -127,7 +128,7 @@ final class ConstraintCatalogs {
                 .add(
                         "conbin pg_node_tree",
                         entry -> entry.member() instanceof CheckConstraint check
-                                ? "(" + check.condition().text() + ")"
+                                ? TreeReference.format(TreeReference.Kind.CHECK, entry.table(), check.oid())
                                 : null)
                 .build();
     }

@@ -1,44 +1,55 @@
 package dev.ordo.sql.system;
 
+import com.google.common.base.Strings;
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
-import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.ast.Query;
-import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.TableConstraint.ReferentialAction;
+import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.StandardBody;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
-import dev.ordo.sql.catalog.NameRewriter;
+import dev.ordo.sql.catalog.ObjectNames;
+import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.deparse.Deparser;
 import dev.ordo.sql.parser.Identifiers;
-import dev.ordo.sql.parser.Parser;
-import dev.ordo.sql.parser.TextEditor;
+import dev.ordo.sql.type.ValueContext;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Prints definitions as the pg_get_ functions do. Expressions keep their author's text, with the
- * schemas that the search path makes unnecessary removed.
- */
+/** Prints definitions as the pg_get_ functions do. */
 final class DefinitionFormatter {
     private final Catalog catalog;
     private final ObjectNames names;
-    private final NameRewriter rewriter;
+    private final List<String> searchPath;
+    private final ValueContext session;
 
-    DefinitionFormatter(Catalog catalog, List<String> searchPath) {
+    /** Creates a formatter for the rows of a system relation, which depend on no session. */
+    DefinitionFormatter(Catalog catalog) {
+        this(catalog, List.of("public"), Deparser.DEFAULT_SESSION);
+    }
+
+    DefinitionFormatter(Catalog catalog, List<String> searchPath, ValueContext session) {
         this.catalog = catalog;
         this.names = new ObjectNames(catalog, searchPath);
-        this.rewriter = new NameRewriter(catalog, List.of(), names::getShortestName);
+        this.searchPath = searchPath;
+        this.session = session;
+    }
+
+    private Deparser createDeparser(boolean isPretty) {
+        return new Deparser(catalog, searchPath, session, isPretty);
     }
 
     static String joinIdentifiers(List<String> identifiers) {
@@ -54,90 +65,54 @@ final class DefinitionFormatter {
     }
 
     /** Returns the default or generation that PostgreSQL would list for {@code column}; an identity has none. */
-    static @Nullable SourceExpression findDefault(Column column) {
-        if (column.defaultValue() != null
-                && column.defaultValue().expression() instanceof Expression.NullLiteral
-                && column.type().modifier() < 0) {
-            return null;
+    static @Nullable StoredTree findDefault(Catalog catalog, Column column) {
+        StoredTree value = column.defaultValue();
+        if (value == null || column.identity() != Column.Identity.NONE) {
+            return column.generation();
         }
-        return column.generation() != null
-                ? column.generation()
-                : column.identity() == Column.Identity.NONE ? column.defaultValue() : null;
+        return column.type().modifier() < 0
+                        && value.decode(catalog) instanceof BoundExpression.Constant constant
+                        && constant.value() == null
+                ? null
+                : value;
     }
 
     @Nullable
-    String formatDefault(Column column) {
-        SourceExpression value = findDefault(column);
-        if (value == null) {
-            return null;
-        }
-        String constant = ConstantDefaults.formatConstant(value.expression(), column.type(), catalog, names);
-        return constant != null ? constant : formatCondition(value, isOperand(value.expression()));
+    String formatDefault(Relation relation, Column column) {
+        StoredTree value = findDefault(catalog, column);
+        return value == null ? null : formatExpression((Table) relation, value, false);
     }
 
     /** Returns the statement that makes column a generated one, and keeps its stored values. */
     String formatSetExpression(Table table, Column column) {
         return "ALTER TABLE %s ALTER COLUMN %s SET EXPRESSION AS (%s) NOT VALID"
-                .formatted(names.format(table), Identifiers.quote(column.name()), formatDefault(column));
+                .formatted(names.format(table), Identifiers.quote(column.name()), formatDefault(table, column));
     }
 
-    private static boolean isOperand(Expression expression) {
-        return switch (expression) {
-            case Expression.NullLiteral _,
-                    Expression.BooleanLiteral _,
-                    Expression.IntegerLiteral _,
-                    Expression.NumericLiteral _,
-                    Expression.ArrayConstructor _,
-                    Expression.Cast _ -> true;
-            default -> isPlainCall(expression);
-        };
+    /** Formats the expressions that a value of pg_node_tree names, or returns null if they do not exist. */
+    @Nullable
+    String formatNodeTree(String nodeTree, boolean isPretty) {
+        TreeReference reference = TreeReference.tryParse(nodeTree);
+        return reference != null && catalog.findObject(reference.tableOid()) instanceof Table table
+                ? Strings.emptyToNull(reference.listExpressions(table).stream()
+                        .map(expression -> formatExpression(table, expression, isPretty))
+                        .collect(Collectors.joining(", ")))
+                : null;
     }
 
-    private String format(SourceExpression expression) {
-        return rewriter.rewriteExpression(expression).text();
+    String formatExpression(@Nullable Table table, StoredTree expression, boolean isPretty) {
+        return createDeparser(isPretty).formatExpression(table, expression);
     }
 
-    /** Formats the comma-separated expressions of a pg_node_tree column. */
-    String formatExpressionList(String text, boolean isPretty) {
-        TextEditor editor = new TextEditor(isPretty ? TextEditor.removeOuterParentheses(text) : text);
-        // ORMs compare a default with the lower-case boolean constants.
-        editor.getTokens().stream()
-                .filter(token -> token.is("true") || token.is("false"))
-                .forEach(token -> editor.replaceToken(token, token.text()));
-        String row = format(Parser.parseExpression("ROW(" + editor.getText() + ")"));
-        return row.substring("ROW(".length(), row.length() - 1);
+    String formatView(View view, boolean isPretty) {
+        return createDeparser(isPretty).formatView(view) + ";";
     }
 
-    private String formatCondition(SourceExpression condition, boolean isPretty) {
-        return isPretty ? format(condition) : "(" + format(condition) + ")";
-    }
-
-    String formatView(View view) {
-        String text = rewriter.rewriteQuery(view.queryText());
-        List<String> columnNames = view.columns().stream().map(Column::name).toList();
-        return listResultNames(Parser.parseQuery(text)).equals(columnNames)
-                ? " " + text + ";"
-                : " SELECT * FROM (" + text + ") AS " + Identifiers.quote(view.name()) + " ("
-                        + joinIdentifiers(columnNames) + ");";
-    }
-
-    /** Returns the names of a query's result columns, with an empty string for one that only the binder knows. */
-    private static List<String> listResultNames(Query query) {
-        return switch (query.body()) {
-            case Query.SetOperation operation -> listResultNames(operation.left());
-            case Query.Values _ -> List.of();
-            case Query.Select select ->
-                select.items().stream()
-                        .map(item -> item.alias() != null
-                                ? item.alias()
-                                : switch (item.expression()) {
-                                    case Expression.ColumnReference column -> column.name();
-                                    case Expression.FunctionCall call ->
-                                        call.name().name();
-                                    default -> "";
-                                })
-                        .toList();
-        };
+    /** Returns null if the body of routine is quoted. */
+    @Nullable
+    String formatStandardBody(Routine routine) {
+        StandardBody body = routine.findStandardBody(catalog);
+        return body == null ? null : createDeparser(false).formatBody(routine, body);
     }
 
     String formatIndex(TableIndex entry, boolean isPretty) {
@@ -150,35 +125,25 @@ final class DefinitionFormatter {
                                 ? names.format(entry.table())
                                 : Identifiers.quote(catalog.getQualifiedName(entry.table())),
                         index.keys().stream()
-                                .map(key -> formatKey(entry.table(), key) + formatOrder(key))
+                                .map(key -> formatKey(entry.table(), key, isPretty)
+                                        + Deparser.formatDirection(key.descending(), key.nullsFirst()))
                                 .collect(Collectors.joining(", ")),
-                        index.predicate() == null ? "" : " WHERE " + formatCondition(index.predicate(), isPretty));
+                        index.predicate() == null
+                                ? ""
+                                : " WHERE " + formatExpression(entry.table(), index.predicate(), isPretty));
     }
 
-    String formatKey(Table table, Index.Key key) {
-        SourceExpression expression = key.expression();
-        if (expression == null) {
-            return Identifiers.quote(table.getColumn(key.columnId()).name());
-        }
-        return formatCondition(expression, isPlainCall(expression.expression()));
-    }
-
-    /** Returns whether {@code expression} is written as a call, and not with an infix such as AT TIME ZONE. */
-    private static boolean isPlainCall(Expression expression) {
-        return expression instanceof Expression.FunctionCall call
-                && call.name().position().offset() == 0;
-    }
-
-    private static String formatOrder(Index.Key key) {
-        return (key.descending() ? " DESC" : "")
-                + (key.nullsFirst() == key.descending() ? "" : key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST");
+    String formatKey(Table table, Index.Key key, boolean isPretty) {
+        return key.expression() == null
+                ? Identifiers.quote(table.getColumn(key.columnId()).name())
+                : createDeparser(isPretty).formatIndexKey(table, key.expression());
     }
 
     String formatConstraint(Table table, TableMember member, boolean isPretty) {
         String definition = switch (member) {
             case Index index ->
                 formatKeyKind(index) + " " + formatColumns(table, index.getColumnIds()) + formatDeferrability(index);
-            case CheckConstraint check -> "CHECK (" + formatCondition(check.condition(), isPretty) + ")";
+            case CheckConstraint check -> "CHECK (" + formatExpression(table, check.condition(), isPretty) + ")";
             case ForeignKey key -> formatForeignKey(table, key);
         };
         return member.isComplete() ? definition : definition + " NOT VALID";
@@ -226,7 +191,7 @@ final class DefinitionFormatter {
                         trigger.isForEachRow() ? "ROW" : "STATEMENT",
                         trigger.condition() == null
                                 ? ""
-                                : "WHEN (" + formatCondition(trigger.condition(), isPretty) + ") ",
+                                : "WHEN (" + formatExpression(table, trigger.condition(), isPretty) + ") ",
                         formatTriggerAction(trigger));
     }
 
@@ -244,7 +209,7 @@ final class DefinitionFormatter {
                         (parameter.mode() == ParameterMode.IN && !routine.isProcedure() ? "" : parameter.mode() + " ")
                                 + formatParameter(parameter)
                                 + (withDefaults && parameter.defaultValue() != null
-                                        ? " DEFAULT " + format(parameter.defaultValue())
+                                        ? " DEFAULT " + formatExpression(null, parameter.defaultValue(), false)
                                         : ""))
                 .collect(Collectors.joining(", "));
     }
@@ -296,6 +261,8 @@ final class DefinitionFormatter {
                                         .map(Identifiers::quoteLiteral)
                                         .collect(Collectors.joining(", "))
                                 + "\n")
-                + "AS $" + tag + "$" + routine.body() + "$" + tag + "$\n";
+                + Objects.requireNonNullElse(
+                        formatStandardBody(routine), "AS $" + tag + "$" + routine.body() + "$" + tag + "$")
+                + "\n";
     }
 }

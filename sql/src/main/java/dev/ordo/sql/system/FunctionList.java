@@ -2,6 +2,7 @@ package dev.ordo.sql.system;
 
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogContext;
+import dev.ordo.sql.catalog.ObjectNames;
 import dev.ordo.sql.function.FunctionBody;
 import dev.ordo.sql.function.FunctionDefinition;
 import dev.ordo.sql.function.Volatility;
@@ -29,7 +30,7 @@ final class FunctionList {
         }
 
         DefinitionFormatter getFormatter() {
-            return new DefinitionFormatter(getCatalog(), context.getExpandedSearchPath());
+            return new DefinitionFormatter(getCatalog(), context.getExpandedSearchPath(), context);
         }
 
         Object getValue(int index) {

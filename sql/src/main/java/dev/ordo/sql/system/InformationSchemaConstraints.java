@@ -85,7 +85,7 @@ final class InformationSchemaConstraints {
         for (ConstraintEntry entry : CatalogEntries.listConstraints(catalog)) {
             Table table = entry.table();
             List<Integer> columnIds =
-                    entry.getColumnIds().stream().filter(id -> id != 0).toList();
+                    entry.getColumnIds(catalog).stream().filter(id -> id != 0).toList();
             if (isReferenced && entry.member() instanceof ForeignKey key) {
                 table = catalog.getTable(key.referencedTableOid());
                 columnIds = key.referencedColumnIds();
@@ -173,8 +173,9 @@ final class InformationSchemaConstraints {
                         entry -> entry)
                 .add(
                         "check_clause varchar",
-                        entry -> "(("
-                                + ((CheckConstraint) entry.member()).condition().text() + "))")
+                        (catalog, entry) -> new DefinitionFormatter(catalog)
+                                .formatConstraint(entry.table(), entry.member(), false)
+                                .substring("CHECK ".length()))
                 .build();
     }
 }

@@ -95,7 +95,7 @@ final class InformationSchemaObjects {
                         inInformationSchema(13_003, "views", catalog -> catalog.getObjects(View.class)), view -> view)
                 .add(
                         "view_definition varchar",
-                        (catalog, view) -> new DefinitionFormatter(catalog, List.of()).formatView(view))
+                        (catalog, view) -> new DefinitionFormatter(catalog).formatView(view, false))
                 .addConstants("check_option varchar", "NONE")
                 .addConstants("is_updatable varchar, is_insertable_into varchar", "NO")
                 .build();
@@ -112,7 +112,7 @@ final class InformationSchemaObjects {
                         "column_default varchar",
                         (catalog, entry) -> entry.column().generation() != null
                                 ? null
-                                : new DefinitionFormatter(catalog, List.of("public")).formatDefault(entry.column()))
+                                : new DefinitionFormatter(catalog).formatDefault(entry.relation(), entry.column()))
                 .add(
                         "is_nullable varchar",
                         entry -> formatYesOrNo(!entry.column().notNull()))
@@ -166,9 +166,9 @@ final class InformationSchemaObjects {
                 .add("is_generated varchar", entry -> entry.column().generation() != null ? "ALWAYS" : "NEVER")
                 .add(
                         "generation_expression varchar",
-                        entry -> entry.column().generation() == null
+                        (catalog, entry) -> entry.column().generation() == null
                                 ? null
-                                : "(" + entry.column().generation().text() + ")")
+                                : new DefinitionFormatter(catalog).formatDefault(entry.relation(), entry.column()))
                 .add("is_updatable varchar", entry -> formatYesOrNo(entry.relation() instanceof Table))
                 .build();
     }

@@ -102,9 +102,10 @@ final class InformationSchemaRoutines {
                 .add("udt_name name", entry -> entry.parameter.type().name())
                 .add(
                         "parameter_default varchar",
-                        entry -> entry.parameter.defaultValue() == null
+                        (catalog, entry) -> entry.parameter.defaultValue() == null
                                 ? null
-                                : entry.parameter.defaultValue().text())
+                                : new DefinitionFormatter(catalog)
+                                        .formatExpression(null, entry.parameter.defaultValue(), false))
                 .build();
     }
 

@@ -24,9 +24,9 @@ final class RelationCatalogs {
         }
 
         /** Includes a placeholder of unknown type for each dropped column. */
-        List<Column> getColumns() {
+        List<Column> getColumns(Catalog catalog) {
             if (index != null) {
-                return CatalogEntries.listKeyColumns(index);
+                return CatalogEntries.listKeyColumns(catalog, index);
             }
             List<Column> columns = new ArrayList<>(relation.columns());
             for (int id = 1; relation instanceof Table table && id <= table.lastColumnId(); id++) {
@@ -104,7 +104,9 @@ final class RelationCatalogs {
                 .addConstants("relisshared bool", false)
                 .addConstants("relpersistence char", 'p')
                 .add("relkind char", ClassEntry::getKind)
-                .add("relnatts int2", entry -> entry.getColumns().size())
+                .add(
+                        "relnatts int2",
+                        (catalog, entry) -> entry.getColumns(catalog).size())
                 .add(
                         "relchecks int2",
                         entry -> entry.findTable() == null
@@ -129,7 +131,8 @@ final class RelationCatalogs {
 
     private static List<AttributeEntry> listAttributes(Catalog catalog) {
         return listClasses(catalog).stream()
-                .flatMap(entry -> entry.getColumns().stream().map(column -> new AttributeEntry(entry.getOid(), column)))
+                .flatMap(entry ->
+                        entry.getColumns(catalog).stream().map(column -> new AttributeEntry(entry.getOid(), column)))
                 .toList();
     }
 
@@ -157,7 +160,9 @@ final class RelationCatalogs {
                         entry -> TypeCatalogs.getStorage(entry.column().type()))
                 .addConstants("attcompression char", "")
                 .add("attnotnull bool", entry -> entry.column().notNull())
-                .add("atthasdef bool", entry -> DefinitionFormatter.findDefault(entry.column()) != null)
+                .add(
+                        "atthasdef bool",
+                        (catalog, entry) -> DefinitionFormatter.findDefault(catalog, entry.column()) != null)
                 .add("atthasmissing bool", entry -> entry.column().missingValue() != null)
                 .add("attidentity char", entry -> switch (entry.column().identity()) {
                     case NONE -> "";
@@ -212,7 +217,7 @@ final class RelationCatalogs {
                 .add("schemaname name", CatalogEntries::getSchemaName)
                 .add("viewname name", View::name)
                 .add("viewowner name", CatalogEntries::getOwnerName)
-                .add("definition text", (catalog, view) -> new DefinitionFormatter(catalog, List.of()).formatView(view))
+                .add("definition text", (catalog, view) -> new DefinitionFormatter(catalog).formatView(view, false))
                 .build();
     }
 

@@ -175,7 +175,7 @@ public final class SystemFunctions {
                 List.of(Types.PG_NODE_TREE, OID),
                 BOOL,
                 TEXT,
-                call -> call.getFormatter().formatExpressionList(call.getText(0), call.getFlag()));
+                call -> call.getFormatter().formatNodeTree(call.getText(0), call.getFlag()));
         functions.addWithOptional("pg_get_triggerdef", List.of(OID), BOOL, TEXT, SystemFunctions::formatTrigger);
         functions.addWithOptional("pg_get_constraintdef", List.of(OID), BOOL, TEXT, SystemFunctions::formatConstraint);
         functions.add("pg_get_indexdef", List.of(OID), TEXT, call -> formatIndex(call, 0));
@@ -201,6 +201,13 @@ public final class SystemFunctions {
                 call -> call.findObject() instanceof Routine routine
                         ? call.getFormatter().formatResult(routine)
                         : null);
+        functions.add(
+                "pg_get_function_sqlbody",
+                List.of(OID),
+                TEXT,
+                call -> call.findObject() instanceof Routine routine
+                        ? call.getFormatter().formatStandardBody(routine)
+                        : null);
         functions.add("pg_get_function_arguments", List.of(OID), TEXT, call -> formatArguments(call, true));
         functions.add("pg_get_function_identity_arguments", List.of(OID), TEXT, call -> formatArguments(call, false));
     }
@@ -213,7 +220,7 @@ public final class SystemFunctions {
 
     private static @Nullable String formatView(Call call, int oid) {
         return call.getCatalog().findObject(oid) instanceof View view
-                ? call.getFormatter().formatView(view)
+                ? call.getFormatter().formatView(view, call.getFlag())
                 : null;
     }
 
@@ -246,7 +253,7 @@ public final class SystemFunctions {
         boolean exists = keyNumber > 0 && keyNumber <= entry.index().keys().size();
         return exists
                 ? call.getFormatter()
-                        .formatKey(entry.table(), entry.index().keys().get(keyNumber - 1))
+                        .formatKey(entry.table(), entry.index().keys().get(keyNumber - 1), call.getFlag())
                 : "";
     }
 
@@ -325,8 +332,7 @@ public final class SystemFunctions {
     /** Functions on objects that never exist. */
     private static void addAbsentFeatureFunctions(FunctionList functions) {
         Function<Call, @Nullable Object> returnNull = _ -> null;
-        for (String name : List.of(
-                "pg_get_ruledef", "pg_get_partkeydef", "pg_get_statisticsobjdef_columns", "pg_get_function_sqlbody")) {
+        for (String name : List.of("pg_get_ruledef", "pg_get_partkeydef", "pg_get_statisticsobjdef_columns")) {
             functions.addWithOptional(name, List.of(OID), BOOL, TEXT, returnNull);
         }
 

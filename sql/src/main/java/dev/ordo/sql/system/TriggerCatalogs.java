@@ -78,7 +78,14 @@ final class TriggerCatalogs {
                                 .map(argument -> argument + '\0')
                                 .collect(Collectors.joining())
                                 .getBytes(UTF_8))
-                .add("tgqual pg_node_tree", entry -> formatCondition(entry.trigger()))
+                .add(
+                        "tgqual pg_node_tree",
+                        entry -> entry.trigger().condition() == null
+                                ? null
+                                : TreeReference.format(
+                                        TreeReference.Kind.TRIGGER_CONDITION,
+                                        entry.table(),
+                                        entry.trigger().oid()))
                 .addConstants("tgoldtable name, tgnewtable name", null)
                 .build();
     }
@@ -94,10 +101,6 @@ final class TriggerCatalogs {
                             case TRUNCATE -> 32;
                         })
                         .sum();
-    }
-
-    private static @Nullable String formatCondition(Trigger trigger) {
-        return trigger.condition() == null ? null : "(" + trigger.condition().text() + ")";
     }
 
     private static List<EventEntry> listEvents(Catalog catalog) {
@@ -118,11 +121,15 @@ final class TriggerCatalogs {
                 .add("event_object_schema name", (catalog, entry) -> CatalogEntries.getSchemaName(catalog, entry.table))
                 .add("event_object_table name", entry -> entry.table.name())
                 .add("action_order int4", EventEntry::getFiringOrder)
-                .add("action_condition varchar", entry -> formatCondition(entry.trigger))
+                .add(
+                        "action_condition varchar",
+                        (catalog, entry) -> entry.trigger.condition() == null
+                                ? null
+                                : new DefinitionFormatter(catalog)
+                                        .formatExpression(entry.table, entry.trigger.condition(), false))
                 .add(
                         "action_statement varchar",
-                        (catalog, entry) ->
-                                new DefinitionFormatter(catalog, List.of("public")).formatTriggerAction(entry.trigger))
+                        (catalog, entry) -> new DefinitionFormatter(catalog).formatTriggerAction(entry.trigger))
                 .add("action_orientation varchar", entry -> entry.trigger.isForEachRow() ? "ROW" : "STATEMENT")
                 .add("action_timing varchar", entry -> entry.trigger.timing().name())
                 .addConstants("action_reference_old_table name, action_reference_new_table name", null)

@@ -5,6 +5,7 @@ import static dev.ordo.sql.system.RelationBuilder.inPgCatalog;
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.EnumDefinition;
+import dev.ordo.sql.catalog.ObjectNames;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
@@ -19,8 +20,6 @@ import java.util.stream.IntStream;
 
 /** pg_type, pg_enum, pg_proc and pg_language. pg_proc lists only user-defined routines. */
 final class TypeCatalogs {
-    /** The oid of PostgreSQL's array_in, by which drivers recognize array types. */
-    static final int ARRAY_INPUT_OID = 750;
 
     private record TypeEntry(SqlType type, int schemaOid, int ownerOid) {}
 
@@ -78,7 +77,9 @@ final class TypeCatalogs {
                 .add("typarray oid", entry -> entry.type().arrayOid())
                 .add(
                         "typinput regproc",
-                        entry -> entry.type().isArray() && entry.type().lowerBound() == 1 ? ARRAY_INPUT_OID : 0)
+                        entry -> entry.type().isArray() && entry.type().lowerBound() == 1
+                                ? ObjectNames.ARRAY_INPUT_OID
+                                : 0)
                 .addConstants(
                         "typoutput regproc, typreceive regproc, typsend regproc, typmodin regproc, typmodout regproc, typanalyze regproc",
                         0)

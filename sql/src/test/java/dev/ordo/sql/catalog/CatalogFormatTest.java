@@ -18,7 +18,6 @@ class CatalogFormatTest {
     /** Record component names are stored, so renaming one needs a new format version and a reader of the old one. */
     @Test
     void writesFormatVersionOne() throws IOException {
-        database.setClusterVersion(3); // Cluster version 4 adds properties.
 
         database.executeScript("""
                 CREATE TYPE e AS ENUM ('x');

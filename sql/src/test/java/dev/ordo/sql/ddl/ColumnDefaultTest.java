@@ -21,7 +21,6 @@ class ColumnDefaultTest {
                         "NULL::character varying",
                         "true",
                         "'n'::character varying",
-                        "NULL::text",
                         "'abc'::character varying(2)",
                         "'EUR'::bpchar",
                         "'{DE}'::bpchar[]");

@@ -22,12 +22,6 @@ class StoredCallsTest {
         database.executeScript("CREATE TABLE users (email varchar); INSERT INTO users VALUES ('Ann')");
     }
 
-    private void assertRefused(String statement) {
-        assertThatExceptionOfType(SqlException.class)
-                .isThrownBy(() -> database.execute(statement))
-                .withMessageContaining("would denote another object");
-    }
-
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             CREATE INDEX ON users (lower(email))                  | SELECT 'bob' FROM users WHERE pg_catalog.lower(email) = 'bob'
@@ -70,11 +64,14 @@ class StoredCallsTest {
             fold(email)                           | fold(varchar)
             fold(email, 1), fold(email) AS second | fold(varchar, int DEFAULT 0)
             """)
-    void refusesOverloadThatNoSchemaNameExcludes(String items, String signature) {
+    void keepsItsRoutineBesideAnOverloadInTheSameSchema(String items, String signature) {
         database.executeScript("CREATE FUNCTION fold(text)" + BODY + "; CREATE FUNCTION fold(varchar, int)" + BODY);
         database.execute("CREATE VIEW folded AS SELECT " + items + " FROM users");
 
-        assertRefused("CREATE OR REPLACE FUNCTION public." + signature + BODY);
+        String query = "SELECT refobjid FROM pg_depend WHERE objid = 'folded'::regclass";
+        List<String> expectedOids = database.query(query);
+        database.execute("CREATE OR REPLACE FUNCTION public." + signature + BODY);
+        assertThat(database.query(query)).isEqualTo(expectedOids);
     }
 
     @Test

@@ -201,7 +201,7 @@ public final class Modifications {
             if (onConflict != null) {
                 for (IndexLayout arbiter : onConflict.arbiters) {
                     byte[] key = arbiter.findUniqueKey(row);
-                    if (key != null && frame.execution.getTransaction().exists(key)) {
+                    if (key != null && arbiter.hasRow(key, frame.execution)) {
                         return writtenKeys != null
                                 && updateConflictingRow(onConflict, arbiter, key, row, frame, writtenKeys);
                     }

@@ -1,9 +1,8 @@
 package dev.ordo.sql.executor.table;
 
-import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
+import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -21,11 +20,11 @@ final class ActionRoutines {
         Deque<Table> pending = new ArrayDeque<>(List.of(child));
         while (!pending.isEmpty()) {
             Table table = pending.remove();
-            List<String> searchPath = catalog.getDefinitionSearchPath(table.schemaOid());
+
             if (!table.triggers().isEmpty()
-                    || SyntaxTrees.findAll(table, Expression.FunctionCall.class).stream()
-                            .anyMatch(call -> !catalog.getRoutines(call.name(), searchPath)
-                                    .isEmpty())) {
+                    || table.listTrees().stream()
+                            .flatMap(tree -> tree.getDependencies().stream())
+                            .anyMatch(dependency -> catalog.findObject(dependency.oid()) instanceof Routine)) {
                 return true;
             }
             for (ForeignKey key : catalog.getReferencingKeys(table.oid())) {

@@ -8,6 +8,7 @@ import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.Call;
@@ -109,6 +110,19 @@ public final class IndexLayout {
                 : encodeValues(prefix, index, values).toByteArray();
     }
 
+    /** Makes sure that uniqueKey has an entry if a row has it, other than the row whose entry would have ownEntryValue. */
+    void completeEntries(byte[] uniqueKey, byte @Nullable [] ownEntryValue, Execution execution) {
+        if (index.state() == Index.State.OUTDATED) {
+            new UnindexedRows(tableLayout, this).addMissingEntry(uniqueKey, ownEntryValue, execution);
+        }
+    }
+
+    /** Returns whether a row has uniqueKey. If so, it has an entry afterwards. */
+    public boolean hasRow(byte[] uniqueKey, Execution execution) {
+        completeEntries(uniqueKey, null, execution);
+        return execution.getTransaction().exists(uniqueKey);
+    }
+
     static ByteWriter encodeValues(byte[] prefix, Index index, @Nullable Object[] values) {
         ByteWriter key = new ByteWriter(40).writeBytes(prefix);
         for (int i = 0; i < values.length; i++) {
@@ -142,7 +156,11 @@ public final class IndexLayout {
 
     SqlException createUniqueViolation(Frame rowFrame, String messageFormat, String detailSuffix) {
         String key = TableLayout.describeKey(
-                tableLayout.getTable(), index.keys(), requireNonNull(evaluateKeys(rowFrame, null)), rowFrame.execution);
+                rowFrame.execution.getCatalog(),
+                tableLayout.getTable(),
+                index.keys(),
+                requireNonNull(evaluateKeys(rowFrame, null)),
+                rowFrame.execution);
         return TableWriter.createViolation(
                         SqlState.UNIQUE_VIOLATION,
                         messageFormat + " \"" + index.name() + "\"",

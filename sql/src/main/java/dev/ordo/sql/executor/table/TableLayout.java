@@ -1,6 +1,7 @@
 package dev.ordo.sql.executor.table;
 
 import com.google.common.base.Ascii;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
@@ -8,6 +9,7 @@ import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.codec.RowCodec;
+import dev.ordo.sql.deparse.Deparser;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.function.ConstantContext;
 import dev.ordo.sql.type.SqlType;
@@ -243,10 +245,11 @@ public final class TableLayout {
 
     /** Formats values as {@code (a, b)=(1, 2)}. */
     public static String describeKey(
-            Table table, List<Index.Key> keys, @Nullable Object[] values, ValueContext context) {
+            Catalog catalog, Table table, List<Index.Key> keys, @Nullable Object[] values, ValueContext context) {
         List<String> names = keys.stream()
                 .map(key -> key.expression() != null
-                        ? key.expression().text()
+                        ? new Deparser(catalog, catalog.getDefinitionSearchPath(table.schemaOid()), context, true)
+                                .formatIndexKey(table, key.expression())
                         : table.getColumn(key.columnId()).name())
                 .toList();
         return "(" + String.join(", ", names) + ")="

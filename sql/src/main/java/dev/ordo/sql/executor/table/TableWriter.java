@@ -45,7 +45,6 @@ public final class TableWriter {
     private final ForeignKeyLink[] incomingKeys;
     private final @Nullable TableTriggers triggers;
     private final boolean defersKeyChecks;
-    private final OutdatedEntries[] outdatedEntries;
 
     public TableWriter(
             Catalog catalog,
@@ -67,13 +66,7 @@ public final class TableWriter {
                 indexes.stream().filter(index -> !index.isClustered()).toArray(IndexLayout[]::new);
         this.clusteredIndex =
                 indexes.stream().filter(IndexLayout::isClustered).findFirst().orElse(null);
-        this.outdatedEntries = indexes.stream()
-                .filter(index -> defersKeyChecks // Other writers fill new storage.
-                        && index.getIndex().isUnique()
-                        && index.getIndex().isReadable()
-                        && index.getIndex().mayBeOutdated(catalog))
-                .map(index -> new OutdatedEntries(layout, index))
-                .toArray(OutdatedEntries[]::new);
+
         this.notNullColumns = IntStream.range(0, table.columns().size())
                 .filter(i -> table.columns().get(i).notNull())
                 .toArray();
@@ -226,14 +219,8 @@ public final class TableWriter {
                         .withConstraint(check.name);
             }
         }
-        repairEntries(row, execution);
-        return frame;
-    }
 
-    private void repairEntries(@Nullable Object[] row, Execution execution) {
-        for (OutdatedEntries entries : outdatedEntries) {
-            entries.repairBeforeWrite(row, execution);
-        }
+        return frame;
     }
 
     /** Inserts the row that {@link #completeRow} returned, and returns its key. */
@@ -259,7 +246,7 @@ public final class TableWriter {
             Set<Integer> keptColumns,
             Execution execution) {
         Frame row = completeRow(newRow, keptColumns, execution);
-        repairEntries(oldRow, execution);
+
         KeyValueTransaction transaction = execution.getTransaction();
         byte[] key = layout.hasKeyChanged(oldRow, newRow) ? layout.encodeNewKey(newRow, execution) : oldKey;
         boolean hasMoved = !Arrays.equals(key, oldKey);
@@ -295,7 +282,7 @@ public final class TableWriter {
     }
 
     public void deleteRow(byte[] key, @Nullable Object[] row, Execution execution) {
-        repairEntries(row, execution);
+
         execution.getTransaction().delete(key);
         for (IndexLayout index : secondaryIndexes) {
             deleteEntry(index, index.createEntry(Frame.forRow(execution, row), key), execution.getTransaction());
@@ -336,6 +323,7 @@ public final class TableWriter {
     private void putEntry(IndexLayout index, IndexLayout.@Nullable Entry entry, Frame row) {
         if (entry != null) {
             if (entry.isUnique()) {
+                index.completeEntries(entry.key(), entry.value(), row.execution);
                 checkIsAbsent(index, entry.key(), row);
             } else if (entry.isDeferrable() && DeferrableKey.hasDuplicate(entry, row.execution)) {
                 if (!defersKeyChecks) {

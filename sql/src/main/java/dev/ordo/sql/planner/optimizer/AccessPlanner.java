@@ -115,12 +115,11 @@ final class AccessPlanner {
         IndexPath bestPath = new IndexPath(context, source, table.findClusteredIndex(), required);
         PhysicalPlan best = bestPath.createPlan(needsKey);
         Map<IndexPath, PhysicalPlan> plans = new LinkedHashMap<>(Map.of(bestPath, best));
-        for (Index index : context.listIndexes(table)) {
+        for (Index index : table.indexes()) {
             if (index.isReadable() && !table.isClustered(index) && !best.isSingleRow()) {
 
                 IndexPath path = new IndexPath(context, source, index, required);
-                if (path.isUsable()
-                        && context.tryAdmitIndex(table, index, best.cost() >= PhysicalPlan.TABLE_ROW_COUNT)) {
+                if (path.isUsable()) {
                     PhysicalPlan plan = path.createPlan(needsKey);
                     plans.put(path, plan);
                     if (required.getTotalCost(plan) < required.getTotalCost(best)) {

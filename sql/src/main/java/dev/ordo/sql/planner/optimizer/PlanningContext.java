@@ -68,12 +68,6 @@ public abstract class PlanningContext {
 
     protected abstract TableLayout getLayout(Table table);
 
-    /** Returns the indexes of table in the order in which to consider them. */
-    protected abstract List<Index> listIndexes(Table table);
-
-    /** Returns whether the plan may read index, which avoidsScan of the whole table or not. */
-    protected abstract boolean tryAdmitIndex(Table table, Index index, boolean avoidsScan);
-
     /** Returns the value of an index key on rows. */
     public abstract Scalar compileKey(LogicalPlan.TableRows rows, Index.Key key);
 

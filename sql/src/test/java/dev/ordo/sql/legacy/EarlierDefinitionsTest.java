@@ -1,0 +1,284 @@
+package dev.ordo.sql.legacy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import dev.ordo.sql.SiteObjects;
+import dev.ordo.sql.TestDatabase;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogCodec;
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.ddl.SchemaChangeDriver;
+import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.parser.Parser;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads and migrates the keyspaces in {@code legacy/}, which the earlier releases have written. */
+class EarlierDefinitionsTest {
+    private static final String INSERT = "INSERT INTO trips (id, day, departs_at) VALUES ";
+
+    private final TestDatabase database = new TestDatabase();
+
+    private void loadKeyspace(String release) throws IOException {
+        try (InputStream input =
+                new GZIPInputStream(getClass().getResourceAsStream("/legacy/" + release + ".keyspace"))) {
+            new String(input.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .map(Splitter.on(' ')::splitToList)
+                    .forEach(entry -> database.getTransaction()
+                            .put(
+                                    HexFormat.of().parseHex(entry.getFirst()),
+                                    HexFormat.of().parseHex(entry.getLast())));
+        }
+    }
+
+    private Catalog loadCatalog() {
+        return database.getEngine().getCatalogStore().load(database.getTransaction());
+    }
+
+    private void migrateDefinitions() {
+        database.getEngine().migrateDefinitions(database.getTransaction());
+        assertThat(loadCatalog().listUnmigratedObjects()).isEmpty();
+    }
+
+    private void rebuildIndex(String name) {
+        String oid = database.query("SELECT '" + name + "'::regclass::oid").getFirst();
+        SchemaChangeDriver driver = SchemaChangeDriver.create(Parser.parseStatement("SCHEMA CHANGE REBUILD " + oid));
+        for (String text = driver.getNextStatement(); text != null; text = driver.getNextStatement()) {
+            try {
+                driver.handleCommit(database.execute(text).tag());
+            } catch (SqlException e) {
+                driver.handleError(e);
+            }
+        }
+        driver.getResult();
+    }
+
+    private void assertDuplicate(String statement) {
+        assertThatThrownBy(() -> database.execute(statement)).hasMessageContaining("duplicate key");
+    }
+
+    /** Each result is that of the release itself. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            0.1.0; TABLE days;    2024-01-31 00:00:00
+            0.2.0; TABLE days;    2024-01-31 00:00:00
+            0.3.0; TABLE days;    2024-01-31
+            0.2.0; TABLE returns; Bern
+            0.3.0; TABLE returns; Chur
+            0.1.0; TABLE seats;   7
+            0.2.0; TABLE slices;  6
+            """)
+    void viewKeepsItsMeaningInTheMigrationAndInItsPrintedText(String release, String query, String expectedRow)
+            throws IOException {
+        loadKeyspace(release);
+        assertThat(database.query(query)).containsExactly(expectedRow);
+        migrateDefinitions();
+        database.execute("ALTER TABLE routes RENAME origin TO start");
+        assertThat(database.query(query)).containsExactly(expectedRow);
+        assertThat(database.query(database.query("SELECT pg_get_viewdef($1::text)", query.substring("TABLE ".length()))
+                        .getFirst()))
+                .containsExactly(expectedRow);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+    void tablesAndRoutinesKeepTheirMeaning(String release) throws IOException {
+        loadKeyspace(release);
+        String query = "SELECT price, get_fare(), left(mask('a'), 4) FROM half_fares WHERE id = 1";
+        assertThat(database.query(query)).containsExactly("15|1|0cc1");
+        migrateDefinitions();
+        database.executeScript(
+                "ALTER TYPE fare RENAME VALUE 'half' TO 'reduced'; ALTER FUNCTION add_fee RENAME TO add_charge");
+        assertThat(database.query(query)).containsExactly("15|1|0cc1");
+        assertThat(database.query("INSERT INTO trips DEFAULT VALUES RETURNING id, kind, total"))
+                .containsExactly("3|reduced|20");
+        assertThatThrownBy(() -> database.execute("UPDATE trips SET cents = 95"))
+                .hasMessageContaining("cheap");
+        assertThat(database.query("EXPLAIN SELECT id FROM trips WHERE lower(code) = 'a' AND kind = 'reduced'"))
+                .anyMatch(line -> line.contains("by_code"));
+        for (String drop : List.of(
+                "ALTER TABLE trips DROP CONSTRAINT trips_pkey", "DROP SEQUENCE numbers", "DROP FUNCTION add_charge")) {
+            assertThatThrownBy(() -> database.execute(drop)).hasMessageContaining("other objects depend on it");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.2.0", "0.3.0"})
+    void triggerKeepsItsCondition(String release) throws IOException {
+        loadKeyspace(release);
+        migrateDefinitions();
+        database.executeScript("INSERT INTO routes VALUES ('Thun'); DELETE FROM routes");
+        assertThat(database.query("SELECT origin FROM routes")).containsExactly("Bern");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+    void unmigratedTableIsEncodedAsItIsStored(String release) throws IOException {
+        loadKeyspace(release);
+        assertThat(loadCatalog().getObjects(Table.class))
+                .hasSize(3)
+                .allSatisfy(table -> assertThat(CatalogCodec.encode(table))
+                        .isEqualTo(database.getTransaction().get(CatalogKeys.encodeObjectKey(table.oid()))));
+    }
+
+    @Test
+    void quotedBodyIsCorrectedOnlyByTheMigration() throws IOException {
+        loadKeyspace("0.3.0");
+        String query = "SELECT get_day(), format_day('2024-12-30')";
+        assertThat(database.query(query)).containsExactly("2020-01-03|2024-12-30 00:00:00");
+        migrateDefinitions();
+        assertThat(database.query(query)).containsExactly("2020-01-02|2024-12-30");
+    }
+
+    @Test
+    void bodyWithoutItsTableWorksOnceThatIsCreatedAgain() throws IOException {
+        loadKeyspace("0.3.0");
+        migrateDefinitions();
+        assertThatThrownBy(() -> database.execute("SELECT count_dropped()")).hasMessageContaining("does not exist");
+        database.execute("CREATE TABLE dropped AS TABLE fares");
+        assertThat(database.query("SELECT count_dropped()")).containsExactly("1");
+    }
+
+    @Test
+    void definitionThatDoesNotBindKeepsItsTextAndFailsOnlyItsUses() throws IOException {
+        loadKeyspace("0.3.0");
+        for (Relation relation : loadCatalog().listUnmigratedObjects().stream()
+                .filter(Relation.class::isInstance)
+                .map(Relation.class::cast)
+                .toList()) {
+            byte[] key = CatalogKeys.encodeObjectKey(relation.oid());
+            database.getTransaction()
+                    .put(
+                            key,
+                            new String(database.getTransaction().get(key), StandardCharsets.UTF_8)
+                                    .replace("add_fee", "lost_fee")
+                                    .getBytes(StandardCharsets.UTF_8));
+        }
+        new SqlEngine(SiteObjects.NONE)
+                .migrateDefinitions(database.getTransaction()); // It has not cached the former text.
+
+        assertThat(database.query("SELECT count(*) FROM trips")).containsExactly("2");
+        assertThat(database.query("SELECT pg_get_viewdef('half_fares')").getFirst())
+                .contains("lost_fee(cents)");
+        assertThatThrownBy(() -> database.execute("TABLE half_fares")).hasMessageContaining("lost_fee");
+        assertThatThrownBy(() -> database.execute("UPDATE trips SET cents = 95"))
+                .hasMessageContaining("lost_fee");
+        database.executeScript(
+                "DROP VIEW half_fares; ALTER TABLE trips DROP CONSTRAINT cheap; UPDATE trips SET cents = 95");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            0.1.0; by_local_time; departs_at AT TIME ZONE 'MSK' = '2013-06-01 16:00'; (9, NULL, '2013-06-01 12:00+00')
+            0.2.0; by_year;       format_year(day) = '2,024';                         (9, '2024-01-01', NULL)
+            0.3.0; by_day;        format_day(day) = '2024-12-30';                     (9, '2024-12-30', NULL)
+            """)
+    void indexWithAChangedFunctionIsExactBeforeAndAfterItsRebuild(
+            String release, String name, String condition, String duplicate) throws IOException {
+        loadKeyspace(release);
+        migrateDefinitions();
+        database.execute("DROP INDEX " + (name.equals("by_year") ? "by_day" : "by_year"));
+        String query = "SELECT id FROM trips WHERE " + condition;
+        for (boolean isRebuilt : new boolean[] {false, true}) {
+            assertThat(database.query(query)).containsExactly("1");
+            assertThat(database.query("EXPLAIN " + query).toString().contains(name))
+                    .isEqualTo(isRebuilt);
+            assertDuplicate(INSERT + duplicate);
+            assertDuplicate(INSERT + "(8, '2001-01-01', now()), " + duplicate);
+            assertThat(database.query(
+                            INSERT + duplicate + " ON CONFLICT ((" + condition.substring(0, condition.indexOf(" ="))
+                                    + ")) DO UPDATE SET code = 'C' RETURNING id"))
+                    .containsExactly("1");
+            rebuildIndex(name);
+        }
+    }
+
+    @Test
+    void indexOnMskIsNotReadBeforeTheMigration() throws IOException {
+        loadKeyspace("0.1.0");
+        assertThat(database.query("SELECT id FROM trips WHERE departs_at AT TIME ZONE 'MSK' = '2013-06-01 16:00'"))
+                .containsExactly("1");
+    }
+
+    @Test
+    void indexWithDuplicatesStaysOutdatedUntilTheyAreRemoved() throws IOException {
+        loadKeyspace("0.2.0");
+        migrateDefinitions();
+        database.execute("CREATE OR REPLACE FUNCTION format_year(day date) RETURNS text IMMUTABLE RETURN 'any'");
+        assertThatThrownBy(() -> rebuildIndex("by_year")).hasMessageContaining("could not create unique index");
+        assertThat(database.query("SELECT id FROM trips WHERE format_year(day) = 'any'"))
+                .containsExactly("1", "2");
+        assertDuplicate(INSERT + "(9, '2001-01-01', NULL)");
+        database.execute("DELETE FROM trips WHERE id = 1");
+        assertDuplicate(INSERT + "(9, '2001-01-01', NULL)");
+        rebuildIndex("by_year");
+        assertThat(database.query("SELECT id FROM trips WHERE format_year(day) = 'any'"))
+                .containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ambiguousBodyRefusesASearchPathThatChangesItsTable(boolean isMigrated) throws IOException {
+        loadKeyspace("0.2.0");
+        if (isMigrated) {
+            migrateDefinitions();
+        }
+        database.executeScript(
+                "CREATE SCHEMA extra; CREATE TABLE extra.fares AS SELECT 2 AS cents; SET search_path = extra, public");
+        assertThatThrownBy(() -> database.query("SELECT get_fare()")).hasMessageContaining("changes the meaning");
+        database.execute(
+                "CREATE OR REPLACE FUNCTION public.get_fare() RETURNS int LANGUAGE sql AS 'SELECT cents FROM fares'");
+        assertThat(database.query("SELECT get_fare()")).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE FUNCTION md5(varchar) RETURNS text RETURN 'captured'",
+                "CREATE FUNCTION spare(varchar) RETURNS text RETURN 'captured'; ALTER FUNCTION spare RENAME TO md5",
+                "CREATE FUNCTION extra.md5(varchar) RETURNS text RETURN 'captured'; ALTER FUNCTION extra.md5 SET SCHEMA public",
+                "CREATE FUNCTION extra.md5(varchar) RETURNS text RETURN 'captured'; SET search_path = extra, public; SELECT mask('a')"
+            })
+    void otherRoleCannotCaptureACallInAnAmbiguousBody(String script) throws IOException {
+        loadKeyspace("0.2.0");
+        migrateDefinitions();
+        database.executeScript("""
+                CREATE ROLE clerk; GRANT CREATE ON SCHEMA public TO clerk; CREATE SCHEMA extra AUTHORIZATION clerk;
+                SET ROLE clerk; CREATE FUNCTION md5(int) RETURNS text RETURN 'unrelated'""");
+        assertThatThrownBy(() -> database.executeScript(script)).hasMessageContaining("routine \"mask\"");
+    }
+
+    @Test
+    void dumpGivesAnAmbiguousBodyItsSearchPath() throws IOException {
+        loadKeyspace("0.2.0");
+        assertThat(database.getEngine().prepareForDump(loadCatalog()).getObjects(Routine.class))
+                .filteredOn(routine -> List.of("public").equals(routine.searchPath()))
+                .extracting(Routine::name)
+                .containsExactly("get_fare");
+    }
+
+    @Test
+    void systemViewListsWhatNeedsAttention() throws IOException {
+        loadKeyspace("0.2.0");
+        migrateDefinitions();
+        rebuildIndex("by_day");
+        assertThat(database.query("SELECT object_name, problem FROM ordo_outdated_definitions"))
+                .contains("by_year|outdated index", "get_fare()|ambiguous body")
+                .noneMatch(row -> row.startsWith("by_day"));
+    }
+}
