@@ -111,7 +111,7 @@ final class TransactionProcessor {
             if (!hasWrites && record.getClusterVersion() >= ClusterVersion.TRANSACTION_REQUEST_IDS) {
                 RequestTable.recordFence(writer, record, commit);
             } else if (!(outcome instanceof Outcome.Replayed replayed && replayed.leavesRequestId())) {
-                RequestTable.recordCommit(writer, record, commit);
+                RequestTable.recordCommit(writer, record, commit, outcome);
             }
             if (indexCatchUp != null) {
                 List<Write> entries = indexCatchUp.getCurrentEntries();

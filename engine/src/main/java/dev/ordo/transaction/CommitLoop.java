@@ -80,6 +80,11 @@ public final class CommitLoop {
         return requireNonNull(result);
     }
 
+    /** Returns whether the result is that of a commit, and not the error of a statement that has run again. */
+    public boolean hasResultOfCommit() {
+        return outcome != null && outcome.isDone() && outcome.resultNow().equals(result);
+    }
+
     /** Returns whether the last attempt has written or run DML, which uses up a request id. */
     public boolean isUpdate() {
         return isUpdate;

@@ -170,6 +170,9 @@ final class StatementLoop {
         }
         if (!statement.isReadOnly()) {
             state.mayGrow |= !result.isBuffered() || DiskFullGuard.mayGrow(result.getCommandTag());
+            if (state.options.requestId() != null && statement.returnsRows() && result.isBuffered()) {
+                state.getRequestIdParticipant().recordResult(current.getStepCount(), result.getBuffered());
+            }
         }
         if (mode == BlockingMode.BLOCKING) {
             state.services.longStatements().recordExecution(statement, state.executor.isLong() || !result.isBuffered());

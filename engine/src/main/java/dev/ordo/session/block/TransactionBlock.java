@@ -77,6 +77,9 @@ public final class TransactionBlock {
     /** Whether the transaction has updated or failed, which uses up a request id that was set for the session, below cluster version 5. */
     private boolean consumesRequestId;
 
+    /** The error with which the last commit itself has failed, or null. */
+    private @Nullable SqlException commitError;
+
     /** The access mode that AND CHAIN has passed to the block, or null. */
     private @Nullable Boolean chainedReadOnly;
 
@@ -425,6 +428,9 @@ public final class TransactionBlock {
             }
         }
         consumesRequestId |= loop.isUpdate();
+        commitError = loop.hasResultOfCommit() && loop.getResult() instanceof CommitResult.Failure failure
+                ? failure.error()
+                : null;
         reportResult(loop.getResult());
         return null;
     }
@@ -514,11 +520,13 @@ public final class TransactionBlock {
     }
 
     /**
-     * If {@code error} says at the first statement that the request has committed, returns a future that completes when
+     * If {@code error} says that the request has committed, returns a future that completes when
      * all sites of the client show that commit. Returns null otherwise: a refusal at the commit has waited already.
      */
     public @Nullable CompletableFuture<?> confirmDuplicate(SqlException error) {
-        return transaction != null && error.state() == SqlState.DUPLICATE_REQUEST ? connection.awaitVisibility() : null;
+        return error.state() == SqlState.DUPLICATE_REQUEST && !error.equals(commitError)
+                ? connection.awaitVisibility()
+                : null;
     }
 
     /** Handles an error: an implicit transaction ends, and a block fails. */

@@ -1,5 +1,6 @@
 package dev.ordo.statemachine.request;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
@@ -33,7 +34,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestTable {
     private static final int MAX_REQUEST_ID_BYTES = 256;
+
+    /** The text of its {@link RequestResult} follows. */
     private static final byte[] COMMITTED = {1};
+
     private static final byte[] ABORTED = {0};
 
     /** An attempt has ended without a write. The id is still unused, but the attempts with an earlier snapshot must not commit. */
@@ -91,8 +95,15 @@ public final class RequestTable {
         }
         return row.value()[0] == COMMITTED[0]
                 ? new SqlException(
-                        SqlState.DUPLICATE_REQUEST,
-                        "a transaction with this ordo.request_id has already committed, at seqno=" + row.seqno())
+                                SqlState.DUPLICATE_REQUEST,
+                                "a transaction with this ordo.request_id has already committed, at seqno="
+                                        + row.seqno())
+                        .withDetail(
+                                row.value().length == 1
+                                        ? null
+                                        : "result="
+                                                + new String(
+                                                        row.value(), 1, row.value().length - 1, StandardCharsets.UTF_8))
                 : new SqlException(
                                 SqlState.REQUEST_ABORTED,
                                 "this ordo.request_id was resolved as aborted, at seqno=" + row.seqno())
@@ -126,9 +137,10 @@ public final class RequestTable {
         return getKey(record.requestGeneration, new byte[0]);
     }
 
-    public static void recordCommit(StoreWriter writer, ClusterRecord record, Message.Commit commit) {
+    public static void recordCommit(StoreWriter writer, ClusterRecord record, Message.Commit commit, Outcome outcome) {
         for (byte[] requestKey : getRequestKeys(commit)) {
-            if (putRow(writer, record, requestKey, COMMITTED)
+            byte[] result = RequestResult.getFinalText(commit, outcome).getBytes(StandardCharsets.UTF_8);
+            if (putRow(writer, record, requestKey, Bytes.concat(COMMITTED, result))
                     && record.getClusterVersion() >= ClusterVersion.COMMIT_GUARDS) {
                 RequestFilter.add(writer, requestKey);
             }
@@ -278,7 +290,7 @@ public final class RequestTable {
 
     /** Returns the request key of a stored row, or null unless it records a commit. */
     static byte @Nullable [] findCommittedRequestKey(byte[] key, byte[] value) {
-        return Arrays.equals(value, COMMITTED) ? decodeRequestKey(key) : null;
+        return value[0] == COMMITTED[0] ? decodeRequestKey(key) : null;
     }
 
     private static byte[] getKey(int generation, byte[] requestKey) {

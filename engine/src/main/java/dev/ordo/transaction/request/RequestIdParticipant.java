@@ -4,12 +4,17 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.message.BufferedResult;
 import dev.ordo.statemachine.request.FormerRoleNames;
+import dev.ordo.statemachine.request.RequestResult;
 import dev.ordo.statemachine.request.RequestTable;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.participant.CommitBuilder;
+import dev.ordo.transaction.participant.RollbackCause;
+import dev.ordo.transaction.participant.Savepoint;
 import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.ArrayList;
@@ -31,6 +36,9 @@ public final class RequestIdParticipant implements TransactionParticipant {
 
     private @Nullable String usedRequestId;
     private @Nullable Subject checked;
+
+    /** That of the last update that returns rows, unless it has been rolled back. */
+    private @Nullable RequestResult result;
 
     public RequestIdParticipant(LocalDatabase database, OrphanedRequests orphanedRequests, ClientContext client) {
         this.database = database;
@@ -54,9 +62,24 @@ public final class RequestIdParticipant implements TransactionParticipant {
         }
     }
 
+    /** Notes the result of an update that returns rows. */
+    public void recordResult(int stepIndex, BufferedResult rows) {
+        result = RequestResult.of(stepIndex, rows);
+    }
+
+    @Override
+    public void rollbackTo(Savepoint savepoint, RollbackCause cause) {
+        if (result != null && result.stepIndex() >= savepoint.stepCount()) {
+            result = null;
+        }
+    }
+
     @Override
     public void prepareCommit(CommitBuilder commit) {
         if (usedRequestId != null) {
+            if (result != null && database.getClusterVersion() >= ClusterVersion.TRANSACTION_REQUEST_IDS) {
+                commit.setSection(RequestResult.SECTION_TAG, result.encode());
+            }
             commit.setRequestId(
                     usedRequestId,
                     RequestTable.createRequestKey(client.getUserName(), usedRequestId),

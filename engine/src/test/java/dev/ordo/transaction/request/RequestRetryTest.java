@@ -1,5 +1,6 @@
 package dev.ordo.transaction.request;
 
+import static dev.ordo.testkit.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.sql.error.SqlState;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A retry runs at another site while its first attempt is in flight. */
@@ -65,5 +67,28 @@ class RequestRetryTest {
         assertThat(cluster.await(retry.startQuery("COMMIT"))).containsExactly(SqlState.DUPLICATE_REQUEST);
         assertThat(retry.queryRowsOnWorker("SELECT ordo_resolve_request('order-1'), count(*) FROM bookings"))
                 .containsExactly("committed|" + rowCount);
+    }
+
+    /** The function writes in both cases, so the use of the id alone does not tell them apart. */
+    @ParameterizedTest
+    @CsvSource({"1, 'sold,1'", "0, 'sold out,1'"})
+    void retryLearnsTheReplayedResultOfItsRequest(int freeCount, String expectedResult) {
+        first.queryRows("""
+            CREATE TYPE answer AS ENUM ('sold', 'sold out');
+            CREATE FUNCTION sell_seat() RETURNS answer LANGUAGE plpgsql AS $$ BEGIN
+              INSERT INTO bookings VALUES (1);
+              UPDATE trips SET free = free - 1 WHERE free > 0;
+              RETURN CASE WHEN FOUND THEN 'sold' ELSE 'sold out' END;
+            END $$""");
+        String request = SET_ID + "SELECT sell_seat(), 1";
+        cluster.getSite(1).isOutboundBlocked = true;
+        CompletableFuture<List<SqlState>> firstErrors = first.startQuery(request);
+        if (freeCount == 0) {
+            retry.queryRows("UPDATE trips SET free = 0");
+        }
+        cluster.getSite(1).isOutboundBlocked = false;
+        assertThat(cluster.await(firstErrors)).isEmpty();
+
+        assertThat(catchError(() -> retry.queryRows(request)).detail()).isEqualTo("result=" + expectedResult);
     }
 }
