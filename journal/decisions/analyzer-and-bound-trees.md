@@ -23,6 +23,14 @@ scalars and operators.
 
 Two errors of recursive queries and the inference of ON CONFLICT indexes stay in the planner, because they depend on inlining and folding.
 
+## Dependencies of a plan
+
+A transaction that gets a lock after a schema change may move its snapshot only if the change affects none of its statements. That was
+decided by searching the statements' text and the catalog's JSON for words, so a table's name in a string literal kept the snapshot from
+moving, and so did 64 KiB of statements. Each plan now reports the `Dependencies` of its tree, its views and its defaults, and each routine
+reports itself when it runs. The same set gives the catalog keys that a step certifies. A new object that could take over a name is found
+by comparing the namesakes of the used objects and of the built-in functions in both catalogs.
+
 ## Checks
 
 A driver ran the comparison scripts, the SQL of the known bugs and 3,600 generated statements on ad6e011f and on the new code. It

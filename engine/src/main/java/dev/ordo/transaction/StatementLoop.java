@@ -94,11 +94,11 @@ final class StatementLoop {
                 }
                 isUpdate = true;
             } catch (StatementRestart restart) {
-                state.removeUndoneStatement();
+                state.context.getAttempt().forgetUsedObjects();
                 restartCount++;
                 pendingRestart = restart;
             } catch (WouldBlockException e) {
-                state.removeUndoneStatement();
+                state.context.getAttempt().forgetUsedObjects();
                 throw e;
             }
         }
@@ -113,7 +113,7 @@ final class StatementLoop {
         StatementAttempt attempt = state.context.getAttempt();
         attempt.setStatement(planned.getStatement());
         attempt.enterStatementLoop(RetryPolicy.STATEMENT_RESTART.allowsRetry(restartCount + 1), call.forbidsEffects());
-        state.addStatement(planned.getStatement());
+
         RowLockParticipant rowLocks = isUpdate && state.context.client.getRowLockPolicy() != RowLockPolicy.FAIL
                 ? state.context.getRowLocks()
                 : state.findRowLocks();

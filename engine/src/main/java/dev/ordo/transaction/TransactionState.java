@@ -2,7 +2,6 @@ package dev.ordo.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.version.ClusterVersion;
@@ -14,7 +13,6 @@ import dev.ordo.transaction.client.TransactionOptions;
 import dev.ordo.transaction.lock.LockParticipant;
 import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.participant.CommitResult;
-import dev.ordo.transaction.readset.NamedObjects;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.request.RequestIdParticipant;
 import dev.ordo.transaction.sequence.SequenceParticipant;
@@ -72,9 +70,6 @@ final class TransactionState {
     private long finalSnapshotSeqno;
     private long lastAdvanceNanos;
     private boolean hasChangedRead;
-
-    /** The last statement, until it is added to the {@link NamedObjects}, which a single statement does not need. */
-    private @Nullable PreparedSql lastStatement;
 
     TransactionState(TransactionServices services, SessionState session, TransactionOptions options) {
         this.services = services;
@@ -286,29 +281,13 @@ final class TransactionState {
         return context.participants.find(RowLockParticipant.class);
     }
 
-    /** Notes statement, whose attempt is about to run. */
-    void addStatement(@Nullable PreparedSql statement) {
-        if (lastStatement != null) {
-            NamedObjects.of(context.participants).addStatement(lastStatement);
-        }
-        lastStatement = statement;
-    }
-
-    /** Forgets the statement of the attempt that has been undone. */
-    void removeUndoneStatement() {
-        if (context.getAttempt().findStatement() != null) {
-            lastStatement = null;
-        }
-    }
-
     /** Shows the transaction the writes of the previous holders of its locks, or throws 40001. */
     RecordingTransaction catchUpWithLocks(BlockingMode mode) {
         LockParticipant locks = context.participants.find(LockParticipant.class);
         if (locks != null) {
-            addStatement(null);
+
             try {
-                locks.visibility.catchUp(
-                        requireNonNull(recording), NamedObjects.of(context.participants), mode, this::tryReexecute);
+                locks.visibility.catchUp(requireNonNull(recording), mode, this::tryReexecute);
             } catch (SnapshotExpiredException e) {
                 throw LocalDatabase.createSnapshotExpiredError(e);
             }

@@ -80,9 +80,6 @@ public interface ExecutionContext extends FunctionContext {
     /** As {@link #reserveWorkingMemory}, before a text that the client has not sent is parsed. */
     default void reserveParserMemory(String text) {}
 
-    /** Announces the text of an EXECUTE in a routine. */
-    default void reportDynamicSql(String text) {}
-
     /** Returns {@link SpillSpace#getThresholdBytes}, or the largest value if nothing may spill. */
     default long getSpillThresholdBytes() {
         return Long.MAX_VALUE;
@@ -144,8 +141,8 @@ public interface ExecutionContext extends FunctionContext {
         return true;
     }
 
-    /** Reports that the result depends on the columns of these relations, even if it reads none of their rows. */
-    default void reportRowTypes(List<Integer> relationOids) {}
+    /** Reports that the result depends on the definitions of the objects with these distinct oids, even if it reads none of their keys. */
+    default void reportObjectUse(List<Integer> oids) {}
 
     /** Reports the start of an INSERT, UPDATE or DELETE. With isOutermost, it is in the first plan of the client's statement. */
     default void reportModification(boolean isOutermost) {}

@@ -9,7 +9,7 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.readset.CatalogReads;
-import dev.ordo.transaction.readset.NamedObjects;
+import dev.ordo.transaction.readset.UsedObjects;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.retry.StatementRestart;
 import java.util.List;
@@ -85,17 +85,13 @@ public final class LockVisibility {
      *
      * @param reexecution tries to replace transaction by one on the latest snapshot
      */
-    public void catchUp(
-            RecordingTransaction transaction,
-            NamedObjects namedObjects,
-            BlockingMode mode,
-            BooleanSupplier reexecution) {
+    public void catchUp(RecordingTransaction transaction, BlockingMode mode, BooleanSupplier reexecution) {
         if (isCatchUpDue && transaction.getGrantSnapshot() != null) {
             if (mode == BlockingMode.NON_BLOCKING) {
                 throw WouldBlockException.INSTANCE;
             }
             isCatchUpRequired |= hasWaited;
-            if (!tryMoveSnapshot(transaction, namedObjects) && isCatchUpRequired && !reexecution.getAsBoolean()) {
+            if (!tryMoveSnapshot(transaction) && isCatchUpRequired && !reexecution.getAsBoolean()) {
                 throw StatementRestart.forOutdatedSnapshot().error;
             }
         }
@@ -104,7 +100,7 @@ public final class LockVisibility {
     }
 
     /** No plan is running, so a change of objects that the transaction has not used is no obstacle. */
-    private static boolean tryMoveSnapshot(RecordingTransaction transaction, NamedObjects namedObjects) {
+    private static boolean tryMoveSnapshot(RecordingTransaction transaction) {
         if (transaction.tryMoveSnapshot(BlockingMode.BLOCKING)) {
             return true;
         }
@@ -125,9 +121,11 @@ public final class LockVisibility {
                         .reads();
         return transaction.tryMoveSnapshot(
                 reads,
-                latest -> namedObjects.areUnchanged(
+                latest -> UsedObjects.areUnchanged(
+                        transaction.copyUsedObjectOids(),
                         transaction.loadCommittedCatalog(),
-                        transaction.database.loadCatalog(latest, BlockingMode.BLOCKING)),
+                        transaction.database.loadCatalog(latest, BlockingMode.BLOCKING),
+                        transaction.database.sqlEngine::hasBuiltinFunction),
                 BlockingMode.BLOCKING);
     }
 }

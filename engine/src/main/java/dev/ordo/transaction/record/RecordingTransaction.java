@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -252,14 +253,23 @@ public class RecordingTransaction extends BufferedTransaction {
                 || getReads().subList(fromIndex, toIndex).stream().anyMatch(read -> Arrays.equals(read.key(), key));
     }
 
-    /** Notes the use of sequences, tables or row types, of which it may read no key. oids must not change afterwards. */
+    /** Notes the use of catalog objects, of which it may read no key. oids must be distinct, and must not change afterwards. */
     public void recordObjectUse(List<Integer> oids) {
         if (usedObjectOids.isEmpty()) {
             usedObjectOids = oids;
         } else if (!usedObjectOids.containsAll(oids)) {
-            usedObjectOids = usedObjectOids instanceof TreeSet ? usedObjectOids : new TreeSet<>(usedObjectOids);
+            usedObjectOids = usedObjectOids instanceof Set ? usedObjectOids : new LinkedHashSet<>(usedObjectOids);
             usedObjectOids.addAll(oids);
         }
+    }
+
+    public int getUsedObjectCount() {
+        return usedObjectOids.size();
+    }
+
+    /** Keeps only the objectCount objects that were used first. */
+    public void truncateUsedObjects(int objectCount) {
+        usedObjectOids = usedObjectOids.stream().limit(objectCount).toList();
     }
 
     public Set<Integer> copyUsedObjectOids() {

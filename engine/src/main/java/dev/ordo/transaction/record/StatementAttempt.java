@@ -46,6 +46,7 @@ public final class StatementAttempt {
     private final int readStart;
     private final int writeStart;
     private final int cursorCount;
+    private final int usedObjectCount;
     private BlockingMode mode;
     private @Nullable PreparedSql statement;
 
@@ -80,6 +81,7 @@ public final class StatementAttempt {
         this.readStart = recording == null ? 0 : recording.readSet.getReadCount();
         this.writeStart = recording == null ? 0 : recording.getWriteCount();
         this.cursorCount = recording == null ? 0 : recording.getOpenCursorCount();
+        this.usedObjectCount = recording == null ? 0 : recording.getUsedObjectCount();
         if (recording != null) {
             recording.beginAttempt(mode);
         }
@@ -188,6 +190,13 @@ public final class StatementAttempt {
         hasQueriedCatalog = true;
         if (recording != null) {
             recording.recordWholeCatalogRead();
+        }
+    }
+
+    /** Forgets the catalog objects that only this attempt has used, after it has been undone to run again. */
+    public void forgetUsedObjects() {
+        if (recording != null && statement != null) {
+            recording.truncateUsedObjects(usedObjectCount);
         }
     }
 

@@ -36,7 +36,6 @@ import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.participant.Participants;
 import dev.ordo.transaction.readset.BackfillScans;
-import dev.ordo.transaction.readset.NamedObjects;
 import dev.ordo.transaction.record.DetachedContexts;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.record.StatementAttempt;
@@ -464,20 +463,15 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
     }
 
     @Override
-    public void reportDynamicSql(String text) {
-        NamedObjects.of(participants).addDynamicSql(text);
-    }
-
-    @Override
     public void reportCatalogRead() {
         getAttempt().recordCatalogQuery();
     }
 
     @Override
-    public void reportRowTypes(List<Integer> relationOids) {
+    public void reportObjectUse(List<Integer> oids) {
         RecordingTransaction recording = getAttempt().findRecording();
         if (recording != null) {
-            recording.recordObjectUse(relationOids);
+            recording.recordObjectUse(oids);
         }
     }
 

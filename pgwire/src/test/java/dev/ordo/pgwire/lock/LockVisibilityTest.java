@@ -107,6 +107,33 @@ class LockVisibilityTest extends ServerFixture {
                 .contains("E:40001");
     }
 
+    /** The notice keeps the transaction from running again, so its snapshot has to move. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            D:1     | 'coupons'        | ALTER TABLE coupons ADD code int
+            D:1     | get_rate(false)  | CREATE OR REPLACE VIEW rates AS SELECT 2 AS rate
+            E:40001 | get_rate(true)   | CREATE OR REPLACE VIEW rates AS SELECT 2 AS rate
+            E:40001 | (TABLE fares)    | CREATE OR REPLACE VIEW rates AS SELECT 2 AS rate
+            E:40001 | (TABLE fares)    | CREATE VIEW tenant.fares AS SELECT 2 AS rate
+            E:40001 | get_rate('true') | CREATE FUNCTION get_rate(text) RETURNS int RETURN 2
+            E:40001 | round(7)         | CREATE FUNCTION round(int) RETURNS int RETURN 2
+            E:40001 | NULL::coupons    | ALTER TABLE coupons ADD code int
+            E:40001 | enum_last(NULL::state) | ALTER TYPE state ADD VALUE 'paid'
+            """)
+    void lockPassesOnlyAChangeOfUnusedObjects(String expected, String expression, String migration) throws IOException {
+        client.queryRows("""
+                CREATE SCHEMA tenant; CREATE TABLE coupons (id int); CREATE TYPE state AS ENUM ('new');
+                CREATE VIEW rates AS SELECT 1 AS rate; CREATE VIEW fares AS SELECT rate FROM rates;
+                CREATE FUNCTION get_rate(is_current bool) RETURNS int LANGUAGE plpgsql
+                AS 'BEGIN IF is_current THEN RETURN (TABLE rates); END IF; RETURN 0; END'""");
+        otherClient.queryRows("SET search_path = tenant, public");
+        otherClient.queryRows("BEGIN; DO $$ BEGIN RAISE NOTICE '%', " + expression + "; END $$");
+        client.queryRows("SELECT pg_advisory_xact_lock(1); " + migration);
+
+        assertThat(otherClient.query("SELECT pg_advisory_xact_lock(1); SELECT 1"))
+                .contains(expected);
+    }
+
     @Test
     void updateOfNoRowBeforeAWaitIsCertified() throws IOException {
         client.queryRows(SALE);

@@ -18,9 +18,11 @@ import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.replay.PlanningBudget;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -111,6 +113,13 @@ public final class Analyzer {
                     "cannot use subquery in a default, check, generation, index expression or trigger condition");
         }
         return value;
+    }
+
+    /** Returns whether a call of name has a meaning if no routine has that name. */
+    public static boolean isBuiltinCall(String name, FunctionRegistry functions) {
+        return !functions.getOverloads(name).isEmpty()
+                || CallAnalyzer.SPECIAL_FORM_NAMES.contains(name)
+                || Types.findByName(name) != null;
     }
 
     /** Returns the parameter types as the analysis has determined them. */

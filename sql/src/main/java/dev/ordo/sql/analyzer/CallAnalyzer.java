@@ -13,11 +13,14 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Analyzes what has the syntax of a call: a scalar, aggregate, window or set-returning function, a special form, or a cast. */
 final class CallAnalyzer {
+    static final Set<String> SPECIAL_FORM_NAMES = Set.of("coalesce", "greatest", "least", "nullif");
+
     private final ExpressionAnalyzer expressions;
     private final Analyzer analyzer;
     private final TypeCoercions coercions;

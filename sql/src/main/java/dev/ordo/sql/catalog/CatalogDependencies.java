@@ -21,7 +21,9 @@ public final class CatalogDependencies {
     /** Returns the keys that stand for the version key, or null if a storage id is of no table in catalog. */
     public static @Nullable List<byte[]> listKeys(Catalog catalog, Set<Integer> storageIds, Set<Integer> objectOids) {
         List<byte[]> keys = new ArrayList<>(List.of(CatalogKeys.SHARED_OBJECTS));
-        objectOids.forEach(oid -> keys.add(CatalogKeys.encodeObjectKey(oid)));
+        objectOids.stream()
+                .filter(oid -> !isShared(catalog.findObject(oid)))
+                .forEach(oid -> keys.add(CatalogKeys.encodeObjectKey(oid)));
         Set<Integer> remainingIds = new HashSet<>(storageIds);
         for (SchemaChange change : catalog.getObjects(SchemaChange.class)) {
             List<Integer> stagedIds = change.stagedStorageIds();

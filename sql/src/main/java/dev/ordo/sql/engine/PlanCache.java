@@ -100,6 +100,10 @@ final class PlanCache implements StatementRunner, PlanFactory {
         this.functions = functions;
     }
 
+    FunctionRegistry getFunctions() {
+        return functions;
+    }
+
     Environment getEnvironment(Execution execution) {
         return getGeneration(execution).environment;
     }

@@ -5,6 +5,7 @@ import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.RowInserter;
 import dev.ordo.sql.SiteObjects;
+import dev.ordo.sql.analyzer.Analyzer;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.QualifiedName;
@@ -167,6 +168,11 @@ public final class SqlEngine {
     public StagedLoads getStagedLoads(KeyValueTransaction transaction, ExecutionContext context) {
         Execution execution = createExecution(transaction, context);
         return new StagedLoads(execution.getCatalog(), transaction, execution, new DdlServices(this, execution));
+    }
+
+    /** Returns whether a call of name has a meaning without any routine: that of a built-in function, a special form or a cast. */
+    public boolean hasBuiltinFunction(String name) {
+        return Analyzer.isBuiltinCall(name, plans.getFunctions());
     }
 
     private StatementPlanner createPlanner(Execution execution) {

@@ -137,6 +137,7 @@ final class UtilityPlans {
         @Override
         public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
             execution.denyReplay("EXPLAIN");
+            execution.reportObjectUse(plan.dependencyOids());
             List<String> lines = plan.describe();
             if (isAnalyze) {
                 long startMicros = execution.getClockTimestamp();

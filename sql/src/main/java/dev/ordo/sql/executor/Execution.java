@@ -427,7 +427,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
             getAccessControl().checkSchemaUsage(object);
         }
         if (catalog.findObject((int) oid) instanceof Sequence) {
-            reportRowTypes(List.of((int) oid));
+            reportObjectUse(List.of((int) oid));
         } else {
             reportCatalogRead();
         }
@@ -580,11 +580,6 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     @Override
-    public void reportDynamicSql(String text) {
-        context.reportDynamicSql(text);
-    }
-
-    @Override
     public Object getStatementToken() {
         if (statementToken == null) {
             statementToken = new Object();
@@ -623,9 +618,9 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     @Override
-    public void reportRowTypes(List<Integer> relationOids) {
-        if (!relationOids.isEmpty()) {
-            context.reportRowTypes(relationOids);
+    public void reportObjectUse(List<Integer> oids) {
+        if (!oids.isEmpty()) {
+            context.reportObjectUse(oids);
         }
     }
 

@@ -126,8 +126,7 @@ final class CallCompiler {
             }
         }
         ResolvedFunction function = createFunction(routine, call.type());
-        context.addRowType(routine.returnRelationOid());
-        routine.parameters().forEach(parameter -> context.addRowType(parameter.relationOid()));
+
         context.callsRoutine = true;
         context.stableCallCount += RoutineBody.readsSnapshot(function) ? 1 : 0;
         context.callsVolatileRoutine |= routine.volatility() == Routine.Volatility.VOLATILE;

@@ -23,10 +23,8 @@ import dev.ordo.sql.type.CastContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class CompilerContext extends PlanningContext {
     final Environment environment;
 
+    final PlanDependencies dependencies = new PlanDependencies(catalog);
     final QueryCompiler queries = new QueryCompiler(this);
 
     /** The slots that hold the working tables of recursive queries. */
@@ -69,7 +68,6 @@ final class CompilerContext extends PlanningContext {
 
     private final Map<List<Object>, Integer> subqueryIds = new HashMap<>();
     private int definitionNesting;
-    private final Set<Integer> rowTypeOids = new LinkedHashSet<>();
 
     CompilerContext(Environment environment, @Nullable AccessControl access, LongConsumer memoryReservation) {
         super(
@@ -107,6 +105,7 @@ final class CompilerContext extends PlanningContext {
 
     /** Compiles expression, which is stored in object and reads no columns. */
     Scalar compileStored(SchemaObject object, BoundExpression expression) {
+        dependencies.addTree(expression);
         return compileDefinition(object, () -> new ExpressionCompiler(this, RangeScope.EMPTY).compile(expression));
     }
 
@@ -149,17 +148,6 @@ final class CompilerContext extends PlanningContext {
     @Override
     protected TableLayout getLayout(Table table) {
         return environment.getLayout(table);
-    }
-
-    /** Ignores a relationOid of 0, which stands for a type of no relation. */
-    void addRowType(int relationOid) {
-        if (relationOid != 0) {
-            rowTypeOids.add(relationOid);
-        }
-    }
-
-    List<Integer> listRowTypeOids() {
-        return List.copyOf(rowTypeOids);
     }
 
     /** Records that the statement reads column, and returns its value. */

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.OutputColumn;
-import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Scalar;
@@ -52,10 +51,8 @@ final class ExpressionCompiler {
             return compileNode(expression);
         }
         if (expression instanceof BoundExpression.Cast || expression instanceof BoundExpression.Constant) {
-            // Its value depends on the columns that the relation has.
-            int relationOid = expression.type().findRelationOid();
-            context.addRowType(relationOid);
-            context.isImmutable &= relationOid == 0
+            // A value of a row type depends on the columns that the relation has.
+            context.isImmutable &= expression.type().findRelationOid() == 0
                     || (expression instanceof BoundExpression.Cast cast && cast.context() != CastContext.EXPLICIT);
         }
         // An implicit cast is no level of the statement's text, whose nesting the limit of the depth describes.
@@ -214,13 +211,7 @@ final class ExpressionCompiler {
         if (context.isInDefinition()) {
             context.budget.chargeValue(constant.value());
         }
-        if (constant.type().kind() == TypeKind.OBJECT_ID
-                && constant.type().name().startsWith("reg")
-                && constant.value() instanceof Long oid) {
-            // Certification covers the definition of the named object. That of an index is part of its table's.
-            TableIndex index = context.catalog.findIndex(oid.intValue());
-            context.addRowType(index != null ? index.table().oid() : oid.intValue());
-        }
+
         return new Scalar.Constant(constant.type(), constant.value());
     }
 

@@ -134,7 +134,7 @@ final class FromCompiler {
         LogicalPlan.TableRows rows =
                 new LogicalPlan.TableRows(table, Objects.requireNonNullElse(range.alias(), table.name()), context);
         context.tableScanCount++;
-        context.addRowType(table.oid()); // The result depends on its columns even if no key of it is read.
+
         if (context.isLockingCursor) {
             context.cursorKeySlots.set(rows.getKeySlot());
             context.referencedSlots.set(rows.getKeySlot());

@@ -72,6 +72,8 @@ public final class StatementPlanner {
         this.access = new AccessControl(catalog, catalog.getRole(execution.getRoleName()));
         this.searchPath = execution.getExpandedSearchPath();
         this.context = new CompilerContext(environment, access, execution::reserveWorkingMemory);
+        parameterTypes.forEach(
+                type -> context.dependencies.addObject(type.scalarType().oid()));
         this.analysisBudget = new PlanningBudget(environment.isReplay(), execution::reserveWorkingMemory);
         this.analyzer = new Analyzer(
                 new AnalysisContext(
@@ -145,8 +147,10 @@ public final class StatementPlanner {
 
     private <T> T rewrite(T tree) {
         return new ViewExpander(
-                        context.catalog, view -> view.query().decode(context.catalog, BoundQuery.class), analysisBudget)
-                .expand(tree);
+                        context.catalog,
+                        view -> context.dependencies.addTree(view.query().decode(context.catalog, BoundQuery.class)),
+                        analysisBudget)
+                .expand(context.dependencies.addTree(tree));
     }
 
     /** Plans the query of COPY TO for a table. */
@@ -225,6 +229,7 @@ public final class StatementPlanner {
                 context.budget.getSlotCount(),
                 context.budget.getPeakDepth(),
                 List.copyOf(context.subqueries),
+                context.dependencies.listOids(),
                 createReplayProfile(plan.operator()),
                 context.budget.finish());
     }
@@ -236,8 +241,7 @@ public final class StatementPlanner {
                 : analysisBudget.getDeniedConstruct();
         return new ReplayProfile(
                 Math.max(analysisBudget.getStepCount(), context.budget.getStepCount()),
-                deniedConstruct != null ? deniedConstruct : ReplayProfile.findDeniedOperator(root, context.subqueries),
-                context.listRowTypeOids());
+                deniedConstruct != null ? deniedConstruct : ReplayProfile.findDeniedOperator(root, context.subqueries));
     }
 
     /** Opens an inserter for columnNames of a table, or for all columns that are not generated if the list is empty. */
@@ -273,6 +277,8 @@ public final class StatementPlanner {
                 ? context.environment.getWriter(table)
                 : TableCompiler.compileWriter(
                         context.environment, definition, table, scope != RowInserter.Scope.OWN_TABLE);
+        context.dependencies.addObject(table.oid());
+        execution.reportObjectUse(context.dependencies.listOids());
         return new CopyInserter(
                 writer,
                 columns,

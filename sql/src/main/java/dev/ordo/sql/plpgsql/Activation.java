@@ -75,7 +75,7 @@ final class Activation {
             execution.denyReplayBefore(compilation.minClusterVersion, "the type of a variable");
         }
         setFound(false);
-        execution.reportRowTypes(compilation.rowTypeOids);
+        execution.reportObjectUse(compilation.usedObjectOids);
     }
 
     void setFound(boolean isFound) {

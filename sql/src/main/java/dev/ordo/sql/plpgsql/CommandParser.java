@@ -159,7 +159,7 @@ final class CommandParser {
             }
             execution.chargeWork(text.length() * 32L);
             execution.reserveParserMemory(text);
-            execution.reportDynamicSql(text);
+
             List<TypedValue> values = arguments.stream()
                     .map(argument -> argument.evaluate(activation))
                     .toList();

@@ -37,7 +37,9 @@ final class Compilation {
     /** The variables that have a row type, by their index. */
     final Map<Integer, RowVariables.RowVariable> rowVariables = new TreeMap<>();
 
-    final List<Integer> rowTypeOids = new ArrayList<>();
+    /** The routine itself, and the relations whose types its declarations use. */
+    final List<Integer> usedObjectOids = new ArrayList<>();
+
     private final IdentityHashMap<SqlType, Relation> relationsByRowType = new IdentityHashMap<>();
 
     /** The most recently declared variable that is in scope. */
@@ -65,6 +67,15 @@ final class Compilation {
         this.searchPath = searchPath;
         this.planFactory = planFactory;
         this.routine = routine;
+        if (routine != null) {
+            usedObjectOids.add(routine.oid());
+        }
+    }
+
+    void addUsedObject(int oid) {
+        if (!usedObjectOids.contains(oid)) {
+            usedObjectOids.add(oid);
+        }
     }
 
     Variable declare(String name, @Nullable String label, SqlType type) {
@@ -92,7 +103,7 @@ final class Compilation {
     SqlType createRowType(Relation relation) {
         SqlType type = RowTypes.getRowType(relation);
         relationsByRowType.put(type, relation);
-        rowTypeOids.add(relation.oid());
+        addUsedObject(relation.oid());
         return type;
     }
 

@@ -149,7 +149,7 @@ final class FragmentParser {
     }
 
     private @Nullable Column findColumn(Relation relation, String name) {
-        compilation.rowTypeOids.add(relation.oid());
+        compilation.addUsedObject(relation.oid());
         return relation.findColumn(name);
     }
 

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param tagPrefix the command tag without the row count
  * @param isSingleRow whether it provably has at most one row
  * @param depth the nesting of its expressions and operators
+ * @param dependencyOids the catalog objects that the statement refers to, also through views and defaults
  * @param operatorBytes an estimate of the heap that its expressions and operators take
  */
 public record DmlPlan(
@@ -47,6 +48,7 @@ public record DmlPlan(
         int slotCount,
         int depth,
         List<Subquery> subqueries,
+        List<Integer> dependencyOids,
         ReplayProfile replayProfile,
         long operatorBytes)
         implements StatementPlan {
@@ -98,7 +100,7 @@ public record DmlPlan(
         if (deniedConstruct != null) {
             execution.denyReplay(deniedConstruct);
         }
-        execution.reportRowTypes(replayProfile.rowTypeOids());
+        execution.reportObjectUse(dependencyOids);
         execution.chargeCost(START_COST + slotCount);
         execution.chargeDepth(depth);
     }

@@ -27,9 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param planningStepCount the steps that the planner took
  * @param deniedConstruct a part of the plan that is outside the replayable subset, or null if there is none
- * @param rowTypeOids the tables that it names, the objects of its reg literals, and the relations whose row types occur in its casts and in the signatures of its routines, on which it depends even if it is not replayed
  */
-public record ReplayProfile(int planningStepCount, @Nullable String deniedConstruct, List<Integer> rowTypeOids) {
+public record ReplayProfile(int planningStepCount, @Nullable String deniedConstruct) {
     /** The allow-list. Each of these charges for the rows that it produces, or evaluates an expression for each. */
     private static final Set<Class<? extends Operator>> REPLAYABLE_OPERATORS = Set.of(
             TableScan.class,
