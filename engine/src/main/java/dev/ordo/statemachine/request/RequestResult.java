@@ -3,6 +3,7 @@ package dev.ordo.statemachine.request;
 import com.google.common.base.Ascii;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.EnumLabel;
 import dev.ordo.sql.type.Json;
 import dev.ordo.sql.type.Jsonb;
@@ -27,6 +28,7 @@ public record RequestResult(int stepIndex, String text) {
     public static final int SECTION_TAG = 8;
 
     private static final int MAX_LENGTH = 128;
+    private static final String OMITTED_VALUE = "?";
 
     public static RequestResult of(int stepIndex, BufferedResult result) {
         StringJoiner text = new StringJoiner(",");
@@ -69,12 +71,21 @@ public record RequestResult(int stepIndex, String text) {
                         .filter(label -> label.sortKey() == sortKey)
                         .map(EnumLabel::name)
                         .findFirst()
-                        .orElse("?");
-            case Jsonb document -> Json.format(document.root());
+                        .orElse(OMITTED_VALUE);
+            case Jsonb document -> formatDocument(document);
             case Long number when type.kind() == TypeKind.INTEGER -> number.toString();
             case BigDecimal number -> number.toPlainString();
             case String _, Boolean _, UUID _ -> value.toString();
-            default -> "?";
+            default -> OMITTED_VALUE;
         };
+    }
+
+    /** It runs on the apply thread, which a document beyond the limits of the text format must not stop. */
+    private static String formatDocument(Jsonb document) {
+        try {
+            return Json.format(document.root());
+        } catch (SqlException _) {
+            return OMITTED_VALUE;
+        }
     }
 }
