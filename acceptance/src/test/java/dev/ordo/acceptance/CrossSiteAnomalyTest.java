@@ -75,6 +75,8 @@ class CrossSiteAnomalyTest {
     @Test
     void sellsSeatOnceAfterBothClientsSawItFree() throws Exception {
         setUp("CREATE TABLE berths (id int PRIMARY KEY, buyer text); INSERT INTO berths VALUES (1, NULL)");
+        execute(left, "SET ordo.row_locks = off");
+        execute(right, "SET ordo.row_locks = off");
         String winner = commitExactlyOne(
                 "SELECT id FROM berths WHERE id = 1 AND buyer IS NULL FOR UPDATE",
                 "1",

@@ -47,7 +47,9 @@ public final class LockingCursors {
         ReplayableCursor replayable = cursor.replayableCursor;
         if (reservesForEachFetch) {
             transaction.advanceSnapshot();
-            cursor.isFetchDemandDue = query.isReadOnly(); // Reading ahead must have no side effects.
+
+            // Reading ahead and searching again must have no side effects, and need no state of an outer operator.
+            cursor.isFetchDemandDue = query.isReadOnly() && syntax.with() == null;
         } else if (isLazy && replayable == null) {
             transaction.reserveRows(query, cursor.parameters);
         }

@@ -7,7 +7,7 @@ import com.google.common.collect.ListMultimap;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.storage.StoreWriter;
-import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,9 +23,28 @@ import org.jspecify.annotations.Nullable;
 final class LockQueues {
     private static final int RELEASE_SLOT_COUNT = 1 << 15;
 
+    /** The polynomial hash of a byte buffer collides often on keys of small integers. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Key(byte[] bytes) implements Comparable<Key> {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Key key && Arrays.equals(bytes, key.bytes);
+        }
+
+        @Override
+        public int hashCode() {
+            return (int) Hashes.hashBytes(bytes);
+        }
+
+        @Override
+        public int compareTo(Key other) {
+            return Arrays.compareUnsigned(bytes, other.bytes);
+        }
+    }
+
     private final StoredLocks storedLocks;
     private final Map<Long, LockRequest> requestsByTicket = new ConcurrentHashMap<>();
-    private final Map<ByteBuffer, LockQueue> queuesByKey = new ConcurrentHashMap<>();
+    private final Map<Key, LockQueue> queuesByKey = new ConcurrentHashMap<>();
     private final ListMultimap<Long, LockRequest> requestsBySession = ArrayListMultimap.create();
     private final DeadlockDetector deadlocks = new DeadlockDetector(requestsBySession);
 
@@ -67,7 +86,7 @@ final class LockQueues {
     /** Thread-safe. */
     @Nullable
     LockQueue findQueue(byte[] key) {
-        return queuesByKey.get(ByteBuffer.wrap(key));
+        return queuesByKey.get(new Key(key));
     }
 
     int getAdvisoryRequestCount() {
@@ -164,7 +183,7 @@ final class LockQueues {
     private void handleRemoval(LockQueue.Entry entry) {
         LockQueue queue = requireNonNull(entry.queue);
         if (queue.isEmpty()) {
-            queuesByKey.remove(ByteBuffer.wrap(entry.key));
+            queuesByKey.remove(new Key(entry.key));
         } else if (!queue.getWaiters().isEmpty()) {
             changedQueues.add(queue);
         }
@@ -202,7 +221,7 @@ final class LockQueues {
     }
 
     private LockQueue openQueue(byte[] key) {
-        return queuesByKey.computeIfAbsent(ByteBuffer.wrap(key), _ -> new LockQueue());
+        return queuesByKey.computeIfAbsent(new Key(key), _ -> new LockQueue());
     }
 
     private void indexRequest(LockRequest request) {

@@ -2,7 +2,10 @@ package dev.ordo.transaction.lock;
 
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.sql.lock.RowLocker;
+import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.message.RowLockRequest;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.retry.StatementAbort;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -21,7 +24,7 @@ final class BlockingSelection implements RowLocker.Selection {
     private final StatementLocks statement;
     private final RowClaims.Scan scan;
 
-    /** The rows that one message reserves. If it is null, the scan reserves one at a time, and does not read ahead. */
+    /** The rows that one message reserves. If it is null, the scan reserves one at a time, and does not read ahead, because that may have side effects. */
     private final @Nullable LongSupplier fetchDemand;
 
     /** The missing locks of the deferred rows. */
@@ -30,8 +33,7 @@ final class BlockingSelection implements RowLocker.Selection {
     /** The number of leading candidates on which the order has decided. */
     private int decidedCount;
 
-    private boolean hasTakenRow;
-    private boolean hasSkippedChangedRow;
+    private final RowLockSet changedLocks = new RowLockSet();
 
     BlockingSelection(StatementLocks statement, RowClaims.Scan scan, @Nullable LongSupplier fetchDemand) {
         this.statement = statement;
@@ -44,7 +46,7 @@ final class BlockingSelection implements RowLocker.Selection {
         List<RowLock> missing =
                 locks.stream().filter(lock -> !statement.isReserved(lock)).toList();
         if (allowsDeferral) {
-            if (scan.trySkipRow(missing, lock -> statement.isLockedByOther(lock) || hasChanged(lock))) {
+            if (scan.trySkipRow(missing, lock -> statement.isLockedByOther(lock) || recordIfChanged(lock))) {
                 return RowLocker.Decision.SKIP;
             }
             if (!missing.isEmpty()
@@ -59,17 +61,20 @@ final class BlockingSelection implements RowLocker.Selection {
             candidates.poll();
             decidedCount = Math.max(0, decidedCount - 1);
             if (scan.trySkipRow(missing, lock -> !statement.isReserved(lock))) {
+                missing.forEach(this::recordIfChanged);
                 return RowLocker.Decision.SKIP;
             }
         }
-        hasTakenRow = true;
+
         locks.forEach(lock -> statement.lockRow(lock, true));
         return scan.takeRow(locks);
     }
 
-    private boolean hasChanged(RowLock lock) {
+    private boolean recordIfChanged(RowLock lock) {
         boolean hasChanged = RowClaims.hasChanged(statement.getAttempt().getRecording(), lock.key());
-        hasSkippedChangedRow |= hasChanged;
+        if (hasChanged) {
+            changedLocks.addOrEscalate(lock);
+        }
         return hasChanged;
     }
 
@@ -93,12 +98,26 @@ final class BlockingSelection implements RowLocker.Selection {
         return fetchDemand == null ? 1 : getBatchRowCount() + SPARE_CANDIDATE_COUNT;
     }
 
-    /** A changed row may still qualify, so an empty result could be wrong. */
+    /** It cannot return a changed row that is free and still qualifies, and so must not claim that there is none. A search with side effects is not repeated. */
+    @Override
+    public void checkSkippedRows(RowLocker.CandidateSearch search) {
+        if (changedLocks.isEmpty()) {
+            return;
+        }
+        try (Snapshot latest =
+                statement.getAttempt().getRecording().database.store.acquireSnapshot()) {
+            if (fetchDemand == null
+                    || search.hasCandidate(
+                            new BufferedTransaction(latest, BlockingMode.BLOCKING),
+                            locks -> locks.stream().anyMatch(changedLocks::covers)
+                                    && locks.stream().noneMatch(statement::isLockedByOther))) {
+                throw new StatementAbort(StatementLocks.createChangedRowError());
+            }
+        }
+    }
+
     @Override
     public void reportExhaustion() {
-        if (hasSkippedChangedRow && !hasTakenRow) {
-            throw new StatementAbort(StatementLocks.createChangedRowError());
-        }
         scan.recordExhaustion();
     }
 }

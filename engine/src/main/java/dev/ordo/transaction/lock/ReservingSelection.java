@@ -93,6 +93,11 @@ final class ReservingSelection implements RowLocker.Selection {
     }
 
     @Override
+    public void checkSkippedRows(RowLocker.CandidateSearch search) {
+        blocking.checkSkippedRows(search);
+    }
+
+    @Override
     public void reportExhaustion() {
         blocking.reportExhaustion();
     }

@@ -66,6 +66,10 @@ final class StatementLocks implements RowLocker {
 
     private boolean hasExaminedAllRows;
     private int spareCandidateCount;
+
+    /** The number of the transaction's writes at the attempt's last locking clause. */
+    private int lockedWriteCount;
+
     private final long startNanos;
 
     // The request in flight, if there is one.
@@ -86,12 +90,23 @@ final class StatementLocks implements RowLocker {
             next.repeatRandomValues(attempt); // With ORDER BY random(), each attempt would need other rows.
         }
         attempt = next;
+        lockedWriteCount = 0;
         demand = new LockDemand();
     }
 
     @Override
     public void lockRow(RowLock lock, boolean isNowait) {
         checkWritable();
+        if (waits && attempt.isInStatementLoop()) {
+            lockRowsWrittenSince(Math.clamp(
+                    lockedWriteCount,
+                    attempt.getWriteStart(),
+                    attempt.getRecording().getWriteCount())); // Locks are taken in the order of execution.
+        }
+        addLock(lock, isNowait);
+    }
+
+    private void addLock(RowLock lock, boolean isNowait) {
         if (isHeldAlready(lock)) {
             return;
         }
@@ -138,15 +153,20 @@ final class StatementLocks implements RowLocker {
 
     /** Adds the locks that the attempt's writes need. */
     void lockWrittenRows() {
+        lockRowsWrittenSince(attempt.getWriteStart());
+    }
+
+    private void lockRowsWrittenSince(int writeIndex) {
         RecordingTransaction recording = attempt.getRecording();
         RowChanges changes = RowChanges.of(recording.loadCommittedCatalog());
-        for (Write write : recording.getWrites(attempt.getWriteStart(), recording.getWriteCount())) {
+        for (Write write : recording.getWrites(writeIndex, recording.getWriteCount())) {
             RowLock lock =
                     RowLockCertifier.findRequiredLock(write, recording.getSnapshot(), attempt.getMode(), changes);
             if (lock != null) {
-                lockRow(lock, false);
+                addLock(lock, false);
             }
         }
+        lockedWriteCount = recording.getWriteCount();
     }
 
     /** Returns whether an earlier statement has reserved lock, or the transaction has inserted its row. */

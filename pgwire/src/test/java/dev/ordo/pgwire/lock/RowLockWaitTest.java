@@ -59,6 +59,16 @@ class RowLockWaitTest extends RowLockFixture {
     }
 
     @Test
+    void routineTakesTheLocksOfWritesAndClausesInOrder() throws IOException {
+        client.queryRows("BEGIN; " + LOCK_FIRST_SEAT);
+        startWaiter(
+                otherClient,
+                BEGIN_WAITING
+                        + "DO 'BEGIN UPDATE seats SET sold = 1 WHERE id = 1; PERFORM FROM seats WHERE id = 2 FOR UPDATE; END'");
+        assertThat(listFreeSeats()).isEqualTo("2,3,4,5");
+    }
+
+    @Test
     void statementTakesItsRowsInOrder() throws IOException {
         client.queryRows("BEGIN; SELECT FROM seats WHERE id = 2 FOR UPDATE");
         startWaiter(otherClient, BEGIN_WAITING + "SELECT FROM seats ORDER BY id FOR UPDATE");

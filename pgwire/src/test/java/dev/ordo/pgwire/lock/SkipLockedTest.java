@@ -92,11 +92,16 @@ class SkipLockedTest extends RowLockFixture {
                 .contains("C:COMMIT");
     }
 
-    @Test
-    void cursorIsNotEmptyBecauseItsRowsHaveChanged() throws IOException {
-        client.queryRows("BEGIN; DECLARE c CURSOR FOR SELECT id FROM seats FOR UPDATE SKIP LOCKED");
-        otherClient.queryRows("UPDATE seats SET sold = 7");
-        assertThat(client.query("FETCH c")).contains("E:40001");
+    @ParameterizedTest
+    @CsvSource({"0, E:40001", "1, C:FETCH 0"})
+    void cursorEndsOnlyIfNoChangedRowStillQualifies(int sold, String expectedResponse) throws IOException {
+        client.queryRows("CREATE INDEX ON seats (id) WHERE sold = 0");
+        assertThat(
+                        client.queryRows(
+                                "BEGIN; DECLARE c CURSOR FOR SELECT id FROM seats WHERE sold = 0 FOR UPDATE SKIP LOCKED; FETCH c"))
+                .containsExactly("2");
+        otherClient.queryRows("UPDATE seats SET sold = " + sold + " WHERE id = 4");
+        assertThat(client.query("FETCH c")).contains(expectedResponse);
     }
 
     @Test

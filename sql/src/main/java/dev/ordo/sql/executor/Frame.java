@@ -24,6 +24,9 @@ public final class Frame {
     /** Set in the frame of a cost probe. A scan calls it wherever it could be paused and continued. */
     public @Nullable Consumer<Operator> pausePoint;
 
+    /** Whether reader is a later state than that of the transaction. */
+    public boolean readsLaterState;
+
     private @Nullable Object[] states = EMPTY;
     private @Nullable CandidateReads candidateReads;
     private @Nullable Set<SpillSpace.SpillFile> openFiles;
@@ -45,6 +48,13 @@ public final class Frame {
     public Frame createProbeFrame() {
         Frame copy = new Frame(execution, ForwardingTransaction.withUnrecordedReads(reader), parameters, slots.clone());
         copy.openFiles = getOpenFiles();
+        return copy;
+    }
+
+    public Frame createFrameOn(KeyValueTransaction laterState) {
+        Frame copy = new Frame(execution, laterState, parameters, slots.clone());
+        copy.openFiles = getOpenFiles();
+        copy.readsLaterState = true;
         return copy;
     }
 

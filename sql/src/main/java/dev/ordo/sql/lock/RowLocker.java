@@ -1,6 +1,8 @@
 package dev.ordo.sql.lock;
 
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Implements the locking clauses of queries. */
 public interface RowLocker {
@@ -13,6 +15,13 @@ public interface RowLocker {
         SKIP,
         /** Offer it again if the later candidates do not suffice. */
         DEFER
+    }
+
+    /** Repeats the search of a scan with SKIP LOCKED. */
+    @FunctionalInterface
+    interface CandidateSearch {
+        /** Returns whether state has a qualifying row whose locks satisfy condition. */
+        boolean hasCandidate(KeyValueTransaction state, Predicate<List<RowLock>> condition);
     }
 
     /** One scan with SKIP LOCKED. */
@@ -31,6 +40,9 @@ public interface RowLocker {
         default int getMaxDeferredCount() {
             return DEFAULT_MAX_DEFERRED_COUNT;
         }
+
+        /** Runs before {@link #reportExhaustion}, and throws if a skipped row should have been returned. */
+        default void checkSkippedRows(CandidateSearch search) {}
 
         /** Reports that the query needs another row, and has no more candidates. */
         default void reportExhaustion() {}

@@ -15,7 +15,9 @@ public final class RowsUnchanged extends Scalar {
 
     @Override
     public Object compute(Frame frame) {
-        return RowVersions.areCurrent(requireNonNull(operands[0].evaluate(frame)), frame.execution.getTransaction());
+        return frame.readsLaterState
+                || RowVersions.areCurrent(
+                        requireNonNull(operands[0].evaluate(frame)), frame.execution.getTransaction());
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.executor.Cursor;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.sql.lock.RowLockMode;
 import dev.ordo.sql.lock.RowLocker;
@@ -16,6 +17,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,6 +109,7 @@ public record LockRows(Operator input, List<Target> targets, int[] slots, int[] 
                 boolean isRetry = deferredRows.size() >= selection.getMaxDeferredCount() || !advanceInput();
                 if (isRetry) {
                     if (deferredRows.isEmpty()) {
+                        selection.checkSkippedRows(this::hasCandidate);
                         selection.reportExhaustion();
                         targets.forEach(target -> frame.getCandidateReads().recordReads(target.keySlot, skippedKeys));
                         return false;
@@ -116,8 +119,7 @@ public record LockRows(Operator input, List<Target> targets, int[] slots, int[] 
                     }
                     frame.restoreSlots(plan.slots, deferredRows.removeFirst());
                 }
-                List<RowLock> locks = new ArrayList<>(targets.size());
-                targets.forEach(target -> locks.add(target.createLock(frame)));
+                List<RowLock> locks = createLocks(frame);
                 RowLocker.Decision decision = selection.offerCandidate(locks, !isRetry);
                 if (decision == RowLocker.Decision.TAKE) {
                     plan.takeRow(frame);
@@ -129,6 +131,24 @@ public record LockRows(Operator input, List<Target> targets, int[] slots, int[] 
                     skippedKeys.add(ByteBuffer.wrap(locks.getFirst().key()));
                 }
             }
+        }
+
+        private List<RowLock> createLocks(Frame row) {
+            List<RowLock> locks = new ArrayList<>(targets.size());
+            targets.forEach(target -> locks.add(target.createLock(row)));
+            return locks;
+        }
+
+        private boolean hasCandidate(KeyValueTransaction state, Predicate<List<RowLock>> condition) {
+            Frame laterFrame = frame.createFrameOn(state);
+            try (Cursor rows = plan.input.open(laterFrame)) {
+                while (rows.next()) {
+                    if (condition.test(createLocks(laterFrame))) {
+                        return true;
+                    }
+                }
+            }
+            return false;
         }
 
         private boolean advanceInput() {

@@ -1,0 +1,55 @@
+# Row locks
+
+## Problem
+
+A locking clause took no lock. Certification kept the rows right, but two sessions could both call a payment gateway before one failed at COMMIT:
+100 of 120 orders were charged twice. `SKIP LOCKED` certified only the returned rows, so 19 of 100 trips ended with a free seat and a waiting customer.
+
+## Decisions
+
+| Question | Chosen | Rejected, by argument alone |
+| --- | --- | --- |
+| When to reserve | An attempt only collects its rows. One message reserves them, and the statement runs again | A request for each row as it is reached: a commit latency for each row, on a blocked worker |
+| A request for several rows | It takes them in execution order, and waits in one queue, as in PostgreSQL | All or nothing, queued everywhere: the holder of the first row would deadlock when it asks for the second |
+| Which rows `SKIP LOCKED` gets | The origin sends candidates, and the order takes the first free, unchanged ones | Running the query at the position: SQL on the apply thread, only for the replayable subset, and without the transaction's writes |
+| A million rows | A lock on the table. Each request holds an intention there, which TRUNCATE needs too | Refusing, which would break large updates with `wait` |
+| Locks of UPDATE and DELETE | Derived from the write set, which covers cascades, triggers and upserts | A call in each operator |
+| A competitor's failure | The order decides it | The local lock table, which lags behind an acknowledged rollback at another site |
+| A contended autocommit statement with `fail` | A barrier, then the local table | A reservation, which would make all other statements on a hot row fail or reserve in turn |
+| A site that leaves the view | It keeps its row locks for 3 s | Releasing at once: a pause of a second would hand out rows in the middle of payments |
+| Foreign key checks | No lock | `FOR KEY SHARE`: every child of a locked parent would fail |
+| A scan that reaches its LIMIT | Only its rows are certified | Certifying its prefix: each released seat would abort all checkouts of its train |
+
+## Measurements
+
+Single runs on three local sites with the rail delays, on a machine that others kept busy (load average 40 to 110 on 32 cores). Steal was not recorded. The figures
+under "Before" are from earlier runs of 0.3.0.
+
+| Load | Before | After |
+| --- | --- | --- |
+| Orders charged twice | 100 of 120 | 0 of 120; 0 of 160 with `wait` |
+| Holds that an expiry job took from their payers | 20 of 20 | 0 |
+| Trips with a free seat and a waiting customer | 19 of 100 | 0 |
+| Failed checkouts while 48 clients sell out 650 seats | 24% | 0 of 325 |
+| `FOR UPDATE` on one row, 16 clients, `wait` | 88% failed | None failed, 16 sales/s |
+| A relative update in a block, the same | | 15.6 sales/s, because it now queues |
+| `SKIP LOCKED`, the same | | 131 sales/s, median 113 ms |
+| `opening`, 900 updates/s: payments without a confirmation | 61 | 0 |
+| The same: failures | 201 | 108: 4 holds and 104 payments, whose causes were not examined |
+| Locking a million rows | | 1.1 s; `SKIP LOCKED` is refused after 0.1 s |
+
+`LockTableBenchmark` gives 4.3 to 5.3 µs of the apply thread to acquire and release three rows beside 40,000 other holders, without the store's put and delete. That is a tenth
+of the thread at 20,000 transactions a second. With the tests' in-memory store and the hash of `ByteBuffer` it was 14 to 26 µs; the two causes were not measured apart.
+
+## Wrong guesses
+
+- A client that has sent COMMIT can still receive rows before it, when the output buffer fills. Those rows are now reserved first.
+- Locking all rows of a cursor when it opens made one `SKIP LOCKED` worker with a fetch size take the whole queue.
+- Replay alone cannot excuse a skipped row, since a transaction with a cursor is not replayed. The certified range now has gaps for those rows.
+- Appending the locks of a statement's writes after those of its clauses deadlocked 33 of 34 clients that all used one order.
+- A re-execution that reserved further rows blocked its thread, which hung the simulation. It now uses only the rows that it holds.
+
+## Not done
+
+- With `wait`, autocommit updates of a hot row reserve it once they find it locked, and so can keep each other queueing.
+- An overloaded site can refuse a holder's first write or its commit. Refusing the lock request instead would waste less.
