@@ -74,6 +74,7 @@
 - [Point-in-time recovery from the order](archive.md)
 - [Replicas: the order or the net writes, and whose lease](replicas.md)
 - [The change stream: where it is stored, and what a position is](change-stream.md)
+- [Recorded commits: migrations in the change stream](recorded-commits.md)
 
 ## Test tools
 

@@ -21,7 +21,7 @@ a position of its own, by which Debezium resumes within a transaction. A restore
 
 - **The order of statements.** Large and unreplayable transactions were sent as net writes in key order. `UPDATE trips SET id = -id`
   then inserts before it deletes, which violates a subscriber's unique index. With a publication, the origin keeps the original order.
-  A transaction with DDL keeps it for the tables that it does not alter.
+  A transaction with DDL kept it only for the tables that it did not alter, until [recorded commits](recorded-commits.md).
 - **Insert or update.** Reading each written row would put disk reads on the apply thread. A certified point read already says whether the
   row exists. The other rows are prefetched.
 - **Old schemas.** Each version of a published table is stored until the last change that uses it is deleted. The stored bytes are copied,

@@ -2,6 +2,7 @@ package dev.ordo.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ordo.bench.Endpoint;
 import dev.ordo.checker.PgOutputReader;
@@ -12,10 +13,13 @@ import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.postgresql.replication.LogSequenceNumber;
 
 /** The change stream, through pgjdbc's replication API and pg_recvlogical. */
 @Timeout(120)
@@ -55,8 +59,7 @@ class ChangeStreamTest extends SingleSiteFixture {
         assertThat(readChanges(reader))
                 .containsExactly(
                         "U {} {id=1, holder=ä}",
-                        "D {id=2, holder=null} {}",
-                        "I {} {id=0, holder=b}",
+                        "U {id=2, holder=null} {id=0, holder=b}",
                         "I {} {id=5, holder=null}",
                         "D {id=5, holder=null} {}");
         assertThat(readChanges(reader)).containsExactly("I {} {id=6, holder=null}", "U {} {id=6, holder=f}");
@@ -75,8 +78,11 @@ class ChangeStreamTest extends SingleSiteFixture {
         PgOutputReader reader = startStream(0);
         assertThat(readChanges(reader)).containsExactly("I {} {id=1, holder=a}");
         assertThat(readChanges(reader)).containsExactly("I {} {id=2, class=first}");
+        reader = resumeAfterStop(reader);
         assertThat(readChanges(reader)).containsExactly("I {} {id=3, class=premium}");
-        assertThat(readChanges(reader)).containsExactly("T {} {}", "I {} {id=n1}");
+        assertThat(readChanges(reader)).containsExactly("D {id=2, class=null} {}", "D {id=3, class=null} {}");
+        query("DELETE FROM seats");
+        assertThat(readChanges(resumeAfterStop(reader))).containsExactly("D {id=n1} {}");
     }
 
     @Test
@@ -224,6 +230,17 @@ class ChangeStreamTest extends SingleSiteFixture {
 
     private PgOutputReader startStream(long position) throws SQLException {
         return new PgOutputReader(consumer, "slot", "everything", position);
+    }
+
+    /** Expects a stop at DDL, resumes the slot, and returns a new stream from there. */
+    private PgOutputReader resumeAfterStop(PgOutputReader reader) throws IOException, SQLException {
+        Matcher stop = Pattern.compile("has stopped at (.*?),")
+                .matcher(String.valueOf(catchThrowable(() -> readCommit(reader))));
+        assertThat(stop.find()).isTrue();
+        query("SELECT ordo_resume_slot('slot', '%s')".formatted(stop.group(1)));
+        consumer.close();
+        consumer = connectConsumer();
+        return startStream(LogSequenceNumber.valueOf(stop.group(1)).asLong());
     }
 
     private static Commit readCommit(PgOutputReader reader) throws SQLException, InterruptedException {

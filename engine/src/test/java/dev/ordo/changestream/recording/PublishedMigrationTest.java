@@ -96,6 +96,31 @@ class PublishedMigrationTest {
         assertThat(client.commit()).isPositive();
     }
 
+    /** The stream decodes a definition without the functions and other objects that its expressions use. */
+    @Test
+    void streamContinuesAcrossTheFinalization() {
+        VirtualCluster cluster = new VirtualCluster(1, 4);
+        TestClient client = createPublisher(cluster);
+        StreamCopy copy = new StreamCopy(cluster.getSite(1).store.acquireSnapshot());
+        client.run("CREATE TYPE grade AS ENUM ('low', 'high')");
+        client.run("CREATE FUNCTION get_grade(price int) RETURNS grade IMMUTABLE RETURN 'low'::grade");
+        client.run(
+                "ALTER TABLE seats ADD CHECK (get_grade(price) = 'low'), ALTER price SET DEFAULT nextval('tickets')");
+        client.run("CREATE INDEX ON seats (get_grade(price))");
+        client.run("INSERT INTO seats VALUES (2)");
+        cluster.finalizeUpgrade();
+        client.run("UPDATE seats SET id = 3 WHERE id = 2");
+        assertThat(
+                        runTransaction(
+                                client,
+                                "DELETE FROM seats WHERE id = 1; ALTER TABLE seats ADD class int; INSERT INTO seats VALUES (4)"))
+                .hasSize(2);
+        client.run("INSERT INTO seats VALUES (5)");
+
+        copy.advanceTo(cluster.getSite(1).store.acquireSnapshot());
+        assertThat(copy.getChangeCount()).isEqualTo(5);
+    }
+
     /** The previous release has executed it, and reported no event. */
     @Test
     void migrationThatSpansTheFinalizationIsAborted() {
