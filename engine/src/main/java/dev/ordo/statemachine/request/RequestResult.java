@@ -3,7 +3,6 @@ package dev.ordo.statemachine.request;
 import com.google.common.base.Ascii;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
-import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.EnumLabel;
 import dev.ordo.sql.type.Json;
 import dev.ordo.sql.type.Jsonb;
@@ -72,20 +71,11 @@ public record RequestResult(int stepIndex, String text) {
                         .map(EnumLabel::name)
                         .findFirst()
                         .orElse(OMITTED_VALUE);
-            case Jsonb document -> formatDocument(document);
+            case Jsonb document -> Json.format(document.root());
             case Long number when type.kind() == TypeKind.INTEGER -> number.toString();
             case BigDecimal number -> number.toPlainString();
             case String _, Boolean _, UUID _ -> value.toString();
             default -> OMITTED_VALUE;
         };
-    }
-
-    /** It runs on the apply thread, which a document beyond the limits of the text format must not stop. */
-    private static String formatDocument(Jsonb document) {
-        try {
-            return Json.format(document.root());
-        } catch (SqlException _) {
-            return OMITTED_VALUE;
-        }
     }
 }

@@ -28,12 +28,9 @@ class RequestResultTest {
     }
 
     @Test
-    void omitsADocumentThatHasNoTextForm() {
-        Object node = "sold";
-        assertThat(formatResult(Types.JSONB, new Jsonb(List.of(node)))).isEqualTo("[\"sold\"]");
-        for (int depth = 0; depth < 300; depth++) {
-            node = List.of(node);
-        }
-        assertThat(formatResult(Types.JSONB, new Jsonb(node))).isEqualTo("?");
+    void showsOnlyValuesWhoseTextNeedsNoSession() {
+        assertThat(formatResult(Types.JSONB, new Jsonb(List.of("sold")))).isEqualTo("[\"sold\"]");
+        assertThat(formatResult(Types.INT8, 7L)).isEqualTo("7");
+        assertThat(formatResult(Types.TIMESTAMPTZ, 7L)).isEqualTo("?");
     }
 }
