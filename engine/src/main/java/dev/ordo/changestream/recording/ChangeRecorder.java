@@ -11,9 +11,11 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.VersionedValue;
 import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
@@ -59,7 +61,16 @@ public final class ChangeRecorder implements TransactionParticipant {
         // Each confirmation writes the slots, so only their absence is certified.
         return transaction.database.stateMachine.getCapturedTables() != null
                 || SlotTable.hasRetainingSlot(ForwardingTransaction.withUnrecordedReads(transaction))
+                || haveSlotsChanged(transaction)
                 || SlotTable.hasRetainingSlot(transaction);
+    }
+
+    /** The transaction itself may have set the retention or dropped a lost slot, after which its read could never be certified. */
+    private static boolean haveSlotsChanged(RecordingTransaction transaction) {
+        try (Snapshot latest = transaction.database.store.acquireSnapshot()) {
+            VersionedValue row = latest.get(SystemKeys.SLOT_TABLE, transaction.getReadMode());
+            return row != null && row.seqno() > transaction.getSnapshotSeqno();
+        }
     }
 
     /** Returns whether {@link #addStreamWrites} may read the disk for each write of transaction. */
