@@ -1,5 +1,8 @@
 package dev.ordo.sql.planner;
 
+import com.google.common.collect.Iterables;
+import dev.ordo.sql.catalog.View;
+
 import dev.ordo.sql.bound.Dependencies;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogObject;
@@ -26,6 +29,7 @@ final class PlanDependencies {
 
     /** Adds the object with oid, if the catalog stores one. The definition of an index is part of its table's. */
     void addObject(int oid) {
+if (oids.contains(oid)) { return; }
         CatalogObject object = catalog.findObject(oid);
         object = object != null ? object : catalog.findTableOfMember(oid);
         if (object != null
@@ -37,7 +41,9 @@ final class PlanDependencies {
         }
     }
 
-    List<Integer> listOids() {
+    boolean hasView() { return Iterables.any(oids, oid -> catalog.findObject(oid) instanceof View); }
+
+List<Integer> listOids() {
         return List.copyOf(oids);
     }
 }

@@ -146,11 +146,13 @@ public final class StatementPlanner {
     }
 
     private <T> T rewrite(T tree) {
+context.dependencies.addTree(tree);
+if (!context.dependencies.hasView()) { return tree; }
         return new ViewExpander(
                         context.catalog,
                         view -> context.dependencies.addTree(view.query().decode(context.catalog, BoundQuery.class)),
                         analysisBudget)
-                .expand(context.dependencies.addTree(tree));
+                .expand(tree);
     }
 
     /** Plans the query of COPY TO for a table. */

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +30,9 @@ public final class ReplayableFunctions {
 
     /** Returns, for example, {@code left(text,int4)}. */
     public static String formatSignature(FunctionDefinition definition) {
-        return definition.parameterTypes().stream()
-                .map(SqlType::name)
-                .collect(Collectors.joining(",", definition.name() + "(", ")"));
+        StringJoiner signature = new StringJoiner(",", definition.name() + "(", ")");
+definition.parameterTypes().forEach(type -> signature.add(type.name()));
+return signature.toString();
     }
 
     private static Map<String, FunctionCost> readCosts() {
