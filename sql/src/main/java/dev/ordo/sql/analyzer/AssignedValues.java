@@ -44,7 +44,8 @@ final class AssignedValues {
             } else if (analyzer.parameterTypes.get(number - 1).isUnknown()) {
                 assignedParameterIndexes.set(number - 1);
             }
-        } else if (!assignedParameterIndexes.isEmpty() && !(value instanceof Expression.IntegerLiteral || value instanceof Expression.StringLiteral)) {
+        } else if (!assignedParameterIndexes.isEmpty()
+                && !(value instanceof Expression.IntegerLiteral || value instanceof Expression.StringLiteral)) {
             SyntaxTrees.findAll(value, Expression.Cast.class).forEach(this::checkCast);
         }
         return assignValue(expressions.analyze(value), target);

@@ -47,8 +47,10 @@ final class OverloadResolver {
                     Collections.nCopies(2, arguments.get(arguments.get(0).isUnknown() ? 1 : 0)));
         }
         ResolvedFunction exactFunction = exact == null ? null : instantiate(exact);
-if (exactFunction != null) { return exactFunction; }
-List<Candidate> candidates = selectBest(exact != null ? List.of(exact) : overloads, arguments);
+        if (exactFunction != null) {
+            return exactFunction;
+        }
+        List<Candidate> candidates = selectBest(exact != null ? List.of(exact) : overloads, arguments);
         if (candidates.isEmpty()) {
             candidates = selectBest(MissingOverloads.getOverloads(name), arguments);
         }

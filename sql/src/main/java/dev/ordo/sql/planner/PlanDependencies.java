@@ -1,13 +1,12 @@
 package dev.ordo.sql.planner;
 
 import com.google.common.collect.Iterables;
-import dev.ordo.sql.catalog.View;
-
 import dev.ordo.sql.bound.Dependencies;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogObject;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SystemRelation;
+import dev.ordo.sql.catalog.View;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +28,9 @@ final class PlanDependencies {
 
     /** Adds the object with oid, if the catalog stores one. The definition of an index is part of its table's. */
     void addObject(int oid) {
-if (oids.contains(oid)) { return; }
+        if (oids.contains(oid)) {
+            return;
+        }
         CatalogObject object = catalog.findObject(oid);
         object = object != null ? object : catalog.findTableOfMember(oid);
         if (object != null
@@ -41,9 +42,11 @@ if (oids.contains(oid)) { return; }
         }
     }
 
-    boolean hasView() { return Iterables.any(oids, oid -> catalog.findObject(oid) instanceof View); }
+    boolean hasView() {
+        return Iterables.any(oids, oid -> catalog.findObject(oid) instanceof View);
+    }
 
-List<Integer> listOids() {
+    List<Integer> listOids() {
         return List.copyOf(oids);
     }
 }

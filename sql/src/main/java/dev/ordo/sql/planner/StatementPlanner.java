@@ -146,8 +146,10 @@ public final class StatementPlanner {
     }
 
     private <T> T rewrite(T tree) {
-context.dependencies.addTree(tree);
-if (!context.dependencies.hasView()) { return tree; }
+        context.dependencies.addTree(tree);
+        if (!context.dependencies.hasView()) {
+            return tree;
+        }
         return new ViewExpander(
                         context.catalog,
                         view -> context.dependencies.addTree(view.query().decode(context.catalog, BoundQuery.class)),

@@ -5,14 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import dev.ordo.sql.function.FunctionDefinition;
-import dev.ordo.sql.type.SqlType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The allow-list of built-in functions, operators and aggregates. */
@@ -31,8 +29,8 @@ public final class ReplayableFunctions {
     /** Returns, for example, {@code left(text,int4)}. */
     public static String formatSignature(FunctionDefinition definition) {
         StringJoiner signature = new StringJoiner(",", definition.name() + "(", ")");
-definition.parameterTypes().forEach(type -> signature.add(type.name()));
-return signature.toString();
+        definition.parameterTypes().forEach(type -> signature.add(type.name()));
+        return signature.toString();
     }
 
     private static Map<String, FunctionCost> readCosts() {
