@@ -27,10 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Sites of different releases apply the same entries, so the replayable subset keeps its results. If a test here fails,
- * keep the old branch behind {@code usesOldBehavior}, or gate the change by a new cluster version.
- */
+/** Logs that earlier releases have written keep their outcomes and digests. If a test here fails, gate the change by a new cluster version. */
 class FrozenReplayTest {
     private static final Path LOG_DIRECTORY = Path.of("src/test/resources/frozen");
 
@@ -38,7 +35,7 @@ class FrozenReplayTest {
         return readLines(LOG_DIRECTORY.resolve("cluster-version-2.log.gz"));
     }
 
-    private static List<String> readLines(Path logPath) throws IOException {
+    static List<String> readLines(Path logPath) throws IOException {
         try (InputStream in = new GZIPInputStream(Files.newInputStream(logPath))) {
             return new String(in.readAllBytes(), UTF_8).lines().toList();
         }

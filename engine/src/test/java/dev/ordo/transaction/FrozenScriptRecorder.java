@@ -27,19 +27,27 @@ final class FrozenScriptRecorder {
             Pattern.compile("(?is)(select|values|with(?!.*\\b(insert|update|delete)\\b))\\b.*");
     private static final Pattern MODIFICATION = Pattern.compile("(?is)(insert|update|delete|with|call)\\b.*");
 
-    private final VirtualCluster cluster = new VirtualCluster(1);
-    private TestClient client = cluster.connect(1, "recorder");
-    private final TestClient otherClient = cluster.connect(1);
+    private final VirtualCluster cluster;
+private final TestClient otherClient;
+private TestClient client;
+
+FrozenScriptRecorder(VirtualCluster cluster) {
+this.cluster = cluster;
+this.client = cluster.connect(1, "recorder");
+this.otherClient = cluster.connect(1);
+}
 
     public static void main(String[] arguments) throws Exception {
         for (int i = 1; i < arguments.length; i++) {
             Path script = Path.of(arguments[i]);
             String logName = script.getFileName().toString().replace(".sql", ".log.gz");
-            new FrozenScriptRecorder().recordScript(Files.readString(script), Path.of(arguments[0], logName));
+            VirtualCluster cluster = new VirtualCluster(1);
+new FrozenScriptRecorder(cluster).recordScript(Files.readString(script));
+FrozenLogRecorder.writeLog(cluster, Path.of(arguments[0], logName));
         }
     }
 
-    private void recordScript(String script, Path logPath) throws Exception {
+    void recordScript(String script) throws Exception {
         otherClient.run("CREATE TABLE public.probe (id int PRIMARY KEY, is_replay bool, result text)");
         otherClient.run("INSERT INTO public.probe VALUES (1, false)");
         otherClient.run("CREATE PUBLICATION everything FOR ALL TABLES WITH (publish = 'insert, truncate')");
@@ -49,7 +57,7 @@ final class FrozenScriptRecorder {
                 .split(script)) {
             recordStatement(statement);
         }
-        FrozenLogRecorder.writeLog(cluster, logPath);
+        
     }
 
     private void recordStatement(String statement) throws Exception {
