@@ -141,6 +141,16 @@ final class ImportedContext implements ExecutionContext {
     }
 
     @Override
+    public void reportCatalogRead() {
+        host.reportCatalogRead();
+    }
+
+    @Override
+    public void reportRowTypes(List<Integer> relationOids) {
+        host.reportRowTypes(relationOids);
+    }
+
+    @Override
     public void denyReplay(String construct) {
         host.denyReplay(construct);
     }

@@ -4,6 +4,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMembers;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -159,6 +160,17 @@ class ArchitectureTest {
 
     private static String getTopLevelName(JavaClass type) {
         return type.getName().replaceFirst("\\$.*", "");
+    }
+
+    @Test
+    void sqlHasNoVersionGate() {
+        noMembers()
+                .that()
+                .areDeclaredInClassesThat()
+                .resideInAPackage("dev.ordo.sql..")
+                .should()
+                .haveNameMatching("(?i).*(cluster_?version|oldBehavior).*")
+                .check(CLASSES);
     }
 
     @Test

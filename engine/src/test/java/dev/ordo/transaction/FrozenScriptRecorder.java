@@ -28,22 +28,22 @@ final class FrozenScriptRecorder {
     private static final Pattern MODIFICATION = Pattern.compile("(?is)(insert|update|delete|with|call)\\b.*");
 
     private final VirtualCluster cluster;
-private final TestClient otherClient;
-private TestClient client;
+    private final TestClient otherClient;
+    private TestClient client;
 
-FrozenScriptRecorder(VirtualCluster cluster) {
-this.cluster = cluster;
-this.client = cluster.connect(1, "recorder");
-this.otherClient = cluster.connect(1);
-}
+    FrozenScriptRecorder(VirtualCluster cluster) {
+        this.cluster = cluster;
+        this.client = cluster.connect(1, "recorder");
+        this.otherClient = cluster.connect(1);
+    }
 
     public static void main(String[] arguments) throws Exception {
         for (int i = 1; i < arguments.length; i++) {
             Path script = Path.of(arguments[i]);
             String logName = script.getFileName().toString().replace(".sql", ".log.gz");
             VirtualCluster cluster = new VirtualCluster(1);
-new FrozenScriptRecorder(cluster).recordScript(Files.readString(script));
-FrozenLogRecorder.writeLog(cluster, Path.of(arguments[0], logName));
+            new FrozenScriptRecorder(cluster).recordScript(Files.readString(script));
+            FrozenLogRecorder.writeLog(cluster, Path.of(arguments[0], logName));
         }
     }
 
@@ -57,7 +57,6 @@ FrozenLogRecorder.writeLog(cluster, Path.of(arguments[0], logName));
                 .split(script)) {
             recordStatement(statement);
         }
-        
     }
 
     private void recordStatement(String statement) throws Exception {

@@ -1,34 +1,36 @@
 package dev.ordo.transaction;
 
-import dev.ordo.transaction.record.QueryResult;
-import dev.ordo.statemachine.version.ClusterVersion;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.ordo.storage.StorageException;
-import dev.ordo.sql.catalog.CatalogKeys;
-import java.util.HexFormat;
-import dev.ordo.testkit.TestClient;
-import dev.ordo.storage.BlockingMode;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.ordo.storage.StoreReader;
+import static dev.ordo.testkit.TestClient.catchError;
+import static dev.ordo.testkit.TestClient.readRows;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
 import dev.ordo.engine.Engine;
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.evaluation.SqlEvaluator;
 import dev.ordo.statemachine.message.DecodedEntry;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.version.ClusterVersion;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Cursor;
+import dev.ordo.storage.StorageException;
 import dev.ordo.storage.Store;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
+import dev.ordo.transaction.record.QueryResult;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import dev.ordo.statemachine.certification.Read;
-import dev.ordo.testkit.VirtualCluster;
-import java.nio.file.Files;
-import com.google.common.reflect.Reflection;
-import dev.ordo.statemachine.message.Message;
-import dev.ordo.storage.Cursor;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static dev.ordo.testkit.TestClient.readRows;
-import static dev.ordo.testkit.TestClient.catchError;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Until the upgrade is finalized, a site of this release commits what release 0.3.0 would. */
 class ReleaseRoutingTest {
     private static final Path FROZEN_DIRECTORY = Path.of("src/test/resources/frozen");
@@ -39,7 +41,8 @@ class ReleaseRoutingTest {
 
     private void createTrips(int tripCount) {
         client.run("CREATE TABLE trips (id int PRIMARY KEY, sold int DEFAULT 0 CHECK (sold >= 0), name text)");
-        client.run("INSERT INTO trips (id, name) SELECT i, 'trip ' || i FROM generate_series(1, %d) i".formatted(tripCount));
+        client.run("INSERT INTO trips (id, name) SELECT i, 'trip ' || i FROM generate_series(1, %d) i"
+                .formatted(tripCount));
         cluster.settle();
     }
 
@@ -49,7 +52,8 @@ class ReleaseRoutingTest {
         try (Cursor rows = store.getWriter().scan(new byte[] {1}, null, false, BlockingMode.BLOCKING)) {
             while (rows.next()) {
                 if (rows.getSeqno() > 1 && !CatalogKeys.isVersionKey(rows.getKey())) {
-                    entries.add(HexFormat.of().formatHex(rows.getKey()) + "=" + new String(rows.getValue(), ISO_8859_1));
+                    entries.add(
+                            HexFormat.of().formatHex(rows.getKey()) + "=" + new String(rows.getValue(), ISO_8859_1));
                 }
             }
         }
@@ -58,19 +62,23 @@ class ReleaseRoutingTest {
 
     @Test
     void storesTheBytesThatThePreviousReleaseStored() throws Exception {
-        List<String> lines = FrozenReplayTest.readLines(FROZEN_DIRECTORY.resolve("cluster-version-4/stored_bytes.log.gz"));
+        List<String> lines =
+                FrozenReplayTest.readLines(FROZEN_DIRECTORY.resolve("cluster-version-4/stored_bytes.log.gz"));
         FrozenLog log = new FrozenLog(lines.getFirst(), 0);
         lines.stream().skip(1).forEach(line -> log.applyPayload(HexFormat.of().parseHex(line, 0, line.indexOf(' '))));
 
         new FrozenScriptRecorder(cluster).recordScript(Files.readString(FROZEN_DIRECTORY.resolve("stored_bytes.sql")));
-        assertThat(listUserData(cluster.getSite(1).store)).hasSizeGreaterThan(30).containsExactlyElementsOf(listUserData(log.store));
+        assertThat(listUserData(cluster.getSite(1).store))
+                .hasSizeGreaterThan(30)
+                .containsExactlyElementsOf(listUserData(log.store));
     }
 
     @Test
     void valuesCrossTheBoundaryInExecutionAndInReplay() {
         createTrips(1);
         client.run("CREATE TYPE fare AS ENUM ('full')");
-        String values = "ARRAY[interval '1 mon 2 s', NULL], '{\"a\": [1.50]}'::jsonb, ROW('full'::fare, 2.50, '{}'::jsonb), 'NaN'::float8";
+        String values =
+                "ARRAY[interval '1 mon 2 s', NULL], '{\"a\": [1.50]}'::jsonb, ROW('full'::fare, 2.50, '{}'::jsonb), 'NaN'::float8";
         QueryResult result = client.executeHeld("UPDATE trips SET sold = sold + 1 RETURNING sold, " + values);
         List<String> firstRows = readRows(result);
         otherClient.run("UPDATE trips SET sold = 5");
@@ -84,7 +92,8 @@ class ReleaseRoutingTest {
     @Test
     void routineCatchesAnErrorOfThisRelease() {
         client.run("CREATE SEQUENCE numbers");
-        client.run("DO $$ BEGIN PERFORM currval('numbers'); EXCEPTION WHEN object_not_in_prerequisite_state THEN RAISE NOTICE 'caught'; END $$");
+        client.run(
+                "DO $$ BEGIN PERFORM currval('numbers'); EXCEPTION WHEN object_not_in_prerequisite_state THEN RAISE NOTICE 'caught'; END $$");
         assertThat(client.notices).singleElement().asString().contains("caught");
     }
 
@@ -97,7 +106,9 @@ class ReleaseRoutingTest {
         readRows(client.execute("SELECT sold FROM trips WHERE name = 'trip 1'"));
         client.execute("UPDATE trips SET sold = 2 WHERE id = 1");
         otherClient.run("UPDATE trips SET sold = sold + 5 WHERE id = 1");
-        if (spansFinalization) { cluster.finalizeUpgrade(); }
+        if (spansFinalization) {
+            cluster.finalizeUpgrade();
+        }
         client.commit();
         assertThat(client.run("SELECT sold FROM trips WHERE id = 1")).containsExactly("7");
     }
@@ -111,16 +122,23 @@ class ReleaseRoutingTest {
         assertThat(client.run("SELECT id FROM trips WHERE sold = 1")).containsExactly("1", "9000");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"upper", "initcap"})
-    void matchesOfThePreviousPlannerDoNotOutliveTheFinalization(String function) {
+    @Test
+    void predicateOfThePreviousPlannerConflictsOnlyWithANewMatch() {
         createTrips(11_000);
-        String update = "UPDATE trips SET name = %s(name) WHERE lower(name) = 'trip 1'".formatted(function);
-        client.executeHeld(update);
+        String update = "UPDATE trips SET name = initcap(name) WHERE lower(name) = 'trip 1'";
+        client.execute(update);
         otherClient.run("UPDATE trips SET sold = 1 WHERE id = 9000");
         client.commit();
 
-        client.executeHeld(update);
+        client.execute(update);
+        otherClient.run("UPDATE trips SET name = 'trip 1' WHERE id = 9000");
+        assertThat(catchError(client::commit).code()).isEqualTo("40001");
+    }
+
+    @Test
+    void replayDoesNotUseThePreviousPlannersMatchesAfterTheFinalization() {
+        createTrips(11_000);
+        client.executeHeld("UPDATE trips SET sold = 1 WHERE name = 'trip 1'");
         otherClient.run("UPDATE trips SET sold = 2 WHERE id = 9000");
         cluster.finalizeUpgrade();
         assertThat(catchError(client::commit).code()).isEqualTo("40001");
@@ -131,6 +149,21 @@ class ReleaseRoutingTest {
         client.execute("CREATE VIEW numbers AS SELECT 1");
         cluster.finalizeUpgrade();
         assertThat(catchError(client::commit).code()).isEqualTo("40001");
+    }
+
+    @Test
+    void queryThatCannotBeReplayedDependsOnlyOnItsObjects() {
+        createTrips(1);
+        for (String ddl : List.of("CREATE TABLE stations (id int)", "ALTER TABLE trips RENAME name TO title")) {
+            client.execute("SELECT initcap(name) FROM trips WHERE id = 1");
+            client.execute("UPDATE trips SET sold = sold + 1");
+            otherClient.run(ddl);
+            if (ddl.contains("trips")) {
+                assertThat(catchError(client::commit).code()).isEqualTo("40001");
+            } else {
+                client.commit();
+            }
+        }
     }
 
     @Test
@@ -149,10 +182,18 @@ class ReleaseRoutingTest {
         client.run("UPDATE trips SET sold = sold + 1 WHERE id = 1");
         Message.Commit commit = cluster.listEntries().reversed().stream()
                 .flatMap(entry -> new DecodedEntry(entry).getMessages().stream())
-                .filter(Message.Commit.class::isInstance).map(Message.Commit.class::cast).findFirst().orElseThrow();
-        StoreReader failingState = Reflection.newProxy(StoreReader.class, (_, _, _) -> { throw failure; });
-        SqlEvaluator evaluator = Engine.createOfflineStateMachine(cluster.getSite(1).store, List.of()).getEvaluators().getEvaluator();
+                .filter(Message.Commit.class::isInstance)
+                .map(Message.Commit.class::cast)
+                .findFirst()
+                .orElseThrow();
+        StoreReader failingState = Reflection.newProxy(StoreReader.class, (_, _, _) -> {
+            throw failure;
+        });
+        SqlEvaluator evaluator = Engine.createOfflineStateMachine(cluster.getSite(1).store, List.of())
+                .getEvaluators()
+                .getEvaluator();
         Read[] changedReads = {commit.steps().getFirst().reads().getFirst()};
-        assertThatThrownBy(() -> evaluator.replayTransaction(commit, changedReads, failingState)).isSameAs(failure);
+        assertThatThrownBy(() -> evaluator.replayTransaction(commit, changedReads, failingState))
+                .isSameAs(failure);
     }
 }

@@ -50,22 +50,6 @@ public interface ExecutionContext extends FunctionContext {
      */
     void chargeRows(int rowCount);
 
-    @Override
-    default void denyReplayBefore(int clusterVersion, String construct) {
-        if (getClusterVersion() < clusterVersion) {
-            denyReplay(construct);
-        }
-    }
-
-    @Override
-    default boolean usesOldBehavior(String construct) {
-        if (isReplay()) {
-            return getClusterVersion() < CORRECTED_CLUSTER_VERSION;
-        }
-        denyReplayBefore(CORRECTED_CLUSTER_VERSION, construct);
-        return false;
-    }
-
     /** Returns the ledger of a replay, or null in a first execution. */
     default @Nullable PlanningLedger getPlanningLedger() {
         return null;
@@ -101,9 +85,9 @@ public interface ExecutionContext extends FunctionContext {
         return () -> {};
     }
 
-    /** Returns null below cluster version 3, where a transaction-level lock is a key that certification checks. */
-    default @Nullable TransactionLocks getTransactionLocks() {
-        return null;
+    /** Returns the locks that end with the transaction. By default all are granted, as in a keyspace without other transactions. */
+    default TransactionLocks getTransactionLocks() {
+        return (_, _, _) -> true;
     }
 
     /** Returns what implements the locking clauses of the current statement. */
@@ -135,11 +119,6 @@ public interface ExecutionContext extends FunctionContext {
 
     /** Reports that the result may depend on any object of the catalog, and not only on those that the statement uses. */
     default void reportCatalogRead() {}
-
-    /** Below the cluster version of {@link #getTransactionLocks}, returns whether the transaction gets the lock of key. */
-    default boolean acquireUnqueuedLock(@Nullable Object[] key, boolean isShared, boolean waits) {
-        return true;
-    }
 
     /** Reports that the result depends on the definitions of the objects with these distinct oids, even if it reads none of their keys. */
     default void reportObjectUse(List<Integer> oids) {}

@@ -1,12 +1,18 @@
 package dev.ordo.sql;
 
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with the plan for one transaction's catalog, role and search path. It can be started once. */
 public interface PlannedExecution {
     /** Returns the statement as this plan describes it. */
     PreparedSql getStatement();
+
+    /** Returns the oids of all objects that the execution uses, or null if it may use others, as a write or a routine does. */
+    default @Nullable List<Integer> findUsedObjectOids() {
+        return null;
+    }
 
     /** As {@link PreparedSql#execute}, whatever the columns are now. */
     StatementResult execute(@Nullable Object[] parameters);

@@ -40,7 +40,6 @@ public final class TestDatabase implements ExecutionContext {
     private SpillSpace spillSpace = new InMemorySpillSpace(Long.MAX_VALUE);
     private long lastRowId;
     private RowLocker rowLocker = RowLocker.UNCONTENDED;
-    private int clusterVersion = ExecutionContext.super.getClusterVersion();
 
     private long chargedRowCount;
     private long rowBudget = 200_000_000;
@@ -166,15 +165,6 @@ public final class TestDatabase implements ExecutionContext {
     @Override
     public List<String> getSearchPath() {
         return searchPath;
-    }
-
-    public void setClusterVersion(int version) {
-        clusterVersion = version;
-    }
-
-    @Override
-    public int getClusterVersion() {
-        return clusterVersion;
     }
 
     @Override

@@ -18,12 +18,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Three sites on free ports, each a process of any release. Closing it kills them. */
 final class MixedCluster implements AutoCloseable {
     static final List<Integer> SITE_IDS = List.of(1, 2, 3);
 
+    private static final Pattern START_LINE = Pattern.compile("\\(was starting\\) at seqno (\\d+)");
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
     private final Path directory;
@@ -104,6 +106,16 @@ final class MixedCluster implements AutoCloseable {
             assertThat(Files.readString(getLogPath(site)))
                     .doesNotContainIgnoringCase("diverge", "quarantin", "rows that differ");
         }
+    }
+
+    /** Returns the seqno of the store with which the site has last started. */
+    long readStartSeqno(int site) throws IOException {
+        return Long.parseLong(START_LINE
+                .matcher(Files.readString(getLogPath(site)))
+                .results()
+                .toList()
+                .getLast()
+                .group(1));
     }
 
     private boolean isActive(int site) {

@@ -56,6 +56,13 @@ class ReleaseUpgradeTest {
         }
     }
 
+    private long commitAndGetSeqno() throws Exception {
+        try (Connection connection = cluster.connect(1)) {
+            Jdbc.execute(connection, "UPDATE trips SET sold = sold");
+            return Long.parseLong(Jdbc.execute(connection, "SHOW ordo.seqno").getFirst());
+        }
+    }
+
     private void finalizeAndCheck() throws Exception {
         assertThat(cluster.execute(2, "SELECT ordo_finalize_upgrade()"))
                 .containsExactly(String.valueOf(ClusterVersion.SUPPORTED));
@@ -95,9 +102,12 @@ class ReleaseUpgradeTest {
     @ValueSource(strings = {Installation.COMMIT_OF_0_1_0, Installation.COMMIT_OF_0_2_0, Installation.COMMIT_OF_0_3_0})
     void startsOnUnappliedLogsAfterACrashOfAllSites(String commit) throws Exception {
         startUnderLoad(commit);
+        long seqno = commitAndGetSeqno();
         cluster.killSites();
         cluster.startSites(current, SITE_IDS);
         load.waitForSales();
+        assertThat(SITE_IDS)
+                .anySatisfy(site -> assertThat(cluster.readStartSeqno(site)).isLessThan(seqno));
         finalizeAndCheck();
     }
 
@@ -130,11 +140,7 @@ class ReleaseUpgradeTest {
         }
         load.waitForSales();
         load.close();
-        String lastSeqno;
-        try (Connection connection = cluster.connect(1)) {
-            Jdbc.execute(connection, "UPDATE trips SET sold = sold");
-            lastSeqno = Jdbc.execute(connection, "SHOW ordo.seqno").getFirst();
-        }
+        long lastSeqno = commitAndGetSeqno();
         // The archive needs a later digest. Each restart adds leases, which carry them, and syncs that site's archive.
         for (int site : List.of(1, 2)) {
             cluster.restartSite(spansFinalization ? current : previous, site);

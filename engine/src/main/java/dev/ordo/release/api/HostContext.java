@@ -65,6 +65,10 @@ public interface HostContext {
 
     long getSpillThresholdBytes();
 
+    void reportCatalogRead();
+
+    void reportRowTypes(List<Integer> relationOids);
+
     void denyReplay(String construct);
 
     void reportModification(boolean isOutermost);

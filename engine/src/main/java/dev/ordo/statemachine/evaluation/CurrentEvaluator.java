@@ -57,7 +57,7 @@ final class CurrentEvaluator implements SqlEvaluator {
     @Override
     public @Nullable Outcome validatePredicates(Message.Commit commit, StoreReader state) {
         budget.beginReplay();
-        context = new ReplayContext(commit.timestamp(), ClusterVersion.SUPPORTED, budget);
+        context = new ReplayContext(commit.timestamp(), budget);
         for (PredicateRead read : commit.predicateReads()) {
             Outcome conflict = new PredicateCertifier(sqlEngine, context).findConflict(read, state);
             if (conflict != null) {

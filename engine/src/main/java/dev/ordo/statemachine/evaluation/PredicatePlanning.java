@@ -8,7 +8,6 @@ import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.message.IndexBuild;
 import dev.ordo.statemachine.message.PredicateRead;
-import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StorageException;
@@ -31,7 +30,7 @@ public final class PredicatePlanning {
     public PredicatePlanning(SqlEngine sqlEngine, SqlEvaluator evaluator, StoreReader snapshot, long timestamp) {
         this.sqlEngine = sqlEngine;
         this.snapshot = snapshot;
-        this.context = new ReplayContext(timestamp, ClusterVersion.SUPPORTED, new EntryBudget(1));
+        this.context = new ReplayContext(timestamp, new EntryBudget(1));
         context.chargeCost(ROW_COST);
         this.predicates = evaluator.openPredicateEvaluation(context);
     }

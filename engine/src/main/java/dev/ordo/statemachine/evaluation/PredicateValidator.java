@@ -7,7 +7,6 @@ import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.message.Invocation;
 import dev.ordo.statemachine.message.PredicateRead;
 import dev.ordo.statemachine.message.ReplayAbortException;
-import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
@@ -40,8 +39,8 @@ public final class PredicateValidator {
         this.store = store;
         this.snapshot = snapshot;
         this.invocation = invocation;
-        this.evaluationFactory = () -> evaluator.openPredicateEvaluation(
-                new ReplayContext(timestamp, ClusterVersion.SUPPORTED, new EntryBudget(1)));
+        this.evaluationFactory =
+                () -> evaluator.openPredicateEvaluation(new ReplayContext(timestamp, new EntryBudget(1)));
     }
 
     /**

@@ -20,7 +20,6 @@ import dev.ordo.statemachine.message.CapturedValues;
 import dev.ordo.statemachine.message.ReplayAbortException;
 import dev.ordo.statemachine.message.SessionEffects;
 import dev.ordo.statemachine.message.StatementDefinition;
-import dev.ordo.statemachine.version.ClusterVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +38,6 @@ public final class ReplayContext implements ExecutionContext {
     private static final long NOTICE_CHARACTER_COST = 20;
 
     private final long transactionTimestamp;
-    private final int clusterVersion;
     private final EntryBudget budget;
     private final WorkBudget workBudget = new WorkBudget(MAX_WORK_UNITS);
     private StatementDefinition.@Nullable Fields definition;
@@ -59,9 +57,8 @@ public final class ReplayContext implements ExecutionContext {
     /** That of the current statement. */
     Supplier<RowLocker> rowLocker = () -> RowLocker.UNCONTENDED;
 
-    public ReplayContext(long transactionTimestamp, int clusterVersion, EntryBudget budget) {
+    public ReplayContext(long transactionTimestamp, EntryBudget budget) {
         this.budget = budget;
-        this.clusterVersion = clusterVersion;
 
         this.transactionTimestamp = transactionTimestamp;
     }
@@ -201,11 +198,6 @@ public final class ReplayContext implements ExecutionContext {
     }
 
     @Override
-    public int getClusterVersion() {
-        return clusterVersion;
-    }
-
-    @Override
     public boolean isReplay() {
         return true;
     }
@@ -256,8 +248,8 @@ public final class ReplayContext implements ExecutionContext {
     }
 
     @Override
-    public @Nullable TransactionLocks getTransactionLocks() {
-        return clusterVersion < ClusterVersion.COMMIT_GUARDS ? null : this::takeLockResult;
+    public TransactionLocks getTransactionLocks() {
+        return this::takeLockResult;
     }
 
     /** The commit's guards prove that the transaction still holds the locks of its first execution. */

@@ -67,7 +67,7 @@ public final class Replayer {
             EntryBudget budget) {
         budget.beginReplay();
 
-        ReplayContext context = new ReplayContext(commit.timestamp(), ClusterVersion.SUPPORTED, budget);
+        ReplayContext context = new ReplayContext(commit.timestamp(), budget);
         ReplayTransaction transaction = new ReplayTransaction(state, mode, commit, context, locks);
 
         Execution execution = new Execution(commit, transaction, context);
@@ -146,7 +146,7 @@ public final class Replayer {
     }
 
     private ReplayContext createOracleContext(Message.Commit commit) {
-        return new ReplayContext(commit.timestamp(), ClusterVersion.SUPPORTED, new EntryBudget(1));
+        return new ReplayContext(commit.timestamp(), new EntryBudget(1));
     }
 
     private static byte[] encodeWrites(List<Write> writes) {
@@ -300,7 +300,7 @@ public final class Replayer {
             if (expectedDigest != null
                     && !Arrays.equals(
                             expectedDigest,
-                            Invocation.computeResultDigest(statement, result, escrow, context.getClusterVersion()))) {
+                            Invocation.computeResultDigest(statement, result, escrow, ClusterVersion.SUPPORTED))) {
                 differingResult = result;
                 throw new ReplayAbortException("a result that the client has received would now be different");
             }

@@ -120,6 +120,16 @@ final class ExportedContext implements HostContext {
     }
 
     @Override
+    public void reportCatalogRead() {
+        context.reportCatalogRead();
+    }
+
+    @Override
+    public void reportRowTypes(List<Integer> relationOids) {
+        context.reportObjectUse(relationOids);
+    }
+
+    @Override
     public void denyReplay(String construct) {
         context.denyReplay(construct);
     }

@@ -234,7 +234,6 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
         return DateTimes.fromUnixMicros(environment.scheduler().getWallClockMicros());
     }
 
-    @Override
     public int getClusterVersion() {
         return environment.database().getClusterVersion();
     }
@@ -421,7 +420,7 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
     }
 
     @Override
-    public @Nullable TransactionLocks getTransactionLocks() {
+    public TransactionLocks getTransactionLocks() {
         return (key, isShared, waits) -> getLocks().acquireTransactionLock(key, isShared, waits, getAttempt());
     }
 

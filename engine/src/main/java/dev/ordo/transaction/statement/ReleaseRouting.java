@@ -5,7 +5,6 @@ import dev.ordo.release.ExportedTransaction;
 import dev.ordo.release.ImportedExecution;
 import dev.ordo.release.ImportedInserter;
 import dev.ordo.release.PreviousRelease;
-import dev.ordo.release.api.HostContext;
 import dev.ordo.release.api.PortableType;
 import dev.ordo.release.api.ReleaseEngine;
 import dev.ordo.sql.ExecutionContext;
@@ -37,6 +36,7 @@ public final class ReleaseRouting {
         PreparedSql statement = planned.getStatement();
         boolean mayCommitWrites = transaction instanceof OriginTransaction origin && origin.mayCommitWrites();
         if (!statement.isReadOnly() || (mayCommitWrites && context.client.findExportClient() == null)) {
+            reportUsedObjects(planned, context);
             try {
                 List<PortableType> parameterTypes = statement.getParameterTypes().stream()
                         .map(Conversions::exportType)
@@ -47,7 +47,7 @@ public final class ReleaseRouting {
                                 statement.getText(),
                                 parameterTypes,
                                 new ExportedTransaction(transaction),
-                                exportContext(context, transaction)));
+                                new ExportedContext(context, transaction)));
             } catch (SqlException e) {
                 // A query may use this release's functions and views, such as those for monitoring.
                 if (!statement.isReadOnly() || e.isTransient()) {
@@ -81,20 +81,25 @@ public final class ReleaseRouting {
         OriginContext origin = (OriginContext) context;
         ReleaseEngine engine = origin.environment.database().findReleaseEngine();
         if (engine != null) {
+            origin.reportCatalogRead();
             origin.checkRole(sqlEngine.getCatalogStore().load(transaction));
             return new ImportedInserter(engine.openInserter(
                     table.schema(),
                     table.name(),
                     columnNames,
                     new ExportedTransaction(transaction),
-                    exportContext(origin, transaction)));
+                    new ExportedContext(origin, transaction)));
         }
         return sqlEngine.openInserter(table, columnNames, transaction, context);
     }
 
-    /** The previous release does not report which definitions it uses, so the statement depends on all of them. */
-    private static HostContext exportContext(OriginContext context, KeyValueTransaction transaction) {
-        context.reportCatalogRead();
-        return new ExportedContext(context, transaction);
+    /** The previous release does not report which definitions it uses. Unless planned knows them, the statement depends on all. */
+    private static void reportUsedObjects(PlannedExecution planned, OriginContext context) {
+        List<Integer> oids = planned.findUsedObjectOids();
+        if (oids == null) {
+            context.reportCatalogRead();
+        } else {
+            context.reportObjectUse(oids);
+        }
     }
 }

@@ -55,8 +55,7 @@ record Literals(Analyzer analyzer) {
         if (type.kind() == TypeKind.OBJECT_ID
                 && type.name().startsWith("reg")
                 && !text.chars().allMatch(Character::isDigit)) {
-            long oid = new ObjectNames(analyzer.catalog, analyzer.context.searchPath())
-                    .resolveListedOid(type, text, _ -> false);
+            long oid = new ObjectNames(analyzer.catalog, analyzer.context.searchPath()).resolveListedOid(type, text);
             analyzer.checkSchemaUsage((int) oid);
             return oid;
         }

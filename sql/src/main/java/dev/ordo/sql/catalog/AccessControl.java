@@ -13,8 +13,6 @@ import java.util.Set;
  * privileges on the object. The {@code check} methods throw 42501.
  */
 public final class AccessControl {
-    /** The construct, for {@code usesOldBehavior}, of a statement that lacks a privilege which only cluster version 4 checks. */
-    public static final String UNCHECKED_PRIVILEGE = "a statement without a required privilege";
 
     private final Catalog catalog;
     private final Role role;

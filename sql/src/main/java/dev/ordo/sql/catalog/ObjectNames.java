@@ -13,7 +13,6 @@ import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between oids and names as one search path sees them, for regclass and the other reg types. */
@@ -45,12 +44,11 @@ public final class ObjectNames {
         };
     }
 
-    /** As {@link #resolveOid}, but the index of an unfinished schema change does not exist, unless usesOldBehavior. */
-    public long resolveListedOid(SqlType regType, String text, Predicate<String> usesOldBehavior) {
+    /** As {@link #resolveOid}, but the index of an unfinished schema change does not exist. */
+    public long resolveListedOid(SqlType regType, String text) {
         long oid = resolveOid(regType, text);
         if (catalog.findIndex((int) oid) != null
-                && catalog.withoutPendingMembers().findIndex((int) oid) == null
-                && !usesOldBehavior.test("the name of an unfinished index")) {
+                && catalog.withoutPendingMembers().findIndex((int) oid) == null) {
             throw createUndefinedError(SqlState.UNDEFINED_TABLE, "relation", text);
         }
         return oid;

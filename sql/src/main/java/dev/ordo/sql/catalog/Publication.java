@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 public record Publication(
         int oid, String name, int ownerOid, boolean hasAllTables, List<Integer> tableOids, List<Operation> operations)
         implements CatalogObject {
-    public static final int MIN_CLUSTER_VERSION = 3;
 
     /** A kind of change. */
     public enum Operation {

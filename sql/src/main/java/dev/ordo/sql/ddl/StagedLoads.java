@@ -23,8 +23,6 @@ import java.util.stream.Stream;
  * table. A change of the table's definition cancels the load. An instance serves one call.
  */
 public final class StagedLoads {
-    /** The first cluster version whose catalog can hold a staged load. */
-    public static final int MIN_CLUSTER_VERSION = 2;
 
     private final DdlContext context;
 

@@ -273,7 +273,7 @@ final class TableCommands {
     private void lockRelation(Relation relation, boolean waits) {
         TransactionLocks locks = context.execution.getTransactionLocks();
         Object[] key = {TransactionLocks.RELATION_LOCK_CLASS, (long) relation.oid()};
-        if (locks != null && !locks.acquire(key, false, waits)) {
+        if (!locks.acquire(key, false, waits)) {
             throw new SqlException(
                     SqlState.LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"" + relation.name() + "\"");
         }

@@ -7,9 +7,11 @@ import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.Statement;
+import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.PlanVersion;
 import dev.ordo.sql.executor.StatementPlan;
+import dev.ordo.sql.executor.plan.DmlPlan;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
@@ -25,6 +27,16 @@ final class CachedStatement implements PreparedSql {
         @Override
         public PreparedSql getStatement() {
             return described.statement;
+        }
+
+        @Override
+        public @Nullable List<Integer> findUsedObjectOids() {
+            return described.version.plan() instanceof DmlPlan query
+                            && query.isReadOnly()
+                            && query.dependencyOids().stream()
+                                    .noneMatch(oid -> execution.getCatalog().findObject(oid) instanceof Routine)
+                    ? query.dependencyOids()
+                    : null;
         }
 
         @Override

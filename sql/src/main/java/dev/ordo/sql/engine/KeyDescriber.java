@@ -5,7 +5,6 @@ import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.KeyCodec;
-import dev.ordo.sql.executor.expression.StatefulFunctions;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.type.ValueContext;
 import java.util.ArrayList;
@@ -35,9 +34,7 @@ final class KeyDescriber {
                         table.oid());
             }
         }
-        String kind = StatefulFunctions.isAdvisoryLockKey(key)
-                ? "(advisory lock)"
-                : storageId >= 0 ? "(dropped table)" : "(catalog)";
+        String kind = storageId >= 0 ? "(dropped table)" : "(catalog)";
         return new KeyDescription(kind, formatHex(key), 0);
     }
 

@@ -110,7 +110,7 @@ final class PlanCache implements StatementRunner, PlanFactory {
 
     /** Creates an environment that is not cached, for a catalog in the middle of a DDL statement. */
     Environment createEnvironment(Catalog catalog, Execution execution) {
-        return new Environment(catalog, functions, siteObjects, execution.getClusterVersion(), execution.isReplay());
+        return new Environment(catalog, functions, siteObjects, execution.isReplay());
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -118,9 +118,8 @@ final class PlanCache implements StatementRunner, PlanFactory {
         List<Generation> known = generations;
         for (int i = 0; i < known.size(); i++) {
             Environment environment = known.get(i).environment;
-            if (environment.getCatalog() == execution.getCatalog()
-                    && environment.getClusterVersion() == execution.getClusterVersion()
-                    && environment.isReplay() == execution.isReplay()) {
+            if (environment.getCatalog() == execution.getCatalog() && environment.isReplay() == execution.isReplay()) {
+
                 return known.get(i);
             }
         }

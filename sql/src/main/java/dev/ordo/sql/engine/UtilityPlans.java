@@ -55,7 +55,6 @@ final class UtilityPlans {
         public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
             if (statement instanceof DdlStatement.AdvanceSchemaChange step
                     && step.rowCount() <= MAX_REPLAYED_STEP_ROW_COUNT) {
-                execution.denyReplayBefore(3, "DDL");
                 execution.chargeCost(STEP_COST);
             } else {
                 execution.denyReplay("DDL");
@@ -107,9 +106,7 @@ final class UtilityPlans {
     record SetConstraints(SessionStatement.SetConstraints statement, SqlEngine engine) implements SessionCommand {
         @Override
         public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
-            if (statement.isDeferred()) {
-                execution.denyReplayBefore(3, "SET CONSTRAINTS");
-            } else {
+            if (!statement.isDeferred()) {
                 execution.denyReplay("SET CONSTRAINTS ... IMMEDIATE");
             }
             execution.checkWriteAllowed("SET CONSTRAINTS");

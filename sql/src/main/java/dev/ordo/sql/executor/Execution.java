@@ -39,8 +39,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that a top-level statement shares with the functions and statements that it invokes. */
 public final class Execution implements CatalogContext, ExecutionContext {
-    /** A construct for {@link #usesOldBehavior}. */
-    public static final String SKIPPED_SCHEMA = "a search_path with a schema without USAGE";
 
     /** The most plan levels that nested calls may add up to. They fit a thread stack of 1 MiB. */
     public static final int MAX_DEPTH = 2000;
@@ -59,7 +57,6 @@ public final class Execution implements CatalogContext, ExecutionContext {
     private final CatalogStore catalogStore;
     private final ExecutionContext context;
     private final boolean isReplay;
-    private final int clusterVersion;
     private KeyValueTransaction transaction;
     private Catalog catalog;
     private String sessionRoleName;
@@ -111,7 +108,6 @@ public final class Execution implements CatalogContext, ExecutionContext {
         this.transaction = transaction;
         this.context = context;
         this.isReplay = context.isReplay();
-        this.clusterVersion = context.getClusterVersion();
         this.catalog = catalogStore.load(transaction);
         context.checkRole(catalog);
         this.sessionRoleName = context.getRoleName();
@@ -164,13 +160,13 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public List<String> getExpandedSearchPath() {
         List<String> path = Catalog.expandSearchPath(getSearchPath(), getRoleName());
-        return skipsSchemas() && !usesOldBehavior(SKIPPED_SCHEMA)
+        return skipsSchemas()
                 ? path.stream().filter(getAccessControl()::maySearchSchema).toList()
                 : path;
     }
 
     /** Returns whether the path has a schema without USAGE. Like the key of a cached plan, that depends on the role and the path. */
-    public boolean skipsSchemas() {
+    private boolean skipsSchemas() {
         return catalog.findRole(getRoleName()) != null
                 && !Catalog.expandSearchPath(getSearchPath(), getRoleName()).stream()
                         .allMatch(getAccessControl()::maySearchSchema);
@@ -361,11 +357,6 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     @Override
-    public int getClusterVersion() {
-        return clusterVersion;
-    }
-
-    @Override
     public boolean isReplay() {
         return isReplay;
     }
@@ -419,11 +410,9 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     @Override
     public long resolveObjectOid(SqlType type, String name) {
-        long oid =
-                new ObjectNames(catalog, getExpandedSearchPath()).resolveListedOid(type, name, this::usesOldBehavior);
+        long oid = new ObjectNames(catalog, getExpandedSearchPath()).resolveListedOid(type, name);
         if (catalog.findObject((int) oid) instanceof SchemaObject object
-                && !getAccessControl().hasSchemaUsage(object)
-                && !usesOldBehavior(AccessControl.UNCHECKED_PRIVILEGE)) {
+                && !getAccessControl().hasSchemaUsage(object)) {
             getAccessControl().checkSchemaUsage(object);
         }
         if (catalog.findObject((int) oid) instanceof Sequence) {
@@ -516,7 +505,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     @Override
-    public @Nullable TransactionLocks getTransactionLocks() {
+    public TransactionLocks getTransactionLocks() {
         return context.getTransactionLocks();
     }
 
@@ -627,11 +616,6 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public void reportModification(boolean isOutermost) {
         context.reportModification(isOutermost);
-    }
-
-    @Override
-    public boolean acquireUnqueuedLock(@Nullable Object[] key, boolean isShared, boolean waits) {
-        return context.acquireUnqueuedLock(key, isShared, waits);
     }
 
     @Override

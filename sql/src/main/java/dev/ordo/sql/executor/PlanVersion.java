@@ -4,22 +4,15 @@ import dev.ordo.sql.catalog.Catalog;
 import java.util.List;
 
 /** A plan with everything that it was made for. */
-public record PlanVersion(
-        StatementPlan plan, Catalog catalog, String roleName, List<String> searchPath, int clusterVersion) {
+public record PlanVersion(StatementPlan plan, Catalog catalog, String roleName, List<String> searchPath) {
     public PlanVersion(StatementPlan plan, Execution execution) {
-        this(
-                plan,
-                execution.getCatalog(),
-                execution.getRoleName(),
-                execution.getSearchPath(),
-                execution.getClusterVersion());
+        this(plan, execution.getCatalog(), execution.getRoleName(), execution.getSearchPath());
     }
 
     @SuppressWarnings("ReferenceEquality")
     public boolean isValidFor(Execution execution) {
         return (catalog == execution.getCatalog()
                         || catalog.getVersion().equals(execution.getCatalog().getVersion()))
-                && clusterVersion == execution.getClusterVersion()
                 && roleName.equals(execution.getRoleName())
                 && searchPath.equals(execution.getSearchPath());
     }

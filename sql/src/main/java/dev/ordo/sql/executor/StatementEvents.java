@@ -93,9 +93,8 @@ public final class StatementEvents {
         String lastName = events.getLast().getTriggerName();
         int eventCount = events.size() - firstIndex;
         if (Iterators.any(
-                        Iterators.limit(events.descendingIterator(), eventCount),
-                        event -> event.getTriggerName().compareTo(lastName) > 0)
-                && !execution.usesOldBehavior("a trigger whose name precedes a constraint's")) {
+                Iterators.limit(events.descendingIterator(), eventCount),
+                event -> event.getTriggerName().compareTo(lastName) > 0)) {
             List<Event> rowEvents = new ArrayList<>();
             while (events.size() > firstIndex) {
                 rowEvents.add(events.removeLast());

@@ -97,9 +97,7 @@ final class AggregateFunctions {
                                 public @Nullable Object getResult(FunctionContext context) {
                                     Object mean = super.getResult(context);
                                     // PostgreSQL's sum starts at +0.
-                                    return Double.valueOf(-0.0).equals(mean) && !context.usesOldBehavior("avg of -0")
-                                            ? (Object) 0.0
-                                            : mean;
+                                    return Double.valueOf(-0.0).equals(mean) ? (Object) 0.0 : mean;
                                 }
                             });
             defineDispersions(all, type, FLOAT8);

@@ -57,9 +57,6 @@ final class CalendarFunctions {
             throw SqlException.invalidParameter("unit \"" + call.getText(0) + "\" not recognized for type "
                     + call.types().get(1));
         }
-        if (field == TimeField.JULIAN) {
-            call.context().denyReplayBefore(3, "the unit julian");
-        }
         return field;
     }
 

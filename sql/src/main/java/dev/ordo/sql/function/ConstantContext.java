@@ -4,13 +4,11 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.WorkBudget;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The context of computations that cannot depend on a session, such as the folding of immutable functions. */
 public final class ConstantContext implements FunctionContext {
-    public static final ConstantContext INSTANCE =
-            new ConstantContext(SqlTimeZone.UTC, null, Long.MAX_VALUE, null, _ -> false, Integer.MAX_VALUE);
+    public static final ConstantContext INSTANCE = new ConstantContext(SqlTimeZone.UTC, null, Long.MAX_VALUE, null);
 
     private static final SqlTimeZone OTHER_TIME_ZONE = SqlTimeZone.ofOffset(-43_020);
     private static final int MAX_VALUE_BYTES = 1 << 20;
@@ -26,18 +24,11 @@ public final class ConstantContext implements FunctionContext {
     /** Receives the costs of a folding for replay; null for any other computation. */
     private final @Nullable LongConsumer costAccount;
 
-    private final Predicate<String> oldBehavior;
-    private final int clusterVersion;
-
     private ConstantContext(
             SqlTimeZone timeZone,
             @Nullable WorkBudget budget,
             long maxResultBytes,
-            @Nullable LongConsumer costAccount,
-            Predicate<String> oldBehavior,
-            int clusterVersion) {
-        this.clusterVersion = clusterVersion;
-        this.oldBehavior = oldBehavior;
+            @Nullable LongConsumer costAccount) {
         this.costAccount = costAccount;
         this.timeZone = timeZone;
         this.budget = budget;
@@ -49,38 +40,18 @@ public final class ConstantContext implements FunctionContext {
      * for a result that is more than 1 MiB larger than allowedResultBytes.
      */
     public static ConstantContext createForFolding(
-            WorkBudget budget,
-            long allowedResultBytes,
-            @Nullable LongConsumer costAccount,
-            Predicate<String> oldBehavior,
-            int clusterVersion) {
-        return new ConstantContext(
-                SqlTimeZone.UTC,
-                budget,
-                allowedResultBytes + MAX_VALUE_BYTES,
-                costAccount,
-                oldBehavior,
-                clusterVersion);
+            WorkBudget budget, long allowedResultBytes, @Nullable LongConsumer costAccount) {
+        return new ConstantContext(SqlTimeZone.UTC, budget, allowedResultBytes + MAX_VALUE_BYTES, costAccount);
     }
 
     /** A result that differs between this context and the returned one depends on the time zone. */
     public ConstantContext withOtherTimeZone() {
-        return new ConstantContext(OTHER_TIME_ZONE, budget, maxResultBytes, costAccount, oldBehavior, clusterVersion);
-    }
-
-    @Override
-    public int getClusterVersion() {
-        return clusterVersion;
+        return new ConstantContext(OTHER_TIME_ZONE, budget, maxResultBytes, costAccount);
     }
 
     @Override
     public boolean isReplay() {
         return costAccount != null;
-    }
-
-    @Override
-    public boolean usesOldBehavior(String construct) {
-        return oldBehavior.test(construct);
     }
 
     /** Leaves construct to the execution, which may never reach it. */

@@ -151,7 +151,6 @@ final class JsonConstructors {
         if (call.count() == 1) {
             return ",";
         }
-        call.context().denyReplayBefore(3, "the line feed option of a JSON function");
         return (Boolean) call.get(1) ? ",\n " : ",";
     }
 

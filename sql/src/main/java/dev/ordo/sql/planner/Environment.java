@@ -23,7 +23,6 @@ public final class Environment {
     private final FunctionRegistry functions;
     private final SiteObjects siteObjects;
 
-    private final int clusterVersion;
     private final boolean isReplay;
     private final Map<Table, TableLayout> layouts = Collections.synchronizedMap(new IdentityHashMap<>());
     private final Map<Table, TableWriter> writers = Collections.synchronizedMap(new IdentityHashMap<>());
@@ -31,14 +30,9 @@ public final class Environment {
     private final Supplier<Map<Integer, Table>> tablesByDeferrableStorageId =
             Suppliers.memoize(this::indexDeferrableKeys);
 
-    public Environment(
-            Catalog catalog,
-            FunctionRegistry functions,
-            SiteObjects siteObjects,
-            int clusterVersion,
-            boolean isReplay) {
+    public Environment(Catalog catalog, FunctionRegistry functions, SiteObjects siteObjects, boolean isReplay) {
+
         this.isReplay = isReplay;
-        this.clusterVersion = clusterVersion;
         this.catalog = catalog;
         this.functions = functions;
         this.siteObjects = siteObjects;
@@ -46,10 +40,6 @@ public final class Environment {
 
     public Catalog getCatalog() {
         return catalog;
-    }
-
-    public int getClusterVersion() {
-        return clusterVersion;
     }
 
     /** Returns whether the plans are for replay, and so are restricted to the replayable subset. */

@@ -60,10 +60,6 @@ final class Activation {
     private List<OpenCursor> cursors = List.of();
 
     Activation(Compilation compilation, List<Variable> outputs, SqlType resultType, Execution execution) {
-        if (compilation.hasDdl && !execution.isReplay()) {
-            // A site of the previous release may be unable to parse the body, even if the DDL is not reached.
-            execution.denyReplayBefore(3, "a routine that contains DDL");
-        }
         this.compilation = compilation;
         this.outputs = outputs;
         this.resultType = resultType;
@@ -71,9 +67,6 @@ final class Activation {
         this.types = compilation.types;
         this.values = new Object[types.size()];
         this.rowVariables = new RowVariables(this, compilation);
-        if (compilation.minClusterVersion > 0) {
-            execution.denyReplayBefore(compilation.minClusterVersion, "the type of a variable");
-        }
         setFound(false);
         execution.reportObjectUse(compilation.usedObjectOids);
     }

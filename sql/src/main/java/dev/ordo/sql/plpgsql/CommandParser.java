@@ -107,12 +107,7 @@ final class CommandParser {
     private static @Nullable Object evaluateResult(EmbeddedSql value, boolean returnsSet, Activation activation) {
         Object result = value.evaluate(activation).convertResult(activation.resultType, activation.execution);
         int fieldCount = activation.resultType.fields().size();
-        return result == null
-                        && returnsSet
-                        && fieldCount > 0
-                        && !activation.execution.usesOldBehavior("RETURN NEXT of a null row")
-                ? Arrays.asList(new Object[fieldCount])
-                : result;
+        return result == null && returnsSet && fieldCount > 0 ? Arrays.asList(new Object[fieldCount]) : result;
     }
 
     private Step parseReturnQuery() {

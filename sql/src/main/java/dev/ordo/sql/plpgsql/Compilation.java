@@ -1,7 +1,6 @@
 package dev.ordo.sql.plpgsql;
 
 import dev.ordo.sql.analyzer.Variables;
-import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
@@ -53,11 +52,7 @@ final class Compilation {
     @Nullable
     TriggerVariables triggerVariables;
 
-    /** The cluster version from which all sites know the types. */
-    int minClusterVersion;
-
     boolean hasDynamicRecord;
-    boolean hasDdl;
     Variables.Precedence precedence = Variables.Precedence.ERROR;
     private int nestingDepth;
     private int statementCount;
@@ -93,7 +88,6 @@ final class Compilation {
         if (relation != null) {
             rowVariables.put(variable.index(), new RowVariables.RowVariable(variable, relation));
         }
-        minClusterVersion = Math.max(minClusterVersion, Types.getMinClusterVersion(type));
         hasDynamicRecord |= variable.isDynamic();
         lastVariable = variable;
         return variable;
@@ -109,7 +103,6 @@ final class Compilation {
 
     /** Returns statement, a syntax tree or a bound one, with the variables that are now in scope. */
     EmbeddedSql embed(Object statement, String text) {
-        hasDdl |= statement instanceof DdlStatement;
         return new EmbeddedSql(
                 statement,
                 text,

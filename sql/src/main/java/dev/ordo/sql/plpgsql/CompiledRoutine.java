@@ -25,9 +25,6 @@ public final class CompiledRoutine {
     /** The stack that a call uses besides its statements, in levels of {@link Execution#MAX_DEPTH}. */
     private static final int CALL_DEPTH = 4;
 
-    /** From this cluster version on, a SQL function without a result returns null. Replay compares results at all sites. */
-    private static final int NULL_VOID_VERSION = 3;
-
     private final Routine routine;
     private final Compilation compilation;
     private final Step body;
@@ -160,8 +157,7 @@ public final class CompiledRoutine {
         if (!outputs.isEmpty()) {
             return activation.collectOutputs();
         }
-        if (resultType.isSameAs(Types.VOID)
-                && (routine.language() != Routine.Language.SQL || execution.getClusterVersion() < NULL_VOID_VERSION)) {
+        if (resultType.isSameAs(Types.VOID) && routine.language() != Routine.Language.SQL) {
             return "";
         }
         if (jump == null) {

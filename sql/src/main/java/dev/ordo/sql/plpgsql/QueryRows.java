@@ -152,8 +152,7 @@ record QueryRows(
         for (int i = 0; i < Math.min(row.length, Math.max(1, targets.size())); i++) {
             SqlType source = requireNonNull(rowType).fields().get(i).type();
             SqlType target = targets.isEmpty() ? resultType : targets.get(i).type();
-            if (new TypedValue(source, row[i]).isRoundedBy(target, execution)
-                    && !execution.usesOldBehavior("RETURN QUERY of a value that its result type rounds")) {
+            if (new TypedValue(source, row[i]).isRoundedBy(target, execution)) {
                 throw new SqlException(
                                 SqlState.DATATYPE_MISMATCH, "structure of query does not match function result type")
                         .withDetail("Returned type %s does not match expected type %s in column %d."

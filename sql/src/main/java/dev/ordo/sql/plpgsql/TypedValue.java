@@ -11,7 +11,6 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,9 +22,7 @@ record TypedValue(SqlType type, @Nullable Object value) {
 
     /** Returns this value with the type of its fields, if it is the result of a function that returns record. */
     TypedValue resolveShape(Execution execution) {
-        return type.equals(Types.RECORD)
-                        && value instanceof ShapedRecord record
-                        && !execution.usesOldBehavior(UNKNOWN_FIELDS)
+        return type.equals(Types.RECORD) && value instanceof ShapedRecord record
                 ? new TypedValue(record.getType(), value)
                 : this;
     }
@@ -36,8 +33,7 @@ record TypedValue(SqlType type, @Nullable Object value) {
         if (value != null
                 && type.kind() == TypeKind.RECORD
                 && !target.fields().isEmpty()
-                && Values.asList(value).size() != target.fields().size()
-                && !execution.usesOldBehavior("a result with another number of fields")) {
+                && Values.asList(value).size() != target.fields().size()) {
             throw new SqlException(
                             SqlState.DATATYPE_MISMATCH, "returned record type does not match expected record type")
                     .withDetail("Number of returned columns (%d) does not match expected column count (%d)."
@@ -61,9 +57,7 @@ record TypedValue(SqlType type, @Nullable Object value) {
         }
         if (type.kind() == TypeKind.RECORD && target.kind() == TypeKind.RECORD) {
             TypedValue record = resolveShape(execution);
-            if (record.type.fields().isEmpty()
-                    && !Values.asList(value).isEmpty()
-                    && !execution.usesOldBehavior(UNKNOWN_FIELDS)) {
+            if (record.type.fields().isEmpty() && !Values.asList(value).isEmpty()) {
                 throw SqlException.unsupported("converting " + UNKNOWN_FIELDS);
             }
             List<@Nullable Object> fields = new ArrayList<>();
@@ -86,8 +80,7 @@ record TypedValue(SqlType type, @Nullable Object value) {
                 || type.category() != target.category()
                 || (type.category() != 'N' && type.category() != 'D')
                 || target.kind() == TypeKind.FLOAT
-                || (type.kind() == TypeKind.FLOAT && target.kind() == TypeKind.NUMERIC)
-                || (execution.isReplay() && execution.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION)) {
+                || (type.kind() == TypeKind.FLOAT && target.kind() == TypeKind.NUMERIC)) {
             return false;
         }
         Object converted = convert(target, execution);

@@ -125,9 +125,7 @@ public final class PlanningBudget {
         return ConstantContext.createForFolding(
                 foldingBudget,
                 allowedResultBytes,
-                isReplay ? cost -> chargeSteps((int) (cost / PlanningLedger.STEP_COST)) : null,
-                _ -> false,
-                Integer.MAX_VALUE);
+                isReplay ? cost -> chargeSteps((int) (cost / PlanningLedger.STEP_COST)) : null);
     }
 
     /** Returns the size of the result, which may refer to this budget but must not retain its first execution. */

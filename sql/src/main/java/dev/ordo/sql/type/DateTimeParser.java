@@ -78,8 +78,8 @@ public final class DateTimeParser {
         long time = hour < 0 ? 0 : DateTimes.createTime(hour, minute, micros);
         if (type.kind() == TypeKind.TIME) {
             checkSyntax(hour >= 0);
-            checkVersion3Syntax(zone == null || zone.isFixed() || !dateFields.isEmpty());
-            checkSyntax(hasValidDatePart() || context.usesOldBehavior("a time with an invalid date"));
+            checkSyntax(zone == null || zone.isFixed() || !dateFields.isEmpty());
+            checkSyntax(hasValidDatePart());
             return time;
         }
         long date = resolveDate();
@@ -214,7 +214,7 @@ public final class DateTimeParser {
                 int monthIndex = findName(MONTH_NAMES, word);
                 if (monthIndex >= 0) {
                     checkSyntax(namedMonth == 0);
-                    checkVersion3Syntax(dateFields.size() < 2 || text.charAt(start - 1) != '-');
+                    checkSyntax(dateFields.size() < 2 || text.charAt(start - 1) != '-');
                     namedMonth = monthIndex + 1;
                 } else if (findName(DAY_NAMES, word) < 0) {
                     readZoneName(start);
@@ -338,13 +338,5 @@ public final class DateTimeParser {
         if (!isValid) {
             throw TextFormat.createSyntaxError(type, text);
         }
-    }
-
-    /** Checks a rule that cluster version 2 lacks. Its sites accept the text, so a replay beside them must not refuse it. */
-    private void checkVersion3Syntax(boolean isValid) {
-        if (!isValid && context.getClusterVersion() < 3) {
-            context.denyReplay("this form of " + type.displayName() + " input");
-        }
-        checkSyntax(isValid);
     }
 }

@@ -68,7 +68,7 @@ public final class IntervalParser {
         if (body.startsWith("p")) {
             body = expandAlternativeFormat(body);
         }
-        int end = body.startsWith("p") ? 1 + readIsoFields(body.substring(1)) : readFields(body, context);
+        int end = body.startsWith("p") ? 1 + readIsoFields(body.substring(1)) : readFields(body);
         checkSyntax(end == body.length() && !seenFields.isEmpty());
         return new Interval(
                 Math.toIntExact(sign * months), Math.toIntExact(sign * days), Math.multiplyExact(micros, sign));
@@ -105,7 +105,7 @@ public final class IntervalParser {
         return end;
     }
 
-    private int readFields(String body, ValueContext context) {
+    private int readFields(String body) {
         Matcher matcher = FIELD.matcher(body);
         int end = 0;
         while (matcher.find()) {
@@ -120,9 +120,7 @@ public final class IntervalParser {
                 addAmount(new BigDecimal(sign + matcher.group("minutes")), TimeField.MINUTE);
                 addAmount(seconds.setScale(Math.max(1, seconds.scale()), RoundingMode.UNNECESSARY), TimeField.SECOND);
             } else if (matcher.group("years") != null) {
-                checkSyntax(end == body.length()
-                        || "-/0123456789".indexOf(body.charAt(end)) < 0
-                        || context.usesOldBehavior("an interval that has the form of a date"));
+                checkSyntax(end == body.length() || "-/0123456789".indexOf(body.charAt(end)) < 0);
                 if (Integer.parseInt(matcher.group("months")) > 11) {
                     throw new ArithmeticException("months out of range");
                 }

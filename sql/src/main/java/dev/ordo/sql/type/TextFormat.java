@@ -14,11 +14,6 @@ public final class TextFormat {
 
     private static final Pattern OCTAL_BYTE = Pattern.compile("\\\\[0-3][0-7]{2}");
 
-    private static final Pattern CHANGED_DATE_TIME = Pattern.compile(
-            "(?i)(?<![\\d.])\\d{6}(?!\\d)|\\bj ?\\d|msk|\\d{4}\\D\\d{3}\\b|\\d\\D\\d++-[a-z]|^[\\d:.\\s]++[a-z]++[/\\d][a-z]");
-    private static final Pattern CHANGED_INTERVAL =
-            Pattern.compile("(?i)^\\s*+p[\\d:.t-]*+\\s*+$|[\\d\\s](?:ms|us|milli|micro)");
-
     private TextFormat() {}
 
     /** Parses {@code text} and applies the modifier of {@code type} as an assignment does. */
@@ -52,20 +47,7 @@ public final class TextFormat {
         };
     }
 
-    /** Returns whether text may be one of the forms of input whose meaning changed in cluster version 3. */
-    private static boolean hasChangedMeaning(SqlType type, String text) {
-        return switch (type.kind()) {
-            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
-                CHANGED_DATE_TIME.matcher(text).find();
-            case INTERVAL -> CHANGED_INTERVAL.matcher(text).find();
-            default -> type.isSameAs(Types.CHAR) && OCTAL_BYTE.matcher(text).matches();
-        };
-    }
-
     static Object parseUnmodified(SqlType type, String text, ValueContext context) {
-        if (context.isReplay() && hasChangedMeaning(type, text)) {
-            context.denyReplayBefore(3, "this form of " + type.displayName() + " input");
-        }
         return switch (type.kind()) {
             case TEXT -> type.length() > 0 ? truncateFixedLength(type, text) : text;
             case PADDED_TEXT -> text;

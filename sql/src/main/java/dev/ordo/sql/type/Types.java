@@ -84,12 +84,6 @@ public final class Types {
         return BY_NAME.get(name);
     }
 
-    /** Returns the cluster version from which all sites know type, or 0 if they always do. */
-    public static int getMinClusterVersion(SqlType type) {
-        SqlType scalarType = type.scalarType();
-        return scalarType.isSameAs(PG_LSN) || scalarType.isSameAs(XID8) ? 3 : 0;
-    }
-
     /** Returns every built-in type, arrays included, in OID order. */
     public static List<SqlType> listAll() {
         return List.copyOf(BY_OID.values());

@@ -5,8 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The session state on which parsing, formatting and casting depend. */
 public interface ValueContext {
-    /** The first cluster version whose entries take the corrected branch at each {@link #usesOldBehavior}. */
-    int CORRECTED_CLUSTER_VERSION = 4;
 
     /** Returns the session's {@code TimeZone} setting. */
     SqlTimeZone getTimeZone();
@@ -58,28 +56,8 @@ public interface ValueContext {
         return false;
     }
 
-    /** Returns the version that all sites implement. It gates new catalog fields and changes of the replayable subset. */
-    default int getClusterVersion() {
-        return Integer.MAX_VALUE;
-    }
-
     /** Announces construct, which is outside the replayable subset. It ends a replay, and marks a first execution. */
     default void denyReplay(String construct) {}
-
-    /** As {@link #denyReplay}, for a construct whose result was another before clusterVersion. */
-    default void denyReplayBefore(int clusterVersion, String construct) {
-        denyReplay(construct);
-    }
-
-    /**
-     * Returns whether construct must give the result of cluster version 3, which only a replay below {@link
-     * #CORRECTED_CLUSTER_VERSION} does. A first execution below that version is corrected, and is therefore not replayed.
-     * A context without a cluster version leaves construct to the execution.
-     */
-    default boolean usesOldBehavior(String construct) {
-        denyReplay(construct);
-        return false;
-    }
 
     /** Charges a replay for work of at most cost nanoseconds that is about to start. It throws past the budget. */
     default void chargeCost(long cost) {}

@@ -26,9 +26,7 @@ public record RoutineBody(Routine routine, SqlType resultType)
 
     /** A stored definition is bound with its owner's privileges, but the role that evaluates it needs EXECUTE too. */
     private void checkExecutePrivilege(Execution execution) {
-        if (!execution.isMaintainingIndex
-                && !execution.getAccessControl().hasPrivilege(routine, Privilege.EXECUTE)
-                && !execution.usesOldBehavior(AccessControl.UNCHECKED_PRIVILEGE)) {
+        if (!execution.isMaintainingIndex && !execution.getAccessControl().hasPrivilege(routine, Privilege.EXECUTE)) {
             throw AccessControl.createPermissionError(routine);
         }
     }

@@ -3,11 +3,9 @@ package dev.ordo.sql.executor.expression;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.SiteObjects;
-import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
-import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
@@ -32,22 +30,11 @@ public final class StatefulFunctions {
     private static final Set<String> WRITING_NAMES =
             Set.of("nextval", "setval", "pg_advisory_xact_lock", "pg_try_advisory_xact_lock");
 
-    private static final byte[] ADVISORY_LOCK_PREFIX = {1, 'L'};
-
-    /** Lock numbers are hashed to this many bits, which bounds the keys that locks leave behind. */
-    private static final int ADVISORY_LOCK_BITS = 20;
-
     private StatefulFunctions() {}
 
     /** Returns whether a statement that calls the built-in function called name is not read-only. */
     public static boolean isWriting(String name) {
         return WRITING_NAMES.contains(name);
-    }
-
-    /** Returns whether key belongs to an advisory lock. */
-    public static boolean isAdvisoryLockKey(byte[] key) {
-        return Arrays.mismatch(key, ADVISORY_LOCK_PREFIX) == ADVISORY_LOCK_PREFIX.length
-                && key.length > ADVISORY_LOCK_PREFIX.length;
     }
 
     /** Returns the definitions, with those of siteFunctions. */
@@ -84,10 +71,8 @@ public final class StatefulFunctions {
                     (context, _) -> ((Execution) context).getRoleName()));
         }
         definitions.add(FunctionDefinition.createScalar(
-                "pg_trigger_depth", List.of(), Types.INT4, Volatility.STABLE, (context, _) -> {
-                    context.denyReplayBefore(3, "pg_trigger_depth");
-                    return (long) ((Execution) context).triggerDepth;
-                }));
+                "pg_trigger_depth", List.of(), Types.INT4, Volatility.STABLE, (context, _) ->
+                        (long) ((Execution) context).triggerDepth));
         addSequenceFunctions(definitions);
         for (List<SqlType> types : List.of(List.of(Types.INT8), List.of(Types.INT4, Types.INT4))) {
             for (String suffix : List.of("", "_shared")) {
@@ -120,7 +105,7 @@ public final class StatefulFunctions {
     private static long getLastSequenceValue(Execution execution) {
         if (execution.getCatalog().findObject(execution.getLastSequenceOid()) instanceof Sequence sequence) {
             checkSequencePrivilege(execution, sequence, Privilege.SELECT);
-        } else if (execution.getLastSequenceOid() != 0 && !execution.usesOldBehavior("lastval of a dropped sequence")) {
+        } else if (execution.getLastSequenceOid() != 0) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "lastval is not yet defined in this session");
         }
@@ -223,26 +208,6 @@ public final class StatefulFunctions {
 
     private static boolean acquireLock(
             Execution execution, @Nullable Object[] arguments, boolean isExclusive, boolean waits) {
-        TransactionLocks locks = execution.getTransactionLocks();
-        if (locks != null) {
-            return locks.acquire(arguments, !isExclusive, waits);
-        }
-        if (!execution.acquireUnqueuedLock(arguments, !isExclusive, waits)) {
-            return false;
-        }
-        long hash = 0;
-        for (Object argument : arguments) {
-            hash = (hash + (Long) requireNonNull(argument)) * 0x9E3779B97F4A7C15L;
-        }
-        byte[] key = new ByteWriter(8)
-                .writeBytes(ADVISORY_LOCK_PREFIX)
-                .writeInt((int) (hash >>> (Long.SIZE - ADVISORY_LOCK_BITS)))
-                .toByteArray();
-        execution.getTransaction().get(key);
-        if (isExclusive) {
-            execution.checkWriteAllowed("an advisory lock");
-            execution.getTransaction().put(key, new byte[0]);
-        }
-        return true;
+        return execution.getTransactionLocks().acquire(arguments, !isExclusive, waits);
     }
 }

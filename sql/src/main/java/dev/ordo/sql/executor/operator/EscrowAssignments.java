@@ -68,7 +68,6 @@ final class EscrowAssignments {
     void checkTriggerResult(@Nullable Object[] assignedRow, @Nullable Object[] newRow, Execution execution) {
         for (int columnIndex = 0; columnIndex < oldRow.length; columnIndex++) {
             if (isRead(table.columns().get(columnIndex))
-                    && !execution.usesOldBehavior("a BEFORE trigger after a read of an escrow column")
                     && !areEqual(toDecimal(assignedRow[columnIndex]), toDecimal(newRow[columnIndex]))
                     && (hasEarlierWrites(execution) || !changesOnlyOtherCounters(assignedRow, columnIndex))) {
                 execution.denyReplay("a BEFORE trigger that assigns an escrow column");

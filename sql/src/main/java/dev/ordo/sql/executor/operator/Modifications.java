@@ -235,7 +235,6 @@ public final class Modifications {
             if (writtenKeys.contains(ByteBuffer.wrap(key))
                     || (frame.reader instanceof StatementSnapshot snapshot
                             && snapshot.hasWritten(key)
-                            && !frame.execution.usesOldBehavior("ON CONFLICT on a row that its statement has written")
                             && snapshot.hasChanged(key))) {
                 throw new SqlException(
                                 SqlState.CARDINALITY_VIOLATION,

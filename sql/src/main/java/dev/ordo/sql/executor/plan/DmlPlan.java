@@ -164,10 +164,7 @@ public record DmlPlan(
 
     @Override
     public @Nullable IncrementalQuery openIncrementally(@Nullable Object[] parameters, Execution execution) {
-        if ((effect == Effect.NONE && !LockRows.locksResultOf(root))
-                || isModifying
-                || isSingleRow
-                || execution.usesOldBehavior("a partly fetched query with side effects")) {
+        if ((effect == Effect.NONE && !LockRows.locksResultOf(root)) || isModifying || isSingleRow) {
             return null;
         }
         execution.isOutermostScanTaken = true;

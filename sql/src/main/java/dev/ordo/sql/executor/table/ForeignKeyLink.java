@@ -162,7 +162,6 @@ public final class ForeignKeyLink {
     private boolean hasOnlyOlderOrphans(DeferredConstraints.Check check, Execution execution) {
         byte[] prefix = childLayout.getPrefix();
         return check.rowKeys() != null
-                && !execution.usesOldBehavior("a deferred check of a NOT VALID foreign key")
                 && check.rowKeys().stream()
                         .allMatch(rowKey -> Arrays.mismatch(rowKey, prefix) == prefix.length
                                 && !hasReference(rowKey, check.values(), execution));
@@ -294,10 +293,7 @@ public final class ForeignKeyLink {
         String ownerName =
                 execution.getCatalog().getRole(child.header().ownerOid()).name();
         // The names in a function's body resolve as in the statement that caused the action.
-        boolean needsSearchPath = !child.triggers().isEmpty()
-                || (isAction
-                        && actionCallsRoutines.get()
-                        && !execution.usesOldBehavior("a referential action that calls a function"));
+        boolean needsSearchPath = !child.triggers().isEmpty() || (isAction && actionCallsRoutines.get());
         execution.triggerDepth++; // In PostgreSQL, a referential action is a trigger itself.
         try {
             return execution.runAs(

@@ -232,9 +232,7 @@ public final class TableLayout {
                 return;
             }
             for (int slot : numericKeyDecoder.slots) {
-                if (slot >= 0
-                        && target[slot] == null
-                        && !context.usesOldBehavior("a row whose numeric key was widened")) {
+                if (slot >= 0 && target[slot] == null) {
                     @Nullable Object[] keyValues = new Object[target.length];
                     numericKeyDecoder.decode(key, keyValues);
                     target[slot] = keyValues[slot];
