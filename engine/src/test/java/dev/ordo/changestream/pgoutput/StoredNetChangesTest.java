@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.changestream.log.StreamLog;
+import dev.ordo.release.FrozenLog;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.function.ConstantContext;
@@ -12,7 +13,6 @@ import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
-import dev.ordo.transaction.FrozenLog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

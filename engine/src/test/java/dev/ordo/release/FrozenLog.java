@@ -1,4 +1,4 @@
-package dev.ordo.transaction;
+package dev.ordo.release;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -6,7 +6,6 @@ import com.google.common.base.Splitter;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.broadcast.entry.Rejoin;
-import dev.ordo.release.PreviousRelease;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.statemachine.StateMachine;

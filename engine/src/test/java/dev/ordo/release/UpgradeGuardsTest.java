@@ -1,4 +1,4 @@
-package dev.ordo.transaction;
+package dev.ordo.release;
 
 import static dev.ordo.testkit.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package dev.ordo.transaction;
+package dev.ordo.release;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;

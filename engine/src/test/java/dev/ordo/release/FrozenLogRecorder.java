@@ -1,4 +1,4 @@
-package dev.ordo.transaction;
+package dev.ordo.release;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

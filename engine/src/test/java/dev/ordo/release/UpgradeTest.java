@@ -1,4 +1,4 @@
-package dev.ordo.transaction;
+package dev.ordo.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
