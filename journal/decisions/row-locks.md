@@ -41,6 +41,11 @@ under "Before" are from earlier runs of 0.3.0.
 `LockTableBenchmark` gives 4.3 to 5.3 µs of the apply thread to acquire and release three rows beside 40,000 other holders, without the store's put and delete. That is a tenth
 of the thread at 20,000 transactions a second. With the tests' in-memory store and the hash of `ByteBuffer` it was 14 to 26 µs; the two causes were not measured apart.
 
+## The checks can fail
+
+Granting `FOR NO KEY UPDATE` beside other holders failed 14 of 20 simulation seeds with `LockExclusion`. Letting writers ignore locks failed 9 of 20 with
+`LockedRowIsUnchanged`. With `ordo.row_locks = off` for its user, the history checker found 6 `LOCK_EXCLUSION` and 19 `LOCKED_ROW_CHANGE` in 8 s.
+
 ## Wrong guesses
 
 - A client that has sent COMMIT can still receive rows before it, when the output buffer fills. Those rows are now reserved first.
