@@ -2,34 +2,27 @@
 
 ## Open
 
-- [A BEGIN ATOMIC body of an earlier release follows its caller's search path](earlier-body-is-captured.md)
 - [A backup after a second forced recovery is not rolled forward from a shared archive](backup-after-second-forced-recovery.md)
 - [A bridge that has just restarted stalls the sites behind it](restarted-bridge.md)
 - [A cut-off site serves unmarked reads during its lease](lease-outlives-partition.md)
 - [A forced recovery beside a live majority splits the cluster](forced-recovery-splits-cluster.md)
 - [A generated key column stops a subscriber](generated-key-stops-subscriber.md)
-- [A name in a parameter escapes certification before the first write](name-parameter-escapes-certification.md)
 - [A range reservation in two statements repeats values](two-statement-reservation-repeats-values.md)
 - [A replica stays on a link that is too slow for small rows](replica-stays-at-slow-upstream.md)
 - [A restart beside an absent voter stops commits for 10 s](restart-beside-absent-voter-stalls-commits.md)
 - [A restarted site answers late after it reports ready](restarted-site-loses-lease.md)
-- [A restore refuses an overload if another one precedes its caller](restore-refuses-overload-around-body.md)
 - [A rollback without a witness loses a commit](rollback-without-witness-loses-commit.md)
 - [A row that changes in memory is served](memory-error-changes-row.md)
 - [A stalled upload holds the budget for large messages for 20 s](stalled-upload-holds-budget.md)
-- [An index on a function keeps the keys that an earlier release computed wrongly](other-corrections-outdate-function-index.md)
 - [An offline backup is refused just after keep-store](kept-store-refuses-offline-backup.md)
 - [An unstaged large commit delays others](unstaged-large-commit-delays-others.md)
-- [Catalog counts and dependencies include the member of an unfinished schema change](catalog-counts-include-unfinished-member.md)
 - [Confirmed transactions are sent again after a failure](change-stream-repeats-confirmed.md)
 - [Debezium's incremental snapshot fails on a hot row](debezium-incremental-snapshot-is-empty.md)
-- [NULLIF in a function or a table's expression returns the wider type of its arguments](nullif-widens-type-in-definitions.md)
 - [One large message on slow links ends leases](large-message-on-slow-links-ends-leases.md)
 - [The first queue after a deep fall of the bandwidth outlasts the deadline](deep-link-cap-outlasts-the-deadline.md)
 - [The routes of a long chain form slowly](long-chain-forms-slowly.md)
 - [The same error at a majority outvotes the correct site](same-error-at-majority-outvotes-correct-site.md)
 - [`ordo cluster restart` fails if the killed site's main thread exits last](restart-races-last-main-thread.md)
-- [date() of a literal with an offset depends on the time zone in a function](date-of-literal-in-function.md)
 
 ## In other software
 
@@ -41,6 +34,7 @@
 - [(alias).column ignored column aliases](aliased-field-is-not-found.md)
 - [A %ROWTYPE variable lost fields after DDL](rowtype-variable-loses-fields.md)
 - [A BEGIN ATOMIC body assigned the wrong column after a rename](body-assigns-wrong-column-after-rename.md)
+- [A BEGIN ATOMIC body of an earlier release follows its caller's search path](earlier-body-is-captured.md)
 - [A CALL that wrote nothing committed the request id](request-id-taken-by-read-only-call.md)
 - [A CHECK on a whole row made pg_dump fail](whole-row-check-breaks-pg-dump.md)
 - [A COMMIT that was refused for lack of workers left its block open](refused-commit-leaves-transaction-open.md)
@@ -145,6 +139,7 @@
 - [A migration was sent with a mixture of schemas that stopped every subscriber](former-name-mixes-stream-schemas.md)
 - [A migration with a new owner or schema failed internally](migration-with-new-owner-fails.md)
 - [A migration's unreplayable expression conflicts with every writer](migration-check-aborts-beside-writer.md)
+- [A name in a parameter escapes certification before the first write](name-parameter-escapes-certification.md)
 - [A new column captured a BEGIN ATOMIC body's parameter](new-column-captures-body-parameter.md)
 - [A new enum label failed a staged COPY](staged-copy-fails-beside-new-enum-label.md)
 - [A non-ASCII ORDO_PASSWORD was replaced in the C locale](init-replaces-non-ascii-password.md)
@@ -204,6 +199,7 @@
 - [A restore left the tables of an ordinary owner empty](dump-restore-loses-rows-of-ordinary-owner.md)
 - [A restore refused a trigger on a table with a generated column](upgraded-trigger-is-not-restored.md)
 - [A restore refused an overload that followed its caller](restore-refuses-overload-after-body.md)
+- [A restore refuses an overload if another one precedes its caller](restore-refuses-overload-around-body.md)
 - [A restored body called a built-in function in place of the user's](restored-body-calls-built-in-function.md)
 - [A restored cluster repeated stream positions](restore-reuses-stream-positions.md)
 - [A restored dump lacked a table whose CHECK names a row type](restore-omits-table-with-row-type-check.md)
@@ -322,6 +318,7 @@
 - [An index function changed the administrator's search path](index-build-changes-search-path.md)
 - [An index of 0.1.0 on AT TIME ZONE 'MSK' missed rows](upgrade-invalidates-msk-index.md)
 - [An index on a cast made its column NULL](rows-index-on-identity-cast.md)
+- [An index on a function keeps the keys that an earlier release computed wrongly](other-corrections-outdate-function-index.md)
 - [An index on text::interval missed rows](interval-cast-counts-as-immutable.md)
 - [An intermediate NULL in a new column stopped a subscriber](migration-order-stops-subscriber.md)
 - [An interrupted restore stops the majority](interrupted-restore-stops-majority.md)
@@ -341,6 +338,7 @@
 - [CREATE INDEX was not online if Close preceded Sync](close-before-sync-prevents-online-change.md)
 - [CREATE TABLE with a key got 40001 beside other DDL](create-table-with-key-is-not-repeated.md)
 - [CURRENT_TIMESTAMP(0) in a RETURN body failed](body-with-timestamp-precision-fails.md)
+- [Catalog counts and dependencies include the member of an unfinished schema change](catalog-counts-include-unfinished-member.md)
 - [Certification scanned large rows again](certification-of-large-rows-stalls-all-sites.md)
 - [Chunks on links under 1 Mbit/s end leases](chunks-on-slow-links-end-leases.md)
 - [Colliding array hashes exceeded the replay budget](replay-hash-collisions.md)
@@ -387,6 +385,7 @@
 - [Many old snapshots beside large commits exhausted a small heap](old-snapshots-exhaust-heap.md)
 - [Mixed releases decided one replay differently](mixed-releases-replay-diverges.md)
 - [Moved data directories stop the cluster](moved-directories-stop-the-cluster.md)
+- [NULLIF in a function or a table's expression returns the wider type of its arguments](nullif-widens-type-in-definitions.md)
 - [NULLIF of two types no longer matched its index](nullif-misses-its-index.md)
 - [NULLIF returned the type of its second argument](nullif-widens-type.md)
 - [Net changes stopped a subscriber with a partial or expression index](altered-table-order-stops-subscriber.md)
@@ -492,6 +491,7 @@
 - [asyncpg's `fetchval()` aborted on a hot row](fetchval-aborts-on-hot-row.md)
 - [currval followed the aborted attempt of a restarted statement](currval-follows-aborted-attempt.md)
 - [date('literal') gave the day in the session's time zone](date-of-literal-depends-on-time-zone.md)
+- [date() of a literal with an offset depends on the time zone in a function](date-of-literal-in-function.md)
 - [date(ts) was another expression than ts::date](date-call-differs-from-cast.md)
 - [engine.skip_seqno could discard a commit after a power loss](skip-after-power-loss-discards-commit.md)
 - [engine.skip_seqno could not pass two failing entries](second-skip-undoes-first.md)

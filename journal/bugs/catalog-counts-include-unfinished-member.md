@@ -1,6 +1,6 @@
 # Catalog counts and dependencies include the member of an unfinished schema change
 
-Status: open
+Status: fixed
 
 Found by the independent review of fixes at bfa76281.
 
@@ -9,9 +9,8 @@ index or constraint, although the change can still fail. None of them shows its 
 
 Cause: They read the table's members directly, without the filter of [the other catalogs](catalogs-list-unfinished-constraint.md).
 
-Fix: none yet. They would have to omit `CatalogEntries.listPendingOids`. `RestoreOrderTest.dumpOmitsTheConstraintsOfAnUnfinishedSchemaChange` relies on
-`relchecks` to tell a dump's catalog from the ordinary one, so it needs a replacement first.
+Fix: `Catalog.withoutPendingMembers` is the one catalog of all system relations and catalog functions. See [the decision](../decisions/stored-bound-trees.md).
 
 Failed attempts: none was made.
 
-Test: `SchemaChangeTest.countsOmitAMemberUntilItsChangeHasFinished`, which is expected to fail.
+Test: `SchemaChangeTest.countsOmitAMemberUntilItsChangeHasFinished`.

@@ -1,6 +1,6 @@
 # date() of a literal with an offset depends on the time zone in a function
 
-Status: open
+Status: fixed
 
 Found by the independent test of the fixes at bfa76281, as the reverse of [an outdated index](corrected-function-outdates-its-index.md).
 
@@ -9,10 +9,10 @@ PostgreSQL gives 2 January. Write `'...'::date`.
 
 Cause: The literal is read as a `timestamptz`, as in release 0.2.0.
 
-Fix: Only [elsewhere](date-of-literal-depends-on-time-zone.md), and in a new `RETURN` or `BEGIN ATOMIC` body.
+Fix: The finalization of 0.4.0 corrects quoted bodies and rebuilds the indexes on functions. See [the decision](../decisions/stored-bound-trees.md).
 
 Failed attempts: The correction in all bodies changed the results that existing indexes have as their keys, and was undone.
 
 Cost: none.
 
-Test: `NullIfTest`, expected to fail.
+Test: `NullIfTest`, `EarlierDefinitionsTest`.

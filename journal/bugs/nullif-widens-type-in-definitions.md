@@ -1,6 +1,6 @@
 # NULLIF in a function or a table's expression returns the wider type of its arguments
 
-Status: open
+Status: fixed
 
 Found by the independent test of clients at 93666bfc.
 
@@ -12,7 +12,7 @@ moves a `timestamp` that is compared with a `timestamptz` forward if the session
 Cause: The comparison casts both arguments to the wider type. Stored text has no version, so a change of its type would break existing
 views and indexes.
 
-Fix: Only [in statements, procedures and new views](nullif-widens-type.md).
+Fix: A bound tree states the type, so new definitions have the narrow form, and migrated ones keep the wide form as a visible cast. See [the decision](../decisions/stored-bound-trees.md).
 
 Failed attempts: An exact form of the cast in stored text [broke GROUP BY](finalization-breaks-grouped-nullif.md).
 The narrower type in functions [outdated their indexes](corrected-function-outdates-its-index.md). The cast that a new view stores is unsafe in a check or an index, and was not written there. Unlike a view's columns, theirs can
@@ -20,4 +20,4 @@ change their type. After a change from `date` to `timestamp`, the cast would sil
 
 Cost: none.
 
-Test: `NullIfTest`, expected to fail.
+Test: `NullIfTest`.

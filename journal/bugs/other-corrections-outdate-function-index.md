@@ -1,6 +1,6 @@
 # An index on a function keeps the keys that an earlier release computed wrongly
 
-Status: open
+Status: fixed
 
 Found by a search for more cases of [an outdated index](corrected-function-outdates-its-index.md).
 
@@ -10,7 +10,7 @@ as they were. Create such an index again once the upgrade is finalized.
 
 Cause: A routine does not record the release that created it, so its body has the current meaning.
 
-Fix: none.
+Fix: An index records the revision of its functions, and the finalization of an upgrade has it rebuilt. See [the decision](../decisions/stored-bound-trees.md).
 
 Failed attempts: From cluster version 4 on, a prototype had `IndexVerifier` check every earlier index that calls a routine, as it does for the
 time zone MSK. It cannot start earlier, because sites of 0.2.0 still write the old keys. On one site that was upgraded from 13a8d40:
@@ -25,4 +25,4 @@ It was dropped, since it stalls every correct index on a function and leaves uni
 
 Cost: none.
 
-Test: `EarlierDefinitionsTest.indexFindsARowWhoseFunctionResultWasCorrected`, expected to fail.
+Test: `EarlierDefinitionsTest`, `IndexRebuildTest`.

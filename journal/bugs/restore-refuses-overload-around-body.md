@@ -1,6 +1,6 @@
 # A restore refuses an overload if another one precedes its caller
 
-Status: open
+Status: fixed
 
 Found by the independent test of the fixes at cc37024a. 13a8d40 restored this dump.
 
@@ -10,10 +10,10 @@ exits with 1. If that is ignored, the body calls `f(bigint)`. Move the overload 
 Cause: `pg_depend` lacks the calls of a body, so the dump does not order them. `StoredDefinitionGuard` cannot tell this sequence from a migration whose
 new overload would silently capture a call.
 
-Fix: none.
+Fix: `pg_depend` lists what a body calls, so a dump has the right order, and no overload is refused. See [the decision](../decisions/stored-bound-trees.md).
 
 Failed attempts: a wider rule for restores [let migrations capture calls](later-routine-outdates-index.md).
 
 Cost: none.
 
-Test: `StoredNamesTest.restoredBodyStandsBetweenTwoOverloads`, which is expected to fail.
+Test: `StoredNamesTest`.

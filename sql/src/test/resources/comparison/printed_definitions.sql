@@ -75,3 +75,24 @@ CREATE FUNCTION get_fee() RETURNS int RETURN (SELECT cents FROM fees)
 CREATE PROCEDURE create_fees() BEGIN ATOMIC CREATE TABLE fees (cents int); END
 CREATE OR REPLACE FUNCTION add_charge(cents int, fee int) RETURNS int IMMUTABLE RETURN cents + fee
 CREATE OR REPLACE FUNCTION add_charge(price int, fee int DEFAULT 5) RETURNS int IMMUTABLE RETURN price + fee
+-- Row types follow their tables.
+CREATE TABLE legs (trip int, stop text)
+INSERT INTO legs VALUES (1, 'Bern')
+CREATE TYPE deck AS ENUM ('lower', 'upper')
+CREATE FUNCTION list_legs() RETURNS SETOF legs LANGUAGE sql AS 'SELECT * FROM legs'
+CREATE FUNCTION format_leg(leg legs DEFAULT ROW(2, 'Thun')) RETURNS text RETURN leg::text
+CREATE VIEW w1 AS SELECT (ROW(1, 'a')::legs)::text AS built, format_leg(l) AS passed, format_leg() AS defaulted, to_jsonb(l) AS whole FROM legs l
+CREATE VIEW w2 AS SELECT stop, ordinality FROM list_legs() WITH ORDINALITY
+CREATE VIEW w3 AS SELECT to_jsonb(u) ->> 'ordinality' AS number FROM list_legs() WITH ORDINALITY u
+CREATE VIEW w4 AS SELECT stop FROM jsonb_populate_record(NULL::legs, '{"stop": "Chur"}')
+CREATE VIEW w5 AS SELECT id FROM jsonb_to_record('{"id": 1}') AS r (id int, level deck)
+CREATE FUNCTION copy_legs() RETURNS SETOF legs BEGIN ATOMIC SELECT l FROM legs l; END
+ALTER TABLE legs ADD level deck DEFAULT 'upper'
+ALTER TABLE legs RENAME stop TO station
+SELECT * FROM w1, w2, w4, w5, copy_legs()
+SELECT * FROM w3
+ALTER TABLE legs DROP level
+DROP TYPE deck
+DROP TYPE deck CASCADE
+SELECT * FROM w1, w2, w4, copy_legs()
+TABLE w5

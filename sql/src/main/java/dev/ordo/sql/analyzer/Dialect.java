@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param widensNullIf whether NULLIF has the type in which its arguments are compared, unless both are integers
  * @param parsesDateArgumentAsTimestamp whether the literal in {@code date('literal')} is a timestamptz
  * @param usesDefaultStyles whether literals are parsed with the default DateStyle and IntervalStyle
- * @param isLenient whether the text may have a subscript after a slice, a call that fits several routines, an ungrouped column, or
+ * @param isLenient whether the text may have a subscript after a slice, a call that fits several routines,  or
  *     the name of a function's item of FROM as that of its column. {@code (t).a} then ignores the column aliases of a table
  */
 public record Dialect(

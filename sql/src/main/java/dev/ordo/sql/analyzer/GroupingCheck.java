@@ -23,14 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks that the expressions which a grouped SELECT evaluates for each group have one value in it. */
 final class GroupingCheck {
-    private final Analyzer analyzer;
+
     private final int queryId;
     private final Map<Integer, RangeVariable> variablesByRangeId = new HashMap<>();
     private final List<BoundExpression> keys = new ArrayList<>();
     private final Set<Integer> usedPrimaryKeyOids = new TreeSet<>();
 
-    GroupingCheck(Analyzer analyzer, int queryId, List<RangeVariable> variables, List<BoundExpression> groupKeys) {
-        this.analyzer = analyzer;
+    GroupingCheck(int queryId, List<RangeVariable> variables, List<BoundExpression> groupKeys) {
+
         this.queryId = queryId;
         variables.forEach(variable -> variablesByRangeId.put(variable.rangeId(), variable));
         keys.addAll(removeIdentityCasts(groupKeys));
@@ -95,7 +95,7 @@ final class GroupingCheck {
                 && primaryKey.getColumnIds().stream()
                         .allMatch(id -> keys.contains(values.get(table.getColumnIndex(id))))) {
             usedPrimaryKeyOids.add(primaryKey.oid());
-        } else if (!analyzer.context.dialect().isLenient()) {
+        } else {
             throw isInSubquery
                     ? new SqlException(SqlState.GROUPING_ERROR, "subquery uses ungrouped column from outer query")
                     : SqlException.format(

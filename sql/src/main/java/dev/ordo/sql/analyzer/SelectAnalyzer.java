@@ -77,7 +77,6 @@ final class SelectAnalyzer {
                 .toList();
         List<Integer> groupingKeyOids = isGrouped
                 ? new GroupingCheck(
-                                analyzer,
                                 state.queryId,
                                 from.variables(),
                                 groupBy.stream().map(this::getKeyValue).toList())

@@ -293,8 +293,22 @@ public final class BoundTreeCodec {
                     fields.add(new SqlType.Field(
                             in.readString(), readType(in, types), in.readVarInt(), (int) in.readSignedVarLong()));
                 }
+                addNewColumns(fields, types);
                 yield SqlType.createRecord(fields);
             }
         };
+    }
+
+    /** If fields are those of a row type and WITH ORDINALITY, inserts the columns that the relation has gained. */
+    private static void addNewColumns(List<SqlType.Field> fields, TypeResolver types) {
+        int relationOid = fields.getFirst().relationOid();
+        if (relationOid != 0 && fields.getLast().columnId() == BoundExpression.ColumnReference.ORDINALITY_COLUMN_ID) {
+            int columnCount = fields.size() - 1;
+            fields.addAll(
+                    columnCount,
+                    types.getRowType(relationOid).fields().stream()
+                            .skip(columnCount)
+                            .toList());
+        }
     }
 }

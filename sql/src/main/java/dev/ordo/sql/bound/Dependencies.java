@@ -34,6 +34,8 @@ public final class Dependencies {
             }
             case BoundExpression.Constant constant -> addConstant(constant);
             case BoundExpression.Cast cast -> addConstructedType(cast.type());
+            case BoundExpression.Call call -> addType(call.type());
+            case BoundExpression.WholeRow row when row.type().findRelationOid() == 0 -> addConstructedType(row.type());
             case BoundExpression.Row row -> addConstructedType(row.type());
             case BoundExpression.ArrayConstructor array -> addType(array.type());
             case BoundFromItem.RelationRange range -> add(range.relationOid(), 0);

@@ -88,7 +88,7 @@ final class TableStorage {
         int storageId = context.editor.allocateStorageId();
         List<Index> indexes = table.indexes().stream()
                 .map(index ->
-                        index.withStorage(table.isClustered(index) ? storageId : context.editor.allocateStorageId()))
+                        index.withNewEntries(table.isClustered(index) ? storageId : context.editor.allocateStorageId()))
                 .map(index -> index.isOutdated() ? index.withState(Index.State.READABLE) : index)
                 .toList();
         return table.withStorage(storageId, indexes)

@@ -202,6 +202,13 @@ final class ExpressionPrinter {
                 && (type.modifier() >= 0 || type.scalarType().category() == 'P')) {
             return print(operand);
         }
+        // A literal that each execution parses would otherwise get its value when the text is analyzed.
+        if (operand instanceof BoundExpression.Constant literal
+                && literal.type().isUnknown()
+                && type.scalarType().kind() != TypeKind.RECORD) {
+            return printCast(new BoundExpression.Cast(
+                    new BoundExpression.Constant(Types.TEXT, literal.value()), type, CastContext.EXPLICIT));
+        }
         String text = operand instanceof BoundExpression.Constant constant
                         && (constant.type().isUnknown() || constant.type().equals(type.withoutModifier()))
                 ? context.constants.formatLiteral(constant)

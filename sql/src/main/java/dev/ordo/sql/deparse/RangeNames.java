@@ -143,8 +143,9 @@ final class RangeNames {
                         : mapPositions(names.subList(0, names.size() - (function.withOrdinality() ? 1 : 0)));
                 if (function.withOrdinality()) {
                     // Such a row has no named type, so the aliases are the names of its fields.
-                    Iterator<String> aliases = names.iterator();
-                    columns.replaceAll((_, name) -> names.size() == columns.size() + 1 ? aliases.next() : name);
+                    Iterator<String> aliases =
+                            names.subList(0, names.size() - 1).iterator();
+                    columns.replaceAll((_, name) -> aliases.hasNext() ? aliases.next() : name);
                     columns.put(BoundExpression.ColumnReference.ORDINALITY_COLUMN_ID, names.getLast());
                 }
                 yield columns;

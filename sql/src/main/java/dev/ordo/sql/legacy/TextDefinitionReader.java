@@ -153,6 +153,14 @@ public record TextDefinitionReader(FunctionRegistry functions, SiteObjects siteO
                         return binder.apply(source);
                     } catch (SqlException e) {
                         return new InvalidDefinition(source.text(), e.state(), e.getMessage(), source.dependencies());
+                    } catch (RuntimeException e) {
+                        // The migration is an ordered entry, so an error here would stop every site. A message may
+                        // differ between JVMs.
+                        return new InvalidDefinition(
+                                source.text(),
+                                SqlState.INTERNAL_ERROR,
+                                "the analysis has raised " + e.getClass().getName(),
+                                source.dependencies());
                     }
                 });
     }

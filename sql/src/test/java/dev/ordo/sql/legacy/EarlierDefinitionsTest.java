@@ -9,8 +9,8 @@ import dev.ordo.sql.TestDatabase;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogCodec;
 import dev.ordo.sql.catalog.CatalogKeys;
-import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.ddl.SchemaChangeDriver;
 import dev.ordo.sql.engine.SqlEngine;
@@ -53,6 +53,16 @@ class EarlierDefinitionsTest {
     private void migrateDefinitions() {
         database.getEngine().migrateDefinitions(database.getTransaction());
         assertThat(loadCatalog().listUnmigratedObjects()).isEmpty();
+    }
+
+    private void migrateWithEditedText(String text, String replacement) {
+        for (SchemaObject object : loadCatalog().listUnmigratedObjects()) {
+            byte[] key = CatalogKeys.encodeObjectKey(object.oid());
+            String json = new String(database.getTransaction().get(key), StandardCharsets.UTF_8);
+            database.getTransaction().put(key, json.replace(text, replacement).getBytes(StandardCharsets.UTF_8));
+        }
+        // This engine has not cached the former text.
+        new SqlEngine(SiteObjects.NONE).migrateDefinitions(database.getTransaction());
     }
 
     private void rebuildIndex(String name) {
@@ -157,20 +167,7 @@ class EarlierDefinitionsTest {
     @Test
     void definitionThatDoesNotBindKeepsItsTextAndFailsOnlyItsUses() throws IOException {
         loadKeyspace("0.3.0");
-        for (Relation relation : loadCatalog().listUnmigratedObjects().stream()
-                .filter(Relation.class::isInstance)
-                .map(Relation.class::cast)
-                .toList()) {
-            byte[] key = CatalogKeys.encodeObjectKey(relation.oid());
-            database.getTransaction()
-                    .put(
-                            key,
-                            new String(database.getTransaction().get(key), StandardCharsets.UTF_8)
-                                    .replace("add_fee", "lost_fee")
-                                    .getBytes(StandardCharsets.UTF_8));
-        }
-        new SqlEngine(SiteObjects.NONE)
-                .migrateDefinitions(database.getTransaction()); // It has not cached the former text.
+        migrateWithEditedText("add_fee(", "lost_fee(");
 
         assertThat(database.query("SELECT count(*) FROM trips")).containsExactly("2");
         assertThat(database.query("SELECT pg_get_viewdef('half_fares')").getFirst())
@@ -206,6 +203,23 @@ class EarlierDefinitionsTest {
                     .containsExactly("1");
             rebuildIndex(name);
         }
+    }
+
+    @Test
+    void bodyThatNeverWasValidStillFails() throws IOException {
+        loadKeyspace("0.3.0");
+        migrateWithEditedText("FROM public.dropped", "+ cents FROM public.fares dropped");
+        assertThatThrownBy(() -> database.execute("SELECT count_dropped()")).hasMessageContaining("GROUP BY");
+    }
+
+    @Test
+    void printedBodyParsesItsLiteralInEachSession() throws IOException {
+        loadKeyspace("0.3.0");
+        migrateWithEditedText("md5(secret)", "md5(date('2020-01-02')::text)");
+        String query = "SELECT pg_get_functiondef('mask'::regproc)";
+        String definition = database.query(query).getFirst();
+        database.execute(definition);
+        assertThat(database.query(query)).containsExactly(definition);
     }
 
     @Test
