@@ -62,6 +62,7 @@ class ShopWorkloadTest {
 
             statement.execute("""
                     DELETE FROM tickets WHERE id = (SELECT min(id) FROM tickets);
+                    DELETE FROM audit WHERE id = (SELECT min(id) FROM audit);
                     INSERT INTO payments (order_id, amount) SELECT max(id), 1 FROM orders;
                     INSERT INTO orders (id, customer_id, reference, status) VALUES (1, 1, 'x', 'paid');
                     INSERT INTO hold_payments (hold_id, amount) SELECT max(id), 1 FROM holds WHERE state = 1;
