@@ -52,6 +52,7 @@ Granting `FOR NO KEY UPDATE` beside other holders failed 14 of 20 simulation see
 - Locking all rows of a cursor when it opens made one `SKIP LOCKED` worker with a fetch size take the whole queue.
 - Replay alone cannot excuse a skipped row, since a transaction with a cursor is not replayed. The certified range now has gaps for those rows.
 - Appending the locks of a statement's writes after those of its clauses deadlocked 33 of 34 clients that all used one order.
+- Large scans all offered the same candidates, so about two succeeded in each round. Of 50 scans for 5,000 rows, over 40 had no answer after a minute. They now take turns at their site.
 - A re-execution that reserved further rows blocked its thread, which hung the simulation. It now uses only the rows that it holds.
 
 ## Not done

@@ -319,6 +319,8 @@ public final class ClientSession implements AutoCloseable {
 
     /** Handles CopyData while {@link #isCopyingIn}. It copies the bytes. */
     public void copyData(byte[] data, int offset, int length) {
+        context.setWorking(false); // It restarts the idle time.
+
         context.checkInterrupted();
         if (copyCommands.getLoad().append(data, offset, length)) {
             resume(false);

@@ -63,12 +63,21 @@ record GrantedRequest(
     private boolean lacksChangedCandidate() {
         RowLockSet granted = new RowLockSet(locks);
         return request.choices().stream()
-                .filter(choice -> choice.candidates().stream()
-                                .filter(candidate -> candidate.stream().allMatch(granted::covers))
-                                .count()
-                        < choice.rowCount())
+                .filter(choice -> isIncomplete(choice, granted))
                 .flatMap(choice -> choice.candidates().stream().flatMap(List::stream))
                 .anyMatch(lock -> RowClaims.hasChanged(recording, lock.key()));
+    }
+
+    boolean hasAllChoices() {
+        RowLockSet granted = new RowLockSet(locks);
+        return request.choices().stream().noneMatch(choice -> isIncomplete(choice, granted));
+    }
+
+    private static boolean isIncomplete(RowLockRequest.Choice choice, RowLockSet granted) {
+        return choice.candidates().stream()
+                        .filter(candidate -> candidate.stream().allMatch(granted::covers))
+                        .count()
+                < choice.rowCount();
     }
 
     /** Returns the most candidates of one scan that were taken or changed. */

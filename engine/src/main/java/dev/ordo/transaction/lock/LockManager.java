@@ -33,6 +33,7 @@ public final class LockManager {
 
     final LockTable table;
     final SpareCandidates spareCandidates = new SpareCandidates();
+    final BatchPermits batchPermits = new BatchPermits();
 
     /** By session id. */
     final Map<Long, HeldRowLocks> rowLockHolders = new ConcurrentHashMap<>();

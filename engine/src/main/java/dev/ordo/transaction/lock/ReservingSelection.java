@@ -88,7 +88,7 @@ final class ReservingSelection implements RowLocker.Selection {
     @Override
     public int getMaxDeferredCount() {
         return statement.getAttempt().isRestartable()
-                ? statement.getSpareCandidateCount()
+                ? statement.getSpareCandidateCount() + 2 * missingRowCount
                 : blocking.getMaxDeferredCount();
     }
 
@@ -100,6 +100,10 @@ final class ReservingSelection implements RowLocker.Selection {
     @Override
     public void reportExhaustion() {
         blocking.reportExhaustion();
+    }
+
+    int getMissingRowCount() {
+        return missingRowCount;
     }
 
     RowLockRequest.Choice createChoice() {

@@ -65,6 +65,7 @@ final class StatementLocks implements RowLocker {
     private boolean hasPassedBarrier;
 
     private boolean hasExaminedAllRows;
+    private BatchPermits.@Nullable Permit batchPermit;
     private int spareCandidateCount;
 
     /** The number of the transaction's writes at the attempt's last locking clause. */
@@ -262,10 +263,33 @@ final class StatementLocks implements RowLocker {
             reserves = true;
         }
         if (attempt.isRestartable()) {
+            awaitBatchPermit();
             request = demand.createRequest(attempt.getRecording().getSnapshotSeqno(), waits);
             wait = submitRequest(request, grant == null ? List.of() : List.of(grant.ticket()));
 
             throw createRestart(wait.answer);
+        }
+    }
+
+    /** Restarts the statement once its large scan may send a request, unless it may now. One that may wait for a row holds no permit. */
+    private void awaitBatchPermit() {
+        int rowCount = demand.selections.stream()
+                .mapToInt(ReservingSelection::getMissingRowCount)
+                .sum();
+        if (waits && demand.hasMissingLock) {
+            releaseBatchPermit();
+        } else if (batchPermit == null && rowCount >= BatchPermits.MIN_ROW_COUNT) {
+            batchPermit = session.manager.batchPermits.requestPermit(rowCount, session.manager.scheduler);
+            if (!batchPermit.grant().isDone()) {
+                throw createRestart(batchPermit.grant());
+            }
+        }
+    }
+
+    private void releaseBatchPermit() {
+        if (batchPermit != null) {
+            session.manager.batchPermits.releasePermit(batchPermit);
+            batchPermit = null;
         }
     }
 
@@ -317,6 +341,9 @@ final class StatementLocks implements RowLocker {
                         requireNonNull(attempt.findStatement()), spareCandidateCount, granted.countPassedCandidates());
             }
             grantCount++;
+            if (granted.hasAllChoices()) {
+                releaseBatchPermit();
+            }
             setGrant(new HeldRowLocks.Grant(answered.ticket, locks));
         }
         wait = null;
@@ -371,6 +398,7 @@ final class StatementLocks implements RowLocker {
 
     /** Passes the grant on to the transaction if the statement has succeeded with it, and gives up all else. */
     void endStatement(boolean hasSucceeded) {
+        releaseBatchPermit();
         if (wait != null) {
             session.manager.withdrawRequest(wait);
             session.client.reportWait(null);

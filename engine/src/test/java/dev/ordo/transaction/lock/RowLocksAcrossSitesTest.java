@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.broadcast.entry.View;
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.statemachine.message.DecodedEntry;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
@@ -63,6 +65,20 @@ class RowLocksAcrossSitesTest {
                         .toList())
                 .hasSize(60)
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void simultaneousLargeScansSendFewCandidatesInVain() {
+        cluster.connect(1).run("INSERT INTO seats SELECT generate_series(61, 9000), 0");
+        String query = "SELECT count(*) FROM (SELECT FROM seats ORDER BY id LIMIT 1100 FOR UPDATE SKIP LOCKED) s";
+        List<TestClient> clients = IntStream.range(0, 8)
+                .mapToObj(_ -> connect(1, RowLockPolicy.FAIL))
+                .toList();
+        clients.forEach(client -> startLocking(client, query));
+        cluster.settle();
+        assertThat(cluster.listEntries().stream().flatMap(entry -> new DecodedEntry(entry).getMessages().stream()))
+                .filteredOn(Message.AcquireRowLocks.class::isInstance)
+                .hasSize(1);
     }
 
     @Test
