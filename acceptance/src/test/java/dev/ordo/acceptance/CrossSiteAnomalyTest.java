@@ -73,6 +73,16 @@ class CrossSiteAnomalyTest {
     }
 
     @Test
+    void lockedSeatIsRefusedAtAnotherSite() throws Exception {
+        setUp("CREATE TABLE cabins (id int PRIMARY KEY, buyer text); INSERT INTO cabins VALUES (1, NULL)");
+        String lock = "BEGIN; SELECT id FROM cabins WHERE buyer IS NULL FOR UPDATE";
+        execute(left, lock);
+        assertThat(tryExecute(right, lock)).isEqualTo(SERIALIZATION_FAILURE);
+        execute(right, "ROLLBACK");
+        assertThat(tryExecute(left, "UPDATE cabins SET buyer = 'left'; COMMIT")).isEqualTo(SUCCESS);
+    }
+
+    @Test
     void sellsSeatOnceAfterBothClientsSawItFree() throws Exception {
         setUp("CREATE TABLE berths (id int PRIMARY KEY, buyer text); INSERT INTO berths VALUES (1, NULL)");
         execute(left, "SET ordo.row_locks = off");
