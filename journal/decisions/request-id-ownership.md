@@ -1,5 +1,7 @@
 # Whose request id it is, and for how long
 
+Since 0.4.0, [an id belongs to the transaction that sets it](request-id-scope.md).
+
 **Which transaction.** The first statement used the id up, so pgjdbc's hidden type lookup committed it. "Any statement that may
 write" was the first fix, and fails the same way for `SELECT nextval(...)`. "Only if a key was written" lets an UPDATE of no row
 pass its id to an unrelated write. So DML always uses the id, and any other statement only if it wrote. Any error clears it,
