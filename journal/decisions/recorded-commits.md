@@ -64,3 +64,5 @@ Three sites with a slot on one machine, at load averages of 100 to 145. These ar
 | Then 2,000 times: TRUNCATE, insert a row | 1.9 s, under 0.01 MB | 5.3 s, 1.1 MB |
 
 The origin lists the published tables after each DDL statement, on the session's worker. While that took quadratic time, the last two rows were 17.9 and 13.4 s.
+A profile of the last row in one process explains the rest: its commit takes 2.4 s of CPU, or 1.2 µs for each published table and DDL statement.
+Listing the tables is 69% of that, and comparing them 21%. No other session or site waits for it, so the list was not made incremental.

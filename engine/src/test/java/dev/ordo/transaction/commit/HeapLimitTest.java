@@ -143,24 +143,41 @@ class HeapLimitTest {
 
     @Test
     void findsAnEntryThatWasAdmittedForALargerHeap() {
-        VirtualCluster.VirtualSite site = cluster.getSite(1);
-        long startSeqno = site.store.getPublishedSeqno();
+        long startSeqno = cluster.getSite(1).store.getPublishedSeqno();
         client.execute("UPDATE notes SET body = repeat('y', 100000) WHERE id <= 8");
         long commitSeqno = client.commit();
 
-        StateMachine restarted = Engine.createOfflineStateMachine(site.store.copyAt(startSeqno), List.of());
+        assertThat(listOversizedSeqnos(startSeqno, 2_000_000)).isEmpty();
+        assertThat(listOversizedSeqnos(startSeqno, 1_000_000)).containsExactly(commitSeqno);
+    }
+
+    @Test
+    void countsTheStreamRecordsOfARecordedCommitOnce() {
+        client.run("CREATE PUBLICATION sales FOR TABLE notes");
+        cluster.apply(CREATE_SLOT);
+        long startSeqno = cluster.getSite(1).store.getPublishedSeqno();
+        client.execute("CREATE TABLE drafts (id int)");
+        client.execute("UPDATE notes SET body = repeat('y', 100000) WHERE id <= 4");
+        long commitSeqno = client.commit();
+
+        assertThat(listOversizedSeqnos(startSeqno, 2_000_000)).isEmpty();
+        assertThat(listOversizedSeqnos(startSeqno, 1_500_000)).containsExactly(commitSeqno);
+    }
+
+    /** Returns the entries after startSeqno that a site refuses after its restart with heapBytes. */
+    private List<Long> listOversizedSeqnos(long startSeqno, long heapBytes) {
+        StateMachine restarted = Engine.createOfflineStateMachine(cluster.getSite(1).store.copyAt(startSeqno), List.of());
         List<Long> oversizedSeqnos = new ArrayList<>();
         cluster.listEntries().stream()
                 .filter(entry -> entry.seqno() > startSeqno)
                 .map(DecodedEntry::new)
                 .forEach(entry -> {
-                    assertThat(restarted.findHeapShortage(entry, 2_000_000)).isNull();
-                    if (restarted.findHeapShortage(entry, 1_000_000) != null) {
+                    if (restarted.findHeapShortage(entry, heapBytes) != null) {
                         oversizedSeqnos.add(entry.getSeqno());
                     }
                     restarted.apply(entry);
                 });
-        assertThat(oversizedSeqnos).containsExactly(commitSeqno);
+        return oversizedSeqnos;
     }
 
     private void publishOldRows() {
