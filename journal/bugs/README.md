@@ -399,6 +399,7 @@
 - [One large row stops a replica behind a slow link](large-row-stops-replica.md)
 - [One session's search path changed the column names of others](shared-plan-mislabels-columns.md)
 - [One site with capped links delays the others](one-capped-site-slows-others.md)
+- [A slow origin lengthened the timeout for its own payloads](slow-origin-lengthens-its-own-timeout.md)
 - [One site's full disk refuses the updates of its replicas](full-upstream-refuses-replica-updates.md)
 - [One stalled upload blocked all large messages](stalled-upload-blocks-large-messages.md)
 - [One transaction sent an enum label under both of its names](label-sent-under-both-names.md)

@@ -153,6 +153,22 @@ class SlowLinkScenarioTest {
         });
     }
 
+    @Test
+    void waitsForASlowOriginOnlyUntilItIsDetected() {
+        SeedRunner.runSeeds(2, seed -> {
+            SlowLinkScenario scenario = startLoad(seed, Bottleneck.LINK);
+            int slowSiteId = scenario.cluster.findSequencerId() % 5 + 1;
+            scenario.cluster.network.capLink(slowSiteId, slowSiteId % 5 + 1, 200_000);
+            scenario.runFor(1500 * MILLISECOND);
+            scenario.application.updateAnswers.clear();
+            scenario.runFor(6 * SECOND);
+            assertThat(scenario.application.updateAnswers)
+                    .filteredOn(answer -> answer.siteId() != slowSiteId)
+                    .isNotEmpty()
+                    .allMatch(answer -> answer.sqlState().isEmpty() && answer.getWaitNanos() < 300 * MILLISECOND);
+        });
+    }
+
     /** Returns five sites with 3.3 Mbit/s of load on each link. */
     private static SlowLinkScenario startLoad(long seed, Bottleneck bottleneck) {
         SlowLinkScenario scenario = new SlowLinkScenario(seed, 5, bottleneck);

@@ -198,20 +198,26 @@ public final class Follower {
         long delayNanos = Long.MAX_VALUE;
         long lastSeqno = log.getLastSeqno();
         slowOrigins.sampleLateOrigins(this::findLateOrigins, election.getSequencerId());
+        if (pool.isQueued(firstId)) {
+            slowOrigins.recordBacklog(firstId.originSiteId());
+        }
         if (SiteSet.contains(skippedOriginSet, firstId.originSiteId()) && needsCopies(firstId.originSiteId())) {
             skippedOriginSet = SiteSet.EMPTY;
             requestedSeqno = 0;
         }
         requestWindow.completeRequests(lastSeqno);
+        // The fetcher's timeout grows with this site's latency, which the wait for a slow origin has itself caused.
+        long timeoutNanos =
+                slowOrigins.getOnlySlowOriginId() != 0 ? site.timeouts.latePayloadNanos : fetcher.getTimeoutNanos();
         for (Map.Entry<Long, BufferedOrder> buffered :
                 orders.tailMap(requestedSeqno, false).entrySet()) {
             if (requestWindow.isFull() && buffered.getKey() > lastSeqno + 1) {
                 break;
             }
-            long remainingNanos = fetcher.getTimeoutNanos()
-                    - site.getNanosSince(buffered.getValue().receivedNanos());
+            long remainingNanos =
+                    timeoutNanos - site.getNanosSince(buffered.getValue().receivedNanos());
             if (remainingNanos > 0 || missingPayloads.size() >= PayloadFetcher.MAX_REQUESTED_PAYLOADS) {
-                delayNanos = remainingNanos > 0 ? remainingNanos : fetcher.getTimeoutNanos();
+                delayNanos = remainingNanos > 0 ? remainingNanos : timeoutNanos;
                 break;
             }
             long seqno = buffered.getKey();

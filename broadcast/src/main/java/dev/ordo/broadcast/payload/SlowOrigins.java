@@ -42,6 +42,13 @@ public final class SlowOrigins {
         }
     }
 
+    /** Keeps the only slow origin slow while its own stream trails the seqnos. Timely copies hide that from the samples. */
+    public void recordBacklog(int originSiteId) {
+        if (originSiteId == getOnlySlowOriginId()) {
+            slowOriginEndNanos = site.getNowNanos() + site.timeouts.slowOriginMemoryNanos;
+        }
+    }
+
     /** Returns 0 unless exactly one origin has lately been slow. */
     public int getOnlySlowOriginId() {
         boolean lacksSpareCapacity = site.getNowNanos() < congestionEndNanos || site.congestion.hasLinkQueues();

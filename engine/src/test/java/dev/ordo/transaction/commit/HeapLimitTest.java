@@ -166,7 +166,8 @@ class HeapLimitTest {
 
     /** Returns the entries after startSeqno that a site refuses after its restart with heapBytes. */
     private List<Long> listOversizedSeqnos(long startSeqno, long heapBytes) {
-        StateMachine restarted = Engine.createOfflineStateMachine(cluster.getSite(1).store.copyAt(startSeqno), List.of());
+        StateMachine restarted =
+                Engine.createOfflineStateMachine(cluster.getSite(1).store.copyAt(startSeqno), List.of());
         List<Long> oversizedSeqnos = new ArrayList<>();
         cluster.listEntries().stream()
                 .filter(entry -> entry.seqno() > startSeqno)
