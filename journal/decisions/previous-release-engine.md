@@ -39,6 +39,9 @@ To test the bridge, I founded all test clusters at version 4 and ran the suites 
 of version 5, or the limits that `docs/upgrades.md` lists. Index catch-up and staged loads stay off, because both have the new code
 derive and encode catalog objects.
 
+The 19 comparison scripts of 0.3.0, run through psql at an old site and at an upgraded one, gave the same 9,190 lines, apart from the
+order of random values.
+
 CPU time of one site for each statement, in microseconds, with pgbench at 8,000 point reads/s or 2,000 updates/s of four rows. The
 three runs alternate. The load average was 37 to 118 on 32 cores, so only large differences count.
 

@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.ordo.engine.Engine;
+import dev.ordo.sql.PlannedExecution;
+import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.evaluation.SqlEvaluator;
 import dev.ordo.statemachine.message.DecodedEntry;
@@ -44,6 +47,20 @@ class ReleaseRoutingTest {
         client.run("INSERT INTO trips (id, name) SELECT i, 'trip ' || i FROM generate_series(1, %d) i"
                 .formatted(tripCount));
         cluster.settle();
+    }
+
+    /** Makes a statement or its plan appear to have text, as if this release's parser accepted that. */
+    private static <T> T replaceText(Class<T> type, T target, String text) {
+        return Reflection.newProxy(
+                type,
+                (_, method, arguments) -> method.getName().equals("getText")
+                        ? text
+                        : switch (method.invoke(target, arguments)) {
+                            case null -> null;
+                            case PreparedSql statement -> replaceText(PreparedSql.class, statement, text);
+                            case PlannedExecution planned -> replaceText(PlannedExecution.class, planned, text);
+                            case Object result -> result;
+                        });
     }
 
     /** Returns the catalog objects, rows and index entries that transactions have written. */
@@ -87,6 +104,20 @@ class ReleaseRoutingTest {
         cluster.finalizeUpgrade();
         assertThat(firstRows).isEqualTo(client.run("SELECT 1, " + values));
         assertThat(readRows(result.getReplayedResult())).isEqualTo(client.run("SELECT 6, " + values));
+    }
+
+    @Test
+    void refusesSyntaxThatThePreviousReleaseLacks() {
+        createTrips(1);
+        for (String knownText : List.of("SELECT 1", "DELETE FROM trips")) {
+            PreparedSql statement =
+                    replaceText(PreparedSql.class, client.execute(knownText).getStatement(), "FUTURE STATEMENT");
+            SqlException error =
+                    catchError(() -> client.getTransaction().execute(statement, new Object[0], BlockingMode.BLOCKING));
+            assertThat(error.code()).isEqualTo("0A000");
+            assertThat(error).hasMessageContaining("until the upgrade is finalized");
+            client.rollback();
+        }
     }
 
     @Test
