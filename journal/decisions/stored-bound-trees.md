@@ -55,7 +55,20 @@ readings differ, and a view lists the routines. This breaks such tenant function
 | **Empty it, and fill it with the steps of an online change** | Chosen |
 
 Meanwhile a unique index searches the table for each key that has no entry, once for each statement. That search needs no read set,
-because every later writer of the key writes its entry. Every index that calls a routine is rebuilt: a body is text, and can run dynamic SQL.
+because every later writer of the key writes its entry. 
+
+The first version rebuilt every index that calls a routine, in UTC and with the default search path. An independent test showed that this
+breaks correct indexes: an IMMUTABLE wrapper of `timestamptz::date` got other keys, and an unqualified call found a namesake. Now a body is
+searched for the corrected functions. An automatic rebuild computes each key in two distant zones, and stops if they differ or if a name is
+in several schemas. The index then stays exact through scans, until a client rebuilds it.
+
+Three sites on one crowded machine rebuilt a unique index on a PL/pgSQL function of 200,000 rows beside three clients, once in each case,
+and before the check of the zones was added. No read was wrong, and no duplicate was accepted.
+
+| Case | Rebuilt after | Median lookup and insert: before, during, after |
+| --- | --- | --- |
+| No fault | 4.3 s | 4 and 10 ms; 822 and 738 ms; 5 and 14 ms |
+| The rebuilding site is killed | 24.7 s | 13 and 24 ms; 334 and 265 ms; 3 and 9 ms |
 
 ## Names in parameters
 

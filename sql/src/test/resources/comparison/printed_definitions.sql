@@ -96,3 +96,7 @@ DROP TYPE deck
 DROP TYPE deck CASCADE
 SELECT * FROM w1, w2, w4, copy_legs()
 TABLE w5
+-- Forms whose printed text must be valid.
+CREATE VIEW x1 AS SELECT string_agg(DISTINCT code, ',' ORDER BY code) FROM late
+SELECT count(*) FROM (VALUES (1, ROW(1, 2)), (1, NULL)) v
+CREATE TABLE counted (a int, b int GENERATED ALWAYS AS (num_nulls(counted)) STORED)

@@ -6,6 +6,7 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogVersion;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.ReachableRoutines;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.ddl.SchemaChangeDriver;
 import dev.ordo.sql.error.SqlException;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,11 +94,12 @@ final class IndexRebuilder {
     }
 
     private void rebuildIndex(Index index) {
-        SchemaChangeDriver driver = Objects.requireNonNull(
-                SchemaChangeDriver.create(Parser.parseStatement("SCHEMA CHANGE REBUILD " + index.oid())));
+        SchemaChangeDriver driver = Objects.requireNonNull(SchemaChangeDriver.create(
+                Parser.parseStatement("SCHEMA CHANGE REBUILD " + index.oid() + " AUTOMATIC")));
+        SystemClient client = createClient(index);
         for (String text = driver.getNextStatement(); text != null; text = driver.getNextStatement()) {
             try {
-                driver.handleCommit(commitStatement(text));
+                driver.handleCommit(commitStatement(text, client));
             } catch (SqlException e) {
                 driver.handleError(e);
             } catch (CompletionException e) {
@@ -113,19 +116,36 @@ final class IndexRebuilder {
         } catch (SqlException e) {
             if (e.state() != SqlState.OBJECT_IN_USE && !e.isTransient()) {
                 LOGGER.warn(
-                        "cannot rebuild the outdated index {}, so statements scan its table: {} {}",
+                        "cannot rebuild the outdated index {}, so statements scan its table: {}. Run SCHEMA CHANGE REBUILD {} with the application's settings",
                         index.name(),
                         e.getMessage(),
-                        e.code());
+                        index.oid());
                 retryNanosByIndexOid.put(index.oid(), scheduler.getNanoTime() + RETRY_DELAY_NANOS);
             }
         }
     }
 
+    /** Returns a session whose search path has the schemas of the routines that index can run. */
+    private SystemClient createClient(Index index) {
+        Catalog catalog = database.loadLatestCatalog(BlockingMode.BLOCKING);
+        List<String> searchPath = Stream.concat(
+                        ReachableRoutines.listForIndex(index, catalog).stream()
+                                .map(routine ->
+                                        catalog.getSchema(routine.schemaOid()).name()),
+                        Stream.of("public"))
+                .distinct()
+                .toList();
+        return new SystemClient("index-rebuild") {
+            @Override
+            public List<String> getSearchPath() {
+                return searchPath;
+            }
+        };
+    }
+
     /** Runs text as a transaction, and returns its command tag. */
-    private String commitStatement(String text) {
-        Transaction transaction =
-                new Connection(transactions, SystemClient.INSTANCE).beginTransaction(TransactionOptions.DEFAULT);
+    private String commitStatement(String text, SystemClient client) {
+        Transaction transaction = new Connection(transactions, client).beginTransaction(TransactionOptions.DEFAULT);
         CompletableFuture<Long> commit = null;
         try {
             waitFor(transaction.awaitReady());

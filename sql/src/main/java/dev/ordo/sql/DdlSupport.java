@@ -110,6 +110,9 @@ public interface DdlSupport {
     byte @Nullable [] backfillIndex(
             Catalog catalog, Table table, Index index, byte @Nullable [] startKey, int rowCount);
 
+    /** Returns whether the session's time zone affects the entry of a row that {@link #backfillIndex} would process. */
+    boolean dependsOnTimeZone(Catalog catalog, Table table, Index index, byte @Nullable [] startKey, int rowCount);
+
     /** Checks foreignKey on all rows of table. The referenced table is table itself or is in catalog. */
     void validateForeignKey(Catalog catalog, Table table, ForeignKey foreignKey);
 

@@ -8,6 +8,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -179,6 +180,7 @@ final class CallAnalyzer {
                 call.orderBy().stream().map(expressions::analyzeSortKey).toList();
         if (call.isDistinct()) {
             aggregate.arguments().forEach(argument -> ExpressionAnalyzer.checkComparable(argument.type()));
+            order = order.stream().map(key -> matchArgument(key, aggregate)).toList();
             if (!call.orderBy().stream().allMatch(key -> call.arguments().contains(key.expression()))
                     && !order.stream().allMatch(key -> aggregate.arguments().contains(key.value()))) {
                 throw new SqlException(
@@ -188,5 +190,18 @@ final class CallAnalyzer {
         }
         return new AggregateParts(
                 aggregate, order, call.filter() == null ? null : expressions.analyzeCondition(call.filter(), "FILTER"));
+    }
+
+    /** Returns key on the argument of aggregate that only casts it to another string type, so that the printed call is valid too. */
+    private static BoundQuery.SortKey matchArgument(BoundQuery.SortKey key, BoundExpression.Call aggregate) {
+        return aggregate.arguments().stream()
+                .filter(argument -> argument instanceof BoundExpression.Cast cast
+                        && cast.operand().equals(key.value())
+                        && cast.type().equals(Types.TEXT)
+                        && (cast.context() == CastContext.IMPLICIT
+                                || key.value().type().kind() == TypeKind.TEXT))
+                .findFirst()
+                .map(argument -> new BoundQuery.SortKey(argument, key.isDescending(), key.isNullsFirst()))
+                .orElse(key);
     }
 }

@@ -243,8 +243,11 @@ public sealed interface DdlStatement extends Statement {
     /** {@code SCHEMA CHANGE CANCEL oid}, or {@code CANCEL EXPIRED} if {@code oid} is 0. */
     record CancelSchemaChange(int oid) implements DdlStatement {}
 
-    /** {@code SCHEMA CHANGE REBUILD indexOid} starts the change that completes an outdated index. */
-    record RebuildIndex(int indexOid) implements DdlStatement {}
+    /**
+     * {@code SCHEMA CHANGE REBUILD indexOid [AUTOMATIC]} starts the change that completes an outdated index. An automatic one lacks
+     * the application's settings, so it fails if the keys depend on them.
+     */
+    record RebuildIndex(int indexOid, boolean isAutomatic) implements DdlStatement {}
 
     /**
      * VACUUM, ANALYZE or LOCK TABLE, which check the tables.

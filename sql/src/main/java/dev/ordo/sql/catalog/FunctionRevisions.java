@@ -3,52 +3,97 @@ package dev.ordo.sql.catalog;
 import com.google.common.base.Ascii;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundTrees;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
  * Records when the results of functions have changed. An index stores the revision that computed its entries, and an upgrade rebuilds
  * it if one of its functions has a later one. A change of a result increments {@link #CURRENT}, and is entered here.
  */
 public final class FunctionRevisions {
-    /** That of release 0.4.0. */
+    /** That of release 0.4.0. Revision 1 has all corrections of the releases 0.2.0 and 0.3.0. */
     public static final int CURRENT = 2;
-
-    /** The time zone MSK has its historical offsets. */
-    private static final int ZONE_HISTORY = 1;
-
-    /** The last change of anything that a routine's body can evaluate: NULLIF and {@code date()}. */
-    private static final int ROUTINE_BODIES = 2;
 
     private static final Map<String, Integer> ZONE_ARGUMENT_INDEX_BY_FUNCTION =
             Map.of("timezone", 0, "date_trunc", 2, "make_timestamptz", 6);
 
+    private static final Pattern CORRECTED_TEMPLATE = Pattern.compile("(?i:y,yyy)|SP");
+
+    /** The historical offsets of MSK. In a text: the zone's name, or a conversion whose zone is not a literal. */
+    private static final Change ZONE_HISTORY = new Change(
+            1,
+            FunctionRevisions::mayUseMsk,
+            "'msk'|\\bat\\s++time\\s++zone\\s*+(?!')|\\btimezone\\s*+\\(\\s*+(?!')|\\bdate_trunc\\s*+\\([^,()]*+,[^,()]*+,\\s*+(?!')");
+
+    private static final List<Change> CHANGES = List.of(
+            ZONE_HISTORY,
+            // Elements of date templates. In a text: also a template that is not a literal.
+            new Change(
+                    1,
+                    FunctionRevisions::mayUseCorrectedTemplate,
+                    "y,yyy|(?-i:[A-Z]SP\\b)|\\bto_char\\s*+\\([^']*,\\s*+[\\w$.]++\\s*+\\)"),
+            // Date input, and the choice among several matches of a regular expression.
+            new Change(
+                    1,
+                    call -> call.function().name().matches("regexp_.*|to_date|to_timestamp")
+                            || (call.function().name().equals("substring")
+                                    && call.arguments().get(1).type().category() == 'S'),
+                    "\\b(regexp_\\w++|to_date|to_timestamp|substring)\\b"),
+            // NULLIF of two types, date() of a literal, and dynamic SQL, which can have any change. A bound tree keeps
+            // its result.
+            new Change(2, _ -> false, "\\b(nullif|execute)\\b|\\bdate\"?\\s*+\\([\\s(]*+(\\w?&?'|\\$\\D)"));
+
+    /** A correction, the calls in a bound tree that it can affect, and the same for the text of a quoted body. */
+    private record Change(int revision, Predicate<BoundExpression.Call> affectsCall, Pattern affectedText) {
+        Change(int revision, Predicate<BoundExpression.Call> affectsCall, String regex) {
+            this(revision, affectsCall, Pattern.compile(regex, Pattern.CASE_INSENSITIVE));
+        }
+
+        boolean affectsIndex(Index index, Catalog catalog) {
+            return affectsTrees(index.getExpressions(), catalog)
+                    || ReachableRoutines.listForIndex(index, catalog).stream()
+                            .anyMatch(routine -> affectsTrees(routine.listTrees(), catalog)
+                                    || (routine.findStandardBody(catalog) == null
+                                            && affectedText
+                                                    .matcher(routine.body())
+                                                    .find()));
+        }
+
+        private boolean affectsTrees(List<StoredTree> trees, Catalog catalog) {
+            return trees.stream()
+                    .flatMap(tree -> BoundTrees.findAll(tree.decode(catalog), BoundExpression.Call.class).stream())
+                    .anyMatch(affectsCall);
+        }
+    }
+
     private FunctionRevisions() {}
 
-    /** Returns whether a function of index has changed since its entries were computed. */
+    /** Returns whether a function of index may have changed since its entries were computed. */
     public static boolean hasChangedFunction(Index index, Catalog catalog) {
-        int revision = index.hasZoneHistory() ? ZONE_HISTORY : index.functionRevision();
-        return index.getExpressions().stream()
-                .anyMatch(expression -> findLastChange(expression.decode(catalog)) > revision);
+        int revision = index.hasZoneHistory() ? ZONE_HISTORY.revision : index.functionRevision();
+        return CHANGES.stream().anyMatch(change -> change.revision > revision && change.affectsIndex(index, catalog));
     }
 
-    /** Returns the index of the argument of a built-in function that names a time zone, or the largest value if it has none. */
-    public static int getZoneArgumentIndex(String functionName) {
-        return ZONE_ARGUMENT_INDEX_BY_FUNCTION.getOrDefault(functionName, Integer.MAX_VALUE);
-    }
-
-    private static int findLastChange(Object tree) {
-        if (!BoundTrees.findAll(tree, BoundExpression.RoutineCall.class).isEmpty()) {
-            return ROUTINE_BODIES;
-        }
-        return BoundTrees.findAll(tree, BoundExpression.Call.class).stream().anyMatch(FunctionRevisions::mayUseMsk)
-                ? ZONE_HISTORY
-                : 0;
+    /** Returns whether index may have the entries of release 0.1.0, in which the time zone MSK was always UTC+3. */
+    public static boolean mayLackZoneHistory(Index index, Catalog catalog) {
+        return !index.hasZoneHistory() && index.functionRevision() == 0 && ZONE_HISTORY.affectsIndex(index, catalog);
     }
 
     private static boolean mayUseMsk(BoundExpression.Call call) {
-        int index = getZoneArgumentIndex(call.function().name());
+        int index = ZONE_ARGUMENT_INDEX_BY_FUNCTION.getOrDefault(call.function().name(), Integer.MAX_VALUE);
         return index < call.arguments().size()
-                && (!(call.arguments().get(index) instanceof BoundExpression.Constant zone)
-                        || (zone.value() instanceof String name && Ascii.equalsIgnoreCase(name, "msk")));
+                && mayMatch(call.arguments().get(index), name -> Ascii.equalsIgnoreCase(name, "msk"));
+    }
+
+    private static boolean mayUseCorrectedTemplate(BoundExpression.Call call) {
+        return call.function().name().equals("to_char")
+                && mayMatch(call.arguments().getLast(), CORRECTED_TEMPLATE.asPredicate());
+    }
+
+    private static boolean mayMatch(BoundExpression argument, Predicate<String> condition) {
+        return !(argument instanceof BoundExpression.Constant constant)
+                || (constant.value() instanceof String text && condition.test(text));
     }
 }

@@ -47,6 +47,12 @@ public final class StoredTree {
         return source;
     }
 
+    /** Returns a copy of this unmigrated index expression with {@link DefinitionText#hasOutdatedResults}. */
+    public StoredTree withOutdatedResults() {
+        return new StoredTree(
+                encoding, new DefinitionText(Objects.requireNonNull(source).text(), List.of(), List.of(), true));
+    }
+
     /** Returns a copy that is stored as its tree. */
     public StoredTree withoutSource() {
         return ofEncoding(getEncoding());

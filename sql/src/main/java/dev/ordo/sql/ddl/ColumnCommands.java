@@ -8,6 +8,9 @@ import dev.ordo.sql.ast.SequenceOption;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.TableConstraint;
 import dev.ordo.sql.ast.TypeName;
+import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.BoundTrees;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Column.Identity;
 import dev.ordo.sql.catalog.Index;
@@ -86,8 +89,15 @@ final class ColumnCommands {
     }
 
     /** Checks that no generated column refers to a generated column. */
-    static void checkGenerations(Table table) {
+    static void checkGenerations(Catalog catalog, Table table) {
         for (Column column : table.columns()) {
+            if (column.generation() != null
+                    && !BoundTrees.findAll(column.generation().decode(catalog), BoundExpression.WholeRow.class)
+                            .isEmpty()) {
+                throw new SqlException(
+                        SqlState.INVALID_OBJECT_DEFINITION,
+                        "cannot use whole-row variable in column generation expression");
+            }
             for (Column input : column.generation() == null
                     ? List.<Column>of()
                     : column.generation().listColumns(table)) {
@@ -178,7 +188,7 @@ final class ColumnCommands {
         checkColumns(plainTable.columns());
         context.editor.put(plainTable);
         defineValueSource(table.oid(), action.column());
-        checkGenerations(context.getTable(table.oid()));
+        checkGenerations(context.getCatalog(), context.getTable(table.oid()));
         boolean isUniform = fillNewColumn(table, context.getTable(table.oid()));
         for (TableConstraint constraint : action.constraints()) {
             new ConstraintCommands(context)
@@ -257,7 +267,7 @@ final class ColumnCommands {
         Table newTable = table.withColumn(column.withConvertedValues(false)
                 .withGeneration(
                         context.prepareForStorage(table, action.value(), ExpressionKind.IMMUTABLE, column.type())));
-        checkGenerations(newTable);
+        checkGenerations(context.getCatalog(), newTable);
         context.editor.put(newTable);
     }
 

@@ -88,7 +88,7 @@ public final class DdlExecutor {
             case DdlStatement.AdvanceSchemaChange step -> commandTag = new SchemaChangeCommands(context).advance(step);
             case DdlStatement.FinishSchemaChange finish -> new SchemaChangeCommands(context).finish(finish.oid());
             case DdlStatement.RebuildIndex rebuild ->
-                commandTag = new SchemaChangeCommands(context).startRebuild(rebuild.indexOid());
+                commandTag = new SchemaChangeCommands(context).startRebuild(rebuild.indexOid(), rebuild.isAutomatic());
             case DdlStatement.CancelSchemaChange cancel -> new SchemaChangeCommands(context).cancel(cancel.oid());
         }
         if (context.editor.getChangedOids().stream()

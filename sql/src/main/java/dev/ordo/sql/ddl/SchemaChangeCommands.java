@@ -11,6 +11,7 @@ import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.ReachableRoutines;
 import dev.ordo.sql.catalog.SchemaChange;
 import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Table;
@@ -98,15 +99,27 @@ final class SchemaChangeCommands {
     }
 
     /** Starts to fill an outdated index. Returns the tag of the pending change, or the final one if there is nothing to do. */
-    String startRebuild(int indexOid) {
+    String startRebuild(int indexOid, boolean isAutomatic) {
         TableIndex found = context.getCatalog().findIndex(indexOid);
         if (found == null || !found.index().isOutdated()) {
             return "SCHEMA CHANGE";
         }
         context.access.checkOwnership(found.table());
         Table table = requireNoChange(found.table());
-        return putChange(
-                new SchemaChange(context.editor.allocateOid(), table.oid(), List.of(indexOid), List.of(), false));
+        if (isAutomatic) {
+            ReachableRoutines.findAmbiguousName(
+                            ReachableRoutines.listForIndex(found.index(), context.getCatalog()), context.getCatalog())
+                    .ifPresent(name -> {
+                        throw createSettingError("search_path, since several schemas have \"" + name + "\"");
+                    });
+        }
+        return putChange(new SchemaChange(
+                context.editor.allocateOid(), table.oid(), List.of(indexOid), List.of(), false, null, isAutomatic));
+    }
+
+    private static SqlException createSettingError(String setting) {
+        return new SqlException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the keys of the index depend on the session's " + setting);
     }
 
     private static boolean addsPrimaryKey(DdlStatement statement) {
@@ -222,7 +235,13 @@ final class SchemaChangeCommands {
         byte[] nextKey = null;
         for (TableMember member : getMembers(change)) {
             switch (member) {
-                case Index index -> nextKey = context.support.backfillIndex(catalog, table, index, startKey, rowCount);
+                case Index index -> {
+                    if (change.isAutomatic()
+                            && unrecorded.dependsOnTimeZone(catalog, table, index, startKey, rowCount)) {
+                        throw createSettingError("TimeZone");
+                    }
+                    nextKey = context.support.backfillIndex(catalog, table, index, startKey, rowCount);
+                }
                 case CheckConstraint check -> validator.requireCheck(check);
                 case ForeignKey key -> validator.require(unrecorded.openForeignKeyChecker(catalog, table, key));
             }

@@ -39,6 +39,7 @@ public final class SchemaChangeDriver {
     private final String commandTag;
     private Phase phase;
     private int changeOid;
+    private boolean hasRestarted;
     private int rowCount = INITIAL_ROW_COUNT;
     private int consecutiveFailureCount;
     private @Nullable SqlException error;
@@ -116,6 +117,11 @@ public final class SchemaChangeDriver {
                                 : MAX_CONSECUTIVE_FAILURES)) {
             phase = phase == Phase.START ? Phase.START_ONLINE : phase;
             rowCount = Math.max(1, rowCount / 4);
+        } else if (phase == Phase.FINISH
+                && failure.state() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
+                && !hasRestarted) {
+            hasRestarted = true; // The finalization of an upgrade has reset the progress.
+            phase = Phase.STEP;
         } else if (phase == Phase.CANCEL) {
             phase = Phase.DONE; // The change expires.
         } else {

@@ -52,7 +52,7 @@ final class TableCommands {
         int tableOid =
                 putEmptyTable(schema, statement.name().name(), plainColumns).oid();
         statement.columns().forEach(definition -> columns.defineValueSource(tableOid, definition));
-        ColumnCommands.checkGenerations(context.getTable(tableOid));
+        ColumnCommands.checkGenerations(context.getCatalog(), context.getTable(tableOid));
         // A foreign key may refer to a key of this table, and a unique constraint may repeat the primary key.
         Set<List<Object>> keyDefinitions = new HashSet<>();
         for (TableConstraint constraint : statement.constraints().stream()

@@ -10,6 +10,7 @@ import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -80,7 +81,14 @@ record CallPrinter(PrintContext context) {
     }
 
     String formatPlainCall(BoundExpression.Call call) {
-        return formatBuiltinName(call.function().name()) + "(" + context.expressions.formatAll(call.arguments()) + ")";
+        // A polymorphic parameter gives no type to a null.
+        List<BoundExpression> arguments = call.arguments().stream()
+                .map(argument -> argument instanceof BoundExpression.Constant constant
+                                && ConstantPrinter.isAnonymousRecord(constant.type())
+                        ? new BoundExpression.Constant(Types.RECORD, constant.value())
+                        : argument)
+                .toList();
+        return formatBuiltinName(call.function().name()) + "(" + context.expressions.formatAll(arguments) + ")";
     }
 
     String formatSpecialForm(String keyword, List<BoundExpression> operands) {

@@ -17,8 +17,9 @@ record ConstantPrinter(PrintContext context) {
     String formatConstant(BoundExpression.Constant constant) {
         String literal = formatLiteral(constant);
         SqlType type = constant.type();
-        boolean isPolymorphic = type.kind() == TypeKind.PSEUDO && !type.isSameAs(Types.VOID);
-        return type.isUnknown() || isPolymorphic || (constant.value() != null && !literal.endsWith("'"))
+        // The context gives these their types again.
+        boolean isUnnamed = (type.kind() == TypeKind.PSEUDO && !type.isSameAs(Types.VOID)) || isAnonymousRecord(type);
+        return type.isUnknown() || isUnnamed || (constant.value() != null && !literal.endsWith("'"))
                 ? literal
                 : literal + "::" + formatType(type);
     }
@@ -60,5 +61,9 @@ record ConstantPrinter(PrintContext context) {
         return type.findRelationOid() != 0 || type.modifier() >= 0
                 ? context.names.formatType(type, type.findRelationOid())
                 : context.names.formatUnlimitedType(type);
+    }
+
+    static boolean isAnonymousRecord(SqlType type) {
+        return !type.fields().isEmpty() && type.findRelationOid() == 0;
     }
 }

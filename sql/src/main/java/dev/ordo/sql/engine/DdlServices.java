@@ -1,5 +1,8 @@
 package dev.ordo.sql.engine;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.analyzer.AnalysisContext;
@@ -26,6 +29,7 @@ import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.sql.executor.table.ForeignKeyLink;
+import dev.ordo.sql.executor.table.IndexLayout;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.executor.table.TableTriggers;
 import dev.ordo.sql.executor.table.TableWriter;
@@ -35,8 +39,11 @@ import dev.ordo.sql.planner.StatementPlanner;
 import dev.ordo.sql.planner.TableCompiler;
 import dev.ordo.sql.plpgsql.CompiledRoutine;
 import dev.ordo.sql.replay.PlanningBudget;
+import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -45,6 +52,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Implements {@link DdlSupport} for one statement. */
 final class DdlServices implements DdlSupport {
+    /** Two zones that never have the same date, hour or minute. */
+    private static final List<String> DISTANT_ZONE_NAMES = List.of("UTC-13:45", "UTC+11:30");
+
     private final SqlEngine engine;
     private final Execution execution;
 
@@ -252,9 +262,7 @@ final class DdlServices implements DdlSupport {
     @Override
     public byte @Nullable [] backfillIndex(
             Catalog catalog, Table table, Index index, byte @Nullable [] startKey, int rowCount) {
-        List<Index> indexes = Stream.concat(table.indexes().stream().filter(table::isClustered), Stream.of(index))
-                .toList();
-        TableWriter writer = TableCompiler.compileWriter(getEnvironment(catalog), table.withIndexes(indexes), false);
+        TableWriter writer = compileIndexWriter(catalog, table, index);
         return this.<byte @Nullable []>runAsTableOwner(
                 catalog,
                 table,
@@ -301,5 +309,34 @@ final class DdlServices implements DdlSupport {
     @Override
     public void checkAmbiguousBodies(Catalog oldCatalog, Catalog catalog) {
         engine.getAmbiguousBodies().checkCalls(oldCatalog, catalog, execution.getAccessControl());
+    }
+
+    private TableWriter compileIndexWriter(Catalog catalog, Table table, Index index) {
+        List<Index> indexes = Stream.concat(table.indexes().stream().filter(table::isClustered), Stream.of(index))
+                .toList();
+        return TableCompiler.compileWriter(getEnvironment(catalog), table.withIndexes(indexes), false);
+    }
+
+    @Override
+    public boolean dependsOnTimeZone(
+            Catalog catalog, Table table, Index index, byte @Nullable [] startKey, int rowCount) {
+        IndexLayout layout =
+                compileIndexWriter(catalog, table, index).getIndexes().getLast();
+        Set<HashCode> digests = new HashSet<>();
+        for (String zoneName : DISTANT_ZONE_NAMES) {
+            Hasher hasher = Hashing.murmur3_128().newHasher();
+            execution.runInTimeZone(
+                    SqlTimeZone.parse(zoneName),
+                    () -> this.<byte @Nullable []>runAsTableOwner(
+                            catalog,
+                            table,
+                            () -> scanEntries(
+                                    table,
+                                    startKey,
+                                    rowCount,
+                                    (key, value) -> layout.hashEntry(key, value, hasher, execution))));
+            digests.add(hasher.hash());
+        }
+        return digests.size() > 1;
     }
 }

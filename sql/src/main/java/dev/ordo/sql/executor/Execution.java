@@ -96,6 +96,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     /** Whether an index's own expressions are being evaluated, and not the body of a routine that they call. */
     public boolean isMaintainingIndex;
 
+    private @Nullable SqlTimeZone overridingZone;
     private @Nullable Map<Integer, long[]> keyHashesByIndexOid;
 
     public Execution(
@@ -441,7 +442,17 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     @Override
     public SqlTimeZone getTimeZone() {
-        return context.getTimeZone();
+        return overridingZone != null ? overridingZone : context.getTimeZone();
+    }
+
+    /** Runs action as if the session had zone. */
+    public void runInTimeZone(SqlTimeZone zone, Runnable action) {
+        overridingZone = zone;
+        try {
+            action.run();
+        } finally {
+            overridingZone = null;
+        }
     }
 
     @Override

@@ -67,6 +67,12 @@ public final class DefinitionMigration {
         List<Index> outdatedIndexes = table.indexes().stream()
                 .filter(index -> FunctionRevisions.hasChangedFunction(index, catalog))
                 .toList();
+        for (Index index : table.indexes()) {
+            if (!index.getExpressions().isEmpty() && !outdatedIndexes.contains(index)) {
+                editor.put(
+                        editor.getCatalog().getTable(table.oid()).withMember(index.withNewEntries(index.storageId())));
+            }
+        }
         for (Index index : outdatedIndexes) {
             deleteStorage(index.storageId());
             editor.put(editor.getCatalog()

@@ -16,6 +16,7 @@ import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.DefinitionText;
+import dev.ordo.sql.catalog.FunctionRevisions;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.RowTypes;
@@ -40,7 +41,7 @@ public record TextDefinitionReader(FunctionRegistry functions, SiteObjects siteO
     private static final Dialect FUNCTION_DIALECT = new Dialect(true, true, false, true);
     private static final Dialect PROCEDURE_DIALECT = new Dialect(false, false, false, true);
 
-    /** Returns a copy of catalog in which each text is bound at its first use. */
+    /** Returns a copy of catalog in which each text is bound at its first use. As in release 0.3.0, an index that may use MSK is not read. */
     public Catalog attachTrees(Catalog catalog) {
         Catalog result = catalog;
         for (SchemaObject object : catalog.listUnmigratedObjects()) {
@@ -56,6 +57,15 @@ public record TextDefinitionReader(FunctionRegistry functions, SiteObjects siteO
                         default -> object;
                     });
         }
+        for (SchemaObject object : result.listUnmigratedObjects()) {
+            for (Index index : object instanceof Table table ? table.indexes() : List.<Index>of()) {
+                if (FunctionRevisions.mayLackZoneHistory(index, result)) {
+                    result = result.withUnstoredObject(result.getTable(object.oid())
+                            .withMember(index.mapExpressions(
+                                    StoredTree::withOutdatedResults, StoredTree::withOutdatedResults)));
+                }
+            }
+        }
         return result;
     }
 
@@ -69,18 +79,9 @@ public record TextDefinitionReader(FunctionRegistry functions, SiteObjects siteO
                         .toList())
                 .withIndexes(table.indexes().stream()
                         .map(index -> index.mapExpressions(
-                                key -> readExpression(
-                                        catalog,
-                                        table,
-                                        markOutdatedResults(catalog, index, key),
-                                        ExpressionKind.CHECK,
-                                        null),
-                                predicate -> readExpression(
-                                        catalog,
-                                        table,
-                                        markOutdatedResults(catalog, index, predicate),
-                                        ExpressionKind.CHECK,
-                                        Types.BOOL)))
+                                key -> readExpression(catalog, table, key, ExpressionKind.CHECK, null),
+                                predicate ->
+                                        readExpression(catalog, table, predicate, ExpressionKind.CHECK, Types.BOOL)))
                         .toList())
                 .mapTriggerConditions(condition ->
                         readExpression(catalog, table, condition, ExpressionKind.TRIGGER_CONDITION, Types.BOOL));
@@ -96,18 +97,6 @@ public record TextDefinitionReader(FunctionRegistry functions, SiteObjects siteO
                 : column.withDefault(
                         readExpression(catalog, table, column.defaultValue(), ExpressionKind.DEFAULT, column.type()),
                         column.identity());
-    }
-
-    private static StoredTree markOutdatedResults(Catalog catalog, Index index, StoredTree expression) {
-        DefinitionText source = expression.findSource();
-        return source != null
-                ? StoredTree.ofText(new DefinitionText(
-                        source.text(),
-                        List.of(),
-                        List.of(),
-                        !index.hasZoneHistory()
-                                && ZoneDependence.mayUseMsk(Parser.parseExpression(source.text()), catalog)))
-                : expression;
     }
 
     private Routine readRoutine(Catalog catalog, Routine routine) {

@@ -148,7 +148,7 @@ final class CommandParser {
                 yield new DdlStatement.AdvanceSchemaChange(oid, parsePositiveInteger());
             }
             case "finish" -> new DdlStatement.FinishSchemaChange(parsePositiveInteger());
-            case "rebuild" -> new DdlStatement.RebuildIndex(parsePositiveInteger());
+            case "rebuild" -> new DdlStatement.RebuildIndex(parsePositiveInteger(), tokens.accept("automatic"));
             default -> new DdlStatement.CancelSchemaChange(tokens.accept("expired") ? 0 : parsePositiveInteger());
         };
     }

@@ -39,7 +39,8 @@ final class OutdatedDefinitions {
                         Types.REGCLASS,
                         entry.index().oid(),
                         "outdated index",
-                        "It is rebuilt after the finalization of the upgrade."));
+                        "If no site rebuilds it after the finalization, run SCHEMA CHANGE REBUILD "
+                                + entry.index().oid()));
             }
         }
         for (SchemaObject object : catalog.getObjects(SchemaObject.class)) {

@@ -116,4 +116,12 @@ class StoredNamesTest {
         assertThat(database.query("SELECT classid::regclass FROM pg_depend WHERE refobjid = 'numbers'::regclass"))
                 .containsExactly("pg_attrdef");
     }
+
+    @Test
+    void returnedLabelFollowsItsRename() {
+        database.executeScript("""
+                CREATE TYPE deck AS ENUM ('lower'); CREATE FUNCTION get_deck() RETURNS deck RETURN 'lower';
+                ALTER TYPE deck RENAME VALUE 'lower' TO 'main'""");
+        assertThat(database.query("SELECT get_deck()")).containsExactly("main");
+    }
 }

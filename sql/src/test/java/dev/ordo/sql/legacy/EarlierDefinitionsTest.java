@@ -66,8 +66,13 @@ class EarlierDefinitionsTest {
     }
 
     private void rebuildIndex(String name) {
+        rebuildIndex(name, " AUTOMATIC");
+    }
+
+    private void rebuildIndex(String name, String option) {
         String oid = database.query("SELECT '" + name + "'::regclass::oid").getFirst();
-        SchemaChangeDriver driver = SchemaChangeDriver.create(Parser.parseStatement("SCHEMA CHANGE REBUILD " + oid));
+        SchemaChangeDriver driver =
+                SchemaChangeDriver.create(Parser.parseStatement("SCHEMA CHANGE REBUILD " + oid + option));
         for (String text = driver.getNextStatement(); text != null; text = driver.getNextStatement()) {
             try {
                 driver.handleCommit(database.execute(text).tag());
@@ -220,6 +225,34 @@ class EarlierDefinitionsTest {
         String definition = database.query(query).getFirst();
         database.execute(definition);
         assertThat(database.query(query)).containsExactly(definition);
+    }
+
+    @Test
+    void indexWhoseRoutineUsesNoChangedFunctionIsKept() throws IOException {
+        loadKeyspace("0.3.0");
+        migrateWithEditedText("Y,YYY", "YYYY");
+        assertThat(database.query("SELECT object_name FROM ordo_outdated_definitions"))
+                .containsExactly("by_day");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT day::timestamptz::text; TimeZone
+            SELECT format_day(day);        search_path
+            """)
+    void onlyAClientRebuildsAnIndexThatDependsOnItsSettings(String body, String setting) throws IOException {
+        loadKeyspace("0.3.0");
+        migrateDefinitions();
+        database.executeScript(
+                "CREATE SCHEMA extra; CREATE FUNCTION extra.format_day(date) RETURNS text RETURN 'other'");
+        database.execute("CREATE OR REPLACE FUNCTION format_year(day date) RETURNS text IMMUTABLE LANGUAGE sql AS '"
+                + body + "'");
+        assertThatThrownBy(() -> rebuildIndex("by_year")).hasMessageContaining(setting);
+        assertThat(database.query("SELECT object_name FROM ordo_outdated_definitions"))
+                .contains("by_year");
+        rebuildIndex("by_year", "");
+        assertThat(database.query("SELECT object_name FROM ordo_outdated_definitions"))
+                .doesNotContain("by_year");
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.ordo.sql.executor.table;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hasher;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
@@ -85,6 +86,14 @@ public final class IndexLayout {
             return filter != null && !filter.isTrue(rowFrame) ? null : rowFrame.evaluateAll(keyExpressions);
         } finally {
             rowFrame.execution.isMaintainingIndex = false;
+        }
+    }
+
+    /** Adds the entry of a stored row to hasher, unless a partial index omits that row. */
+    public void hashEntry(byte[] rowKey, byte[] rowValue, Hasher hasher, Execution execution) {
+        Entry entry = createEntry(Frame.forRow(execution, tableLayout.decodeRow(rowKey, rowValue, execution)), rowKey);
+        if (entry != null) {
+            hasher.putBytes(entry.key).putBytes(entry.value);
         }
     }
 

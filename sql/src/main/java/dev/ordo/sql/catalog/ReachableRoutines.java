@@ -1,0 +1,87 @@
+package dev.ordo.sql.catalog;
+
+import com.google.common.base.Ascii;
+import dev.ordo.sql.function.FunctionRegistry;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** An upper bound on the routines that a call can run. A quoted body may call each routine whose name is one of its words. */
+public final class ReachableRoutines {
+    private static final Pattern WORD = Pattern.compile("[\\w$\\P{ASCII}]++");
+
+    private ReachableRoutines() {}
+
+    /** Returns the routines that the expressions of index can run. */
+    public static List<Routine> listForIndex(Index index, Catalog catalog) {
+        return listFrom(listCalledRoutines(index.getExpressions(), catalog), catalog);
+    }
+
+    /** Returns firstRoutines, and all that they can run. */
+    public static List<Routine> listFrom(List<Routine> firstRoutines, Catalog catalog) {
+        List<Routine> routines = new ArrayList<>(firstRoutines);
+        Set<Integer> visitedOids = routines.stream().map(Routine::oid).collect(Collectors.toCollection(HashSet::new));
+        for (int i = 0; i < routines.size(); i++) {
+            Routine caller = routines.get(i);
+            Set<String> words = WORD.matcher(Ascii.toLowerCase(caller.body()))
+                    .results()
+                    .map(MatchResult::group)
+                    .collect(Collectors.toSet());
+            Stream.concat(
+                            catalog.getObjects(Routine.class).stream()
+                                    .filter(routine -> words.containsAll(listWords(routine.name()))),
+                            listCalledRoutines(caller.listTrees(), catalog).stream())
+                    .filter(routine -> visitedOids.add(routine.oid()))
+                    .forEach(routines::add);
+        }
+        return routines;
+    }
+
+    private static List<String> listWords(String name) {
+        return WORD.matcher(Ascii.toLowerCase(name))
+                .results()
+                .map(MatchResult::group)
+                .toList();
+    }
+
+    private static List<Routine> listCalledRoutines(List<StoredTree> trees, Catalog catalog) {
+        return trees.stream()
+                .flatMap(tree -> tree.getDependencies().stream())
+                .flatMap(dependency -> catalog.findObject(dependency.oid()) instanceof Routine routine
+                        ? Stream.of(routine)
+                        : Stream.empty())
+                .toList();
+    }
+
+    /** Returns a name that one of routines may resolve through its caller's search path, and that several schemas have. */
+    public static Optional<String> findAmbiguousName(List<Routine> routines, Catalog catalog) {
+        Map<String, Set<Integer>> schemaOidsByName = catalog.getObjects(SchemaObject.class).stream()
+                .filter(object -> !(object instanceof SystemRelation))
+                .collect(Collectors.groupingBy(
+                        object -> Ascii.toLowerCase(object.name()),
+                        Collectors.mapping(SchemaObject::schemaOid, Collectors.toCollection(HashSet::new))));
+        catalog.getObjects(Routine.class).stream()
+                .filter(routine -> !FunctionRegistry.getBuiltin()
+                        .getOverloads(routine.name())
+                        .isEmpty())
+                .forEach(routine -> Objects.requireNonNull(schemaOidsByName.get(routine.name()))
+                        .add(Schema.PG_CATALOG_OID));
+        return routines.stream()
+                .filter(routine -> routine.searchPath() == null)
+                .map(routine -> Ascii.toLowerCase(routine.body()))
+                .flatMap(body -> WORD.matcher(body)
+                        .results()
+                        .filter(word -> !body.startsWith(".", word.start() - 1))
+                        .map(MatchResult::group))
+                .filter(word -> schemaOidsByName.getOrDefault(word, Set.of()).size() > 1)
+                .findFirst();
+    }
+}
