@@ -384,43 +384,9 @@ public final class Transaction {
         statements.endStatement();
     }
 
-    /** Returns whether its locking clauses exclude other transactions. */
-    public boolean reservesRows() {
-        return RowLockParticipant.getPolicy(
-                        state.context.client, state.services.getDatabase().getClusterVersion())
-                != RowLockPolicy.OFF;
-    }
-
-    /** Moves the snapshot to the latest state, if the reads so far are few and unchanged. It may block. */
-    public void advanceSnapshot() {
-        if (hasSnapshot()) {
-            state.advanceForRestart(BlockingMode.BLOCKING);
-        }
-    }
-
-    /** Returns whether it has locked rows without a reservation, because their results were to be held until its commit. */
-    public boolean hasUnreservedRows() {
-        RowClaims claims = state.recording == null ? null : state.recording.participants.find(RowClaims.class);
-        return claims != null && claims.hasUnreservedLocks();
-    }
-
-    /** Reserves those rows after all. It blocks, and fails if one of them is locked or has changed. */
-    public void reserveUnreservedRows() {
-        state.executor.runAttempt(requireNonNull(state.recording), BlockingMode.BLOCKING, () -> {
-            state.context.getRowLocks().lockUnreservedRows(state.context.getAttempt());
-            return true;
-        });
-    }
-
-    /** Reserves all rows of query, which has a locking clause, for a cursor that would otherwise wait for each. It may block. */
-    public void reserveRows(PreparedSql query, @Nullable Object[] parameters) {
-        if (reservesRows()) {
-            QueryResult result = tryExecuteWithoutEffects(query, parameters, true, BlockingMode.BLOCKING);
-            if (result != null) {
-                result.close();
-            }
-        }
-    }
+    public RowReservations getRowReservations() {
+ return new RowReservations(this);
+ }
 
     /** Returns what lets plainResult, that of the last statement, replace a cursor on the same query in replay. */
     public ReplayableCursor createReplayableCursor(QueryResult plainResult) {
@@ -484,14 +450,7 @@ public final class Transaction {
                 BlockingMode.BLOCKING);
     }
 
-    /** Returns whether the rows of versions, a value of {@link RowVersions}, are unchanged. It may block. */
-    public boolean hasRowVersions(Object versions) {
-        RecordingTransaction current = state.recording;
-        return current == null
-                || !hasWrites()
-                || state.executor.runAttempt(
-                        current, BlockingMode.BLOCKING, () -> RowVersions.areCurrent(versions, current));
-    }
+    
 
     /** Returns a savepoint, which needs no release. */
     public TransactionSavepoint createSavepoint() {

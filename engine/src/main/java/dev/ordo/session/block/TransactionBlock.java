@@ -333,7 +333,7 @@ public final class TransactionBlock {
     }
 
     private boolean hasUnreservedRows() {
-        return transaction != null && transaction.hasUnreservedRows();
+        return transaction != null && transaction.getRowReservations().hasUnreservedRows();
     }
 
     /**
@@ -349,7 +349,7 @@ public final class TransactionBlock {
         }
         context.hasSentTransactionEnd = false;
         try {
-            getTransaction().reserveUnreservedRows();
+            getTransaction().getRowReservations().reserveUnreservedRows();
         } catch (SqlException e) {
             context.writer.truncate(responseStart);
             heldResults.retractAllResults();

@@ -2,6 +2,7 @@ package dev.ordo.session.portal;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.transaction.RowReservations;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.Expression;
@@ -45,13 +46,14 @@ public final class LockingCursors {
         boolean isLazy =
                 reservesForEachFetch || syntax.limit() != null || syntax.offset() != null || query.hasInnerLock();
         ReplayableCursor replayable = cursor.replayableCursor;
+RowReservations reservations = transaction.getRowReservations();
         if (reservesForEachFetch) {
-            transaction.advanceSnapshot();
+            reservations.advanceSnapshot();
 
             // Reading ahead and searching again must have no side effects, and need no state of an outer operator.
             cursor.isFetchDemandDue = query.isReadOnly() && syntax.with() == null;
         } else if (isLazy && replayable == null) {
-            transaction.reserveRows(query, cursor.parameters);
+            reservations.reserveRows(query, cursor.parameters);
         }
         Supplier<@Nullable QueryResult> execution =
                 () -> isLazy ? null : transaction.tryExecuteWithoutEffects(declaration, cursor.parameters, true, mode);
@@ -64,14 +66,14 @@ public final class LockingCursors {
         if (!syntax.locking().isEmpty()) {
             cursor.columns = result.getColumns().subList(0, result.getColumns().size() - 1);
             // The plan of a lazy cursor compares the versions itself.
-            cursor.rowVersionCheck = eager != null ? transaction::hasRowVersions : _ -> true;
+            cursor.rowVersionCheck = eager != null ? reservations::hasRowVersions : _ -> true;
         }
         cursor.isStreaming = true;
     }
 
     /** Returns whether query has SKIP LOCKED and no limit, so that reserving all of its rows would leave none to other transactions. */
     public static boolean reservesForEachFetch(PreparedSql query, Transaction transaction) {
-        return transaction.reservesRows()
+        return transaction.getRowReservations().isEnabled()
                 && query.getStatement() instanceof Query syntax
                 && syntax.limit() == null
                 && syntax.locking().stream().anyMatch(clause -> clause.waitPolicy() == Query.WaitPolicy.SKIP_LOCKED);
