@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowLockParticipant implements TransactionParticipant {
     public static final String WAIT_HINT = "Retry the transaction, or set ordo.row_locks to wait.";
 
-    /** The classes of the errors that no other version of a row would avoid. */
+    /** The classes of the errors that no other version of a row would avoid. The state of RAISE is in none, whatever its ERRCODE. */
     private static final Set<String> FINAL_ERROR_CLASSES = Set.of("25", "40", "42", "53", "54", "55", "57");
 
     private final LockSession session;
@@ -161,7 +161,7 @@ public final class RowLockParticipant implements TransactionParticipant {
         if (statementLocks != null
                 && statementAttempt != null
                 && statementAttempt.isInStatementLoop()
-                && !FINAL_ERROR_CLASSES.contains(error.code().substring(0, 2))) {
+                && !FINAL_ERROR_CLASSES.contains(error.state().code().substring(0, 2))) {
             statementLocks.restartIfUnreserved();
         }
     }
