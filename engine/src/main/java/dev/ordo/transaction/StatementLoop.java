@@ -71,7 +71,8 @@ final class StatementLoop {
     RecordingTransaction admitStatement(boolean isUpdate, BlockingMode mode) {
         RecordingTransaction current = state.enterStatement(isUpdate, mode);
         if (isUpdate && !state.options.isReadOnly() && current.getWriteCount() == 0) {
-            state.services.admission().checkFirstWrite();
+            RowLockParticipant rowLocks = state.findRowLocks();
+if (rowLocks == null || !rowLocks.holdsLocks()) { state.services.admission().checkFirstWrite(); }
         }
         return current;
     }

@@ -26,6 +26,9 @@ public final class AdmissionControl {
 
     private static final long MAX_PENDING_BYTES = 64 << 20;
 
+/** The excess over {@link #MAX_PENDING_BYTES} is left to the transactions that hold row locks. */
+private static final long MAX_HOLDER_PENDING_BYTES = 80 << 20;
+
     /** The store's write pressure at which it counts as the target delay. */
     private static final double TARGET_WRITE_PRESSURE = 0.5;
 
@@ -100,17 +103,30 @@ public final class AdmissionControl {
         checkLoad(transactions.getPendingBytes());
     }
 
-    /** Counts a transaction as in flight, or throws 53000. It allows some excess: the work is done. Thread-safe. */
-    public void admitCommit(boolean mayRefuse) {
-        if (mayRefuse) {
-            checkLoad(transactions.getPendingBytes() * 7 / 8);
-        }
-        inFlightCount.incrementAndGet();
+    /** Counts a transaction's first request for row locks as in flight, or throws 53000. Thread-safe. */
+public void admitFirstLockRequest() {
+ checkFirstWrite();
+ beginSubmission();
+}
+
+/** Counts a commit as in flight, or throws 53000. It allows some excess: the work is done. Thread-safe. */
+public void admitCommit(boolean mayRefuse, boolean holdsRowLocks) {
+ if (mayRefuse && holdsRowLocks) {
+   // It was admitted with its first lock, and its client may have acted on that.
+   checkPendingBytes(transactions.getPendingBytes(), MAX_HOLDER_PENDING_BYTES);
+ } else if (mayRefuse) {
+   checkLoad(transactions.getPendingBytes() * 7 / 8);
+ }
+ beginSubmission();
+}
+
+private void beginSubmission() {
+ inFlightCount.incrementAndGet();
         arrivalCount.incrementAndGet();
     }
 
-    /** Ends a transaction that {@link #admitCommit} has counted. Thread-safe. */
-    public void endCommit() {
+    /** Ends what {@link #admitFirstLockRequest} or {@link #admitCommit} has counted. Thread-safe. */
+    public void endSubmission() {
         inFlightCount.decrementAndGet();
     }
 
@@ -154,7 +170,7 @@ public final class AdmissionControl {
                             counters.overloadRefusals.sum(),
                             controller.isSaturated(),
                             nowNanos));
-            submitter.shedCommits(MAX_WAIT_NANOS, nowNanos);
+            submitter.shedNewUpdates(MAX_WAIT_NANOS, nowNanos);
         } else {
             limitBytes = Long.MAX_VALUE;
         }
@@ -202,11 +218,15 @@ public final class AdmissionControl {
         if (pendingBytes >= currentLimitBytes) {
             throw createRefusal("pendingBytes=" + pendingBytes + " has reached limitBytes=" + currentLimitBytes);
         }
-        if (pendingBytes + submitter.getQueue(TrafficClass.BULK).getPendingBytes() > MAX_PENDING_BYTES) {
-            throw createRefusal("its pending updates exceed maxPendingBytes=" + MAX_PENDING_BYTES);
-        }
+        checkPendingBytes(pendingBytes, MAX_PENDING_BYTES);
         if (store.getBacklogPressure() >= 1) {
             throw createRefusal("its disk is behind");
         }
     }
+
+private void checkPendingBytes(long transactionBytes, long maxPendingBytes) {
+ if (transactionBytes + submitter.getQueue(TrafficClass.BULK).getPendingBytes() > maxPendingBytes) {
+  throw createRefusal("its pending updates exceed maxPendingBytes=" + maxPendingBytes);
+ }
+}
 }

@@ -1,5 +1,7 @@
 package dev.ordo.coordinator.commit;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Queue;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -12,7 +14,11 @@ public final class SendQueue {
     final AtomicLong inFlightBytes = new AtomicLong();
 
     private final ConcurrentLinkedQueue<Submission> submissions = new ConcurrentLinkedQueue<>();
-    private final AtomicLong queuedBytes = new AtomicLong();
+    
+/** They are sent before {@link #submissions}. */
+private final ConcurrentLinkedQueue<Submission> holderCommits = new ConcurrentLinkedQueue<>();
+
+private final AtomicLong queuedBytes = new AtomicLong();
 
     SendQueue() {}
 
@@ -27,42 +33,47 @@ public final class SendQueue {
 
     /** Returns how long the oldest message has waited, or 0 if there is none. */
     public long getWaitNanos(long nowNanos) {
-        Submission submission = submissions.peek();
+return Math.max(getWaitNanos(submissions.peek(), nowNanos), getWaitNanos(holderCommits.peek(), nowNanos));
+}
+
+private static long getWaitNanos(@Nullable Submission submission, long nowNanos) {
         return submission == null ? 0 : nowNanos - submission.submitNanos;
     }
 
-    /** Returns the size of the oldest message, or 0 if there is none. */
-    int getFirstMessageBytes() {
-        Submission submission = submissions.peek();
+    /** Returns the size of the next message, or 0 if there is none. */
+    int getFirstMessageBytes() { Submission submission = getNextQueue().peek();
         return submission == null ? 0 : submission.byteCount;
     }
 
     boolean isEmpty() {
-        return submissions.isEmpty();
+        return getNextQueue().isEmpty();
     }
 
     void add(Submission submission) {
         queuedBytes.addAndGet(submission.byteCount);
-        submissions.add(submission);
+        (submission.kind == Submission.Kind.LOCK_HOLDER_COMMIT ? holderCommits : submissions).add(submission);
     }
 
     Submission removeFirst() {
-        Submission submission = submissions.remove();
+        Submission submission = getNextQueue().remove();
         queuedBytes.addAndGet(-submission.byteCount);
         return submission;
     }
 
-    /** Moves the matching messages to removed, as far as they were submitted by lastSubmitNanos. */
+    private Queue<Submission> getNextQueue() {
+return holderCommits.isEmpty() ? submissions : holderCommits;
+}
+
+/** Moves the matching messages to removed, as far as they were submitted by lastSubmitNanos. */
     void removeMatching(long lastSubmitNanos, Predicate<Submission> condition, List<Submission> removed) {
-        for (Iterator<Submission> iterator = submissions.iterator(); iterator.hasNext(); ) {
+        for (Queue<Submission> queue : List.of(holderCommits, submissions)) { for (Iterator<Submission> iterator = queue.iterator(); iterator.hasNext(); ) {
             Submission submission = iterator.next();
-            if (submission.submitNanos - lastSubmitNanos > 0) {
-                return;
+            if (submission.submitNanos - lastSubmitNanos > 0) { break;
             }
             if (condition.test(submission)) {
                 iterator.remove();
                 queuedBytes.addAndGet(-submission.byteCount);
-                removed.add(submission);
+                removed.add(submission); }
             }
         }
     }

@@ -143,24 +143,35 @@ public final class Submitter {
         return submit(message, timeouts.submissionNanos(), null);
     }
 
+/** Submits a message that begins an update, and that {@link #shedNewUpdates} therefore rejects like a commit. */
+public CompletableFuture<Delivery> submitNewUpdate(Message message) {
+ return enqueueMessage(message, true, timeouts.submissionNanos(), null);
+}
+
     /**
-     * Submits a message. One thread's messages of one {@link TrafficClass} are ordered as submitted, or not at all.
+     * Submits a message. One thread's messages of one {@link TrafficClass} are ordered as submitted, or not at all. Only the
+     * commit of a transaction that holds row locks overtakes earlier ones.
      *
      * @param successor a message whose loss is harmless, to be ordered after message whatever its class
      */
     public CompletableFuture<Delivery> submit(Message message, long timeoutNanos, @Nullable Message successor) {
+return enqueueMessage(message, message instanceof Message.Commit, timeoutNanos, successor);
+}
+
+private CompletableFuture<Delivery> enqueueMessage(Message message, boolean isUpdate, long timeoutNanos, @Nullable Message successor) {
         ByteWriter encoding = MessageCodec.encodeMessage(message);
         if (encoding.size() > MAX_MESSAGE_BYTES) {
             return CompletableFuture.completedFuture(new Rejected());
         }
-        SendQueue queue = getQueue(TrafficClass.classifyMessage(message, encoding.size()));
+        TrafficClass trafficClass = TrafficClass.classifyMessage(message, encoding.size());
+SendQueue queue = getQueue(trafficClass);
         long nowNanos = scheduler.getNanoTime();
         long deadlineNanos = nowNanos + Math.max(timeoutNanos, timeouts.minSubmissionNanos());
-        boolean isCommit = message instanceof Message.Commit;
-        Submission submission = new Submission(encoding, isCommit, nowNanos, deadlineNanos);
+        Submission.Kind kind = isUpdate ? classifyUpdate(message, trafficClass) : Submission.Kind.OTHER;
+        Submission submission = new Submission(encoding, kind, nowNanos, deadlineNanos);
         queue.add(submission);
         if (successor != null) {
-            queue.add(new Submission(MessageCodec.encodeMessage(successor), isCommit, nowNanos, deadlineNanos));
+            queue.add(new Submission(MessageCodec.encodeMessage(successor), kind, nowNanos, deadlineNanos));
         }
         if (isClosed) {
             dropQueuedMessages();
@@ -170,7 +181,13 @@ public final class Submitter {
         return submission.future;
     }
 
-    /** Thread-safe. */
+    /** A commit of {@link TrafficClass#BULK} must not overtake its chunks. */
+private static Submission.Kind classifyUpdate(Message message, TrafficClass trafficClass) {
+ return trafficClass == TrafficClass.TRANSACTION && message instanceof Message.Commit commit && commit.guards().rowLocks().holdsLocks()
+   ? Submission.Kind.LOCK_HOLDER_COMMIT : Submission.Kind.NEW_UPDATE;
+}
+
+/** Thread-safe. */
     public SendQueue getQueue(TrafficClass trafficClass) {
         return switch (trafficClass) {
             case CONTROL -> controlQueue;
@@ -251,7 +268,7 @@ public final class Submitter {
                         LATENCY_MARGIN_FACTOR * inFlightLimit.getLastDataLatencyNanos(),
                         timeouts.submissionNanos() / 2));
         Predicate<Submission> isTooLate =
-                submission -> submission.deadlineNanos - nowNanos < (submission.isCommit ? requiredNanos : minNanos);
+                submission -> submission.deadlineNanos - nowNanos < (submission.kind == Submission.Kind.OTHER ? minNanos : requiredNanos);
         rejectMatching(transactionQueue, minNanos / 2, isTooLate, nowNanos);
         rejectMatching(bulkQueue, minNanos / 2, isTooLate, nowNanos);
         boolean endsEpoch = false;
@@ -280,9 +297,9 @@ public final class Submitter {
         updateInFlightLimit(nowNanos);
     }
 
-    /** Rejects the commits of {@link TrafficClass#TRANSACTION} that have been queued for waitNanos. */
-    public void shedCommits(long waitNanos, long nowNanos) {
-        rejectMatching(transactionQueue, waitNanos, submission -> submission.isCommit, nowNanos);
+    /** Rejects the new updates of {@link TrafficClass#TRANSACTION} that have been queued for waitNanos. */
+    public void shedNewUpdates(long waitNanos, long nowNanos) {
+        rejectMatching(transactionQueue, waitNanos, submission -> submission.kind == Submission.Kind.NEW_UPDATE, nowNanos);
     }
 
     /** Answers everything that is pending, and drops later messages. */

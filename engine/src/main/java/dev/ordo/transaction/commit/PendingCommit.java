@@ -95,7 +95,7 @@ final class PendingCommit {
 
         // The writes in flight of a locked row are bound to abort, and no other site has a turn on it.
         this.intents = path.isEarlyAbortEnabled()
-                        && message.guards().rowLocks().tickets().isEmpty()
+                        && !message.guards().rowLocks().holdsLocks()
                         && CommitIntents.hasExposedRows(message)
                 ? CommitIntents.of(message)
                 : null;
@@ -111,7 +111,7 @@ final class PendingCommit {
             return future;
         }
         // Chunks are paced instead, and a client that has just sent bulk data should not have to send it again.
-        path.admission().admitCommit(chunks.isEmpty());
+        path.admission().admitCommit(chunks.isEmpty(), message.guards().rowLocks().holdsLocks());
         enterState(State.AWAITING_LEASE);
         if (intents != null) {
             path.intents().addLocalCommit(intents, this);
@@ -132,7 +132,7 @@ final class PendingCommit {
         }
         state = nextState;
         if (nextState == State.ANSWERING) {
-            path.admission().endCommit();
+            path.admission().endSubmission();
             transaction.releaseResources();
             if (intents != null) {
                 path.intents().removeCommit(intents, this);

@@ -28,7 +28,10 @@ final class LockWait {
     /** If it fails, with a {@link SqlException}, the request may still be in the lock table. */
     final CompletableFuture<Answer> answer = new CompletableFuture<>();
 
-    private final LockManager manager;
+    /** Whether the request has never left this site. */
+volatile boolean isRejected;
+
+private final LockManager manager;
     private final String lockName;
     private final long startNanos;
     private final long timeoutNanos;
@@ -47,7 +50,8 @@ final class LockWait {
 
     void handleDelivery(Submitter.Delivery delivery) {
         if (!(delivery instanceof Submitter.Applied applied)) {
-            answer.completeExceptionally(createDeliveryError(delivery));
+            isRejected = delivery instanceof Submitter.Rejected;
+answer.completeExceptionally(createDeliveryError(delivery));
             return;
         }
         long seqno = applied.seqno();
@@ -72,10 +76,7 @@ final class LockWait {
             return Futures.createUnreachableError();
         }
         return delivery instanceof Submitter.Rejected
-                ? new SqlException(
-                                SqlState.INSUFFICIENT_RESOURCES,
-                                "the site is overloaded: its congestion window had no room for a lock request")
-                        .withHint("Retry after a pause.")
+                ? manager.admission.createRefusal("its congestion window had no room for a lock request")
                 : new SqlException(SqlState.SERIALIZATION_FAILURE, "a lock request did not reach the order")
                         .withHint("Retry the transaction.");
     }
