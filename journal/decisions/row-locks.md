@@ -35,11 +35,47 @@ under "Before" are from earlier runs of 0.3.0.
 | A relative update in a block, the same | | 15.6 sales/s, because it now queues |
 | `SKIP LOCKED`, the same | | 131 sales/s, median 113 ms |
 | `opening`, 900 updates/s: payments without a confirmation | 61 | 0 |
-| The same: failures | 201 | 108: 4 holds and 104 payments, whose causes were not examined |
+| The same: failures | 201 | 108: 4 holds and 104 payments; see below |
 | Locking a million rows | | 1.1 s; `SKIP LOCKED` is refused after 0.1 s |
 
 `LockTableBenchmark` gives 4.3 to 5.3 µs of the apply thread to acquire and release three rows beside 40,000 other holders, without the store's put and delete. That is a tenth
 of the thread at 20,000 transactions a second. With the tests' in-memory store and the hash of `ByteBuffer` it was 14 to 26 µs; the two causes were not measured apart.
+
+## The failures that remain in `opening`
+
+Runs of 20 s on three local sites at 900 updates/s, with a load average of 76 to 166 and steal below 0.8%. The builds also logged each error.
+
+| `ordo.row_locks` | `hold_seats` | `pay_hold` | `release_holds` | Charged without a confirmation |
+| --- | --- | --- | --- | --- |
+| `fail`, three runs | 8, 7, 6 | 67, 50, 44 | 0 | 0 |
+| `wait`, one run | 3 | 116 | 0 | 34 |
+
+- **`pay_hold` with `fail`.** All 161 got 40001 at `FOR UPDATE`, before the charge. Only the release job locks another client's hold, and only an expired one. PostgreSQL
+  waits there, and the workload counts a hold that was released meanwhile as a refusal. This is what `fail` means, so nothing was changed.
+- **`hold_seats`.** A customer gets a train's last seats, fewer than requested, and a release frees another seat before the commit. In the last two runs, the row at which replay
+  aborted was compared with the rows of the origin's scan: in all 13 the scan was exhausted, and the row was a new, free match. Certifying the rest of the range requires that abort.
+  The guess had been a defect: replay is not told of the rows that the order passed over in a statement's third or later grant. Nine exhausted scans had such rows, and none failed for them.
+- **`pay_hold` with `wait`.** None gets 40001, but all 116 miss the generator's deadline of 5 s. `UPDATE trains SET sold = sold + ?` then locks its row, which serves one
+  transaction in each commit latency, and the hottest train gets more payments. The generator closed 33 connections in that statement and one in COMMIT. So `wait` is no remedy here, unless the counter is an escrow column, which was not run.
+
+## Overload
+
+Admission control refused a holder at its first write or its commit, after the charge. It also did not count or shed lock requests, and each request that timed out in the queue added a release, which
+was repeated until it was applied. So under overload, commits stopped altogether.
+
+A transaction is now admitted with its first lock request, which is counted and shed like a commit. A rejected request needs no release. A holder's commit is not shed, and overtakes the site's queue.
+These parts were not measured apart. Rejected by argument: sending holders' commits outside the window, which has no bound and endangers the leases; and a low priority for lock requests, which updates without locks would starve.
+
+The load of `RowLockOverloadTest`, for 18 s of virtual time at a capacity of 500 payments/s:
+
+| Payments/s, time in the gateway | Committed before | After | Holders refused before | After |
+| --- | --- | --- | --- | --- |
+| 750, 300 ms | 2,741 | 8,612 | 5,717 | 0 |
+| 1,500, none | 826 | 8,879 | 4,125 | 0 |
+| 1,500, 300 ms | 1,102 | 8,334 | 4,626 | 300 |
+| 1,500, 2 s | 679 | 9,254 | 5,218 | 0 |
+
+All 300 were refused in the fourth second, in which new statements also got 57P03. The likely cause is that the initial window holds too many of these small messages, so that the leases expire once.
 
 ## The checks can fail
 
@@ -58,4 +94,4 @@ Granting `FOR NO KEY UPDATE` beside other holders failed 14 of 20 simulation see
 ## Not done
 
 - With `wait`, autocommit updates of a hot row reserve it once they find it locked, and so can keep each other queueing.
-- An overloaded site can refuse a holder's first write or its commit. Refusing the lock request instead would waste less.
+- An overloaded site can still refuse the holder of an advisory lock.

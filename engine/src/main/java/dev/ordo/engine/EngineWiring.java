@@ -161,7 +161,8 @@ final class EngineWiring {
                 new ClusterAdministration(database, scheduler, changes, lease, orphanedRequests),
                 new ReplicaAdministration(siteId, database, changes, replicas, progress),
                 new SlotAdministration(slots));
-        locks = new LockManager(database, scheduler, timeouts, submitter, admission, lease, seqnoWaiters, intents, random);
+        locks = new LockManager(
+                database, scheduler, timeouts, submitter, admission, lease, seqnoWaiters, intents, random);
         StatementEnvironment environment = new StatementEnvironment(
                 database,
                 scheduler,

@@ -2,15 +2,15 @@ package dev.ordo.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.ordo.storage.BlockingMode;
-import org.jspecify.annotations.Nullable;
 import dev.ordo.sql.PreparedSql;
-import dev.ordo.transaction.record.QueryResult;
-import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.sql.executor.expression.RowVersions;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.lock.RowClaims;
 import dev.ordo.transaction.lock.RowLockParticipant;
-import dev.ordo.transaction.client.RowLockPolicy;
-import dev.ordo.sql.executor.expression.RowVersions;
+import dev.ordo.transaction.record.QueryResult;
+import dev.ordo.transaction.record.RecordingTransaction;
+import org.jspecify.annotations.Nullable;
 
 /** Reserves and checks the locked rows of a transaction between its statements: for cursors, and for results that are sent before the commit. */
 public final class RowReservations {
@@ -24,7 +24,9 @@ public final class RowReservations {
 
     /** Returns whether the transaction's locking clauses exclude other transactions. */
     public boolean isEnabled() {
-        return RowLockParticipant.getPolicy(state.context.client, state.services.getDatabase().getClusterVersion()) != RowLockPolicy.OFF;
+        return RowLockParticipant.getPolicy(
+                        state.context.client, state.services.getDatabase().getClusterVersion())
+                != RowLockPolicy.OFF;
     }
 
     /** Moves the snapshot to the latest state, if the reads so far are few and unchanged. It may block. */
@@ -61,7 +63,9 @@ public final class RowReservations {
     /** Returns whether the rows of versions, a value of {@link RowVersions}, are unchanged. It may block. */
     public boolean hasRowVersions(Object versions) {
         RecordingTransaction current = state.recording;
-        return current == null || !state.hasWrites()
-                || state.executor.runAttempt(current, BlockingMode.BLOCKING, () -> RowVersions.areCurrent(versions, current));
+        return current == null
+                || !state.hasWrites()
+                || state.executor.runAttempt(
+                        current, BlockingMode.BLOCKING, () -> RowVersions.areCurrent(versions, current));
     }
 }

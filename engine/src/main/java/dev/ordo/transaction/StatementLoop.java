@@ -72,7 +72,9 @@ final class StatementLoop {
         RecordingTransaction current = state.enterStatement(isUpdate, mode);
         if (isUpdate && !state.options.isReadOnly() && current.getWriteCount() == 0) {
             RowLockParticipant rowLocks = state.findRowLocks();
-if (rowLocks == null || !rowLocks.holdsLocks()) { state.services.admission().checkFirstWrite(); }
+            if (rowLocks == null || !rowLocks.holdsLocks()) {
+                state.services.admission().checkFirstWrite();
+            }
         }
         return current;
     }

@@ -9,7 +9,6 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.expression.RowVersions;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.storage.BlockingMode;
@@ -18,7 +17,6 @@ import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.client.ReadConsistency;
 import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.client.TransactionOptions;
-import dev.ordo.transaction.lock.RowClaims;
 import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.participant.RollbackCause;
@@ -385,8 +383,8 @@ public final class Transaction {
     }
 
     public RowReservations getRowReservations() {
- return new RowReservations(this);
- }
+        return new RowReservations(this);
+    }
 
     /** Returns what lets plainResult, that of the last statement, replace a cursor on the same query in replay. */
     public ReplayableCursor createReplayableCursor(QueryResult plainResult) {
@@ -449,8 +447,6 @@ public final class Transaction {
                 true,
                 BlockingMode.BLOCKING);
     }
-
-    
 
     /** Returns a savepoint, which needs no release. */
     public TransactionSavepoint createSavepoint() {

@@ -26,8 +26,8 @@ public final class AdmissionControl {
 
     private static final long MAX_PENDING_BYTES = 64 << 20;
 
-/** The excess over {@link #MAX_PENDING_BYTES} is left to the transactions that hold row locks. */
-private static final long MAX_HOLDER_PENDING_BYTES = 80 << 20;
+    /** The excess over {@link #MAX_PENDING_BYTES} is left to the transactions that hold row locks. */
+    private static final long MAX_HOLDER_PENDING_BYTES = 80 << 20;
 
     /** The store's write pressure at which it counts as the target delay. */
     private static final double TARGET_WRITE_PRESSURE = 0.5;
@@ -104,24 +104,24 @@ private static final long MAX_HOLDER_PENDING_BYTES = 80 << 20;
     }
 
     /** Counts a transaction's first request for row locks as in flight, or throws 53000. Thread-safe. */
-public void admitFirstLockRequest() {
- checkFirstWrite();
- beginSubmission();
-}
+    public void admitFirstLockRequest() {
+        checkFirstWrite();
+        beginSubmission();
+    }
 
-/** Counts a commit as in flight, or throws 53000. It allows some excess: the work is done. Thread-safe. */
-public void admitCommit(boolean mayRefuse, boolean holdsRowLocks) {
- if (mayRefuse && holdsRowLocks) {
-   // It was admitted with its first lock, and its client may have acted on that.
-   checkPendingBytes(transactions.getPendingBytes(), MAX_HOLDER_PENDING_BYTES);
- } else if (mayRefuse) {
-   checkLoad(transactions.getPendingBytes() * 7 / 8);
- }
- beginSubmission();
-}
+    /** Counts a commit as in flight, or throws 53000. It allows some excess: the work is done. Thread-safe. */
+    public void admitCommit(boolean mayRefuse, boolean holdsRowLocks) {
+        if (mayRefuse && holdsRowLocks) {
+            // It was admitted with its first lock, and its client may have acted on that.
+            checkPendingBytes(transactions.getPendingBytes(), MAX_HOLDER_PENDING_BYTES);
+        } else if (mayRefuse) {
+            checkLoad(transactions.getPendingBytes() * 7 / 8);
+        }
+        beginSubmission();
+    }
 
-private void beginSubmission() {
- inFlightCount.incrementAndGet();
+    private void beginSubmission() {
+        inFlightCount.incrementAndGet();
         arrivalCount.incrementAndGet();
     }
 
@@ -224,9 +224,9 @@ private void beginSubmission() {
         }
     }
 
-private void checkPendingBytes(long transactionBytes, long maxPendingBytes) {
- if (transactionBytes + submitter.getQueue(TrafficClass.BULK).getPendingBytes() > maxPendingBytes) {
-  throw createRefusal("its pending updates exceed maxPendingBytes=" + maxPendingBytes);
- }
-}
+    private void checkPendingBytes(long transactionBytes, long maxPendingBytes) {
+        if (transactionBytes + submitter.getQueue(TrafficClass.BULK).getPendingBytes() > maxPendingBytes) {
+            throw createRefusal("its pending updates exceed maxPendingBytes=" + maxPendingBytes);
+        }
+    }
 }

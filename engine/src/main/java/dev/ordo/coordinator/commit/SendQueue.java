@@ -1,12 +1,12 @@
 package dev.ordo.coordinator.commit;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The unsent messages of one {@link TrafficClass}. Any thread adds and reads; removal needs the submitter's lock. */
 public final class SendQueue {
@@ -14,11 +14,11 @@ public final class SendQueue {
     final AtomicLong inFlightBytes = new AtomicLong();
 
     private final ConcurrentLinkedQueue<Submission> submissions = new ConcurrentLinkedQueue<>();
-    
-/** They are sent before {@link #submissions}. */
-private final ConcurrentLinkedQueue<Submission> holderCommits = new ConcurrentLinkedQueue<>();
 
-private final AtomicLong queuedBytes = new AtomicLong();
+    /** They are sent before {@link #submissions}. */
+    private final ConcurrentLinkedQueue<Submission> holderCommits = new ConcurrentLinkedQueue<>();
+
+    private final AtomicLong queuedBytes = new AtomicLong();
 
     SendQueue() {}
 
@@ -33,15 +33,16 @@ private final AtomicLong queuedBytes = new AtomicLong();
 
     /** Returns how long the oldest message has waited, or 0 if there is none. */
     public long getWaitNanos(long nowNanos) {
-return Math.max(getWaitNanos(submissions.peek(), nowNanos), getWaitNanos(holderCommits.peek(), nowNanos));
-}
+        return Math.max(getWaitNanos(submissions.peek(), nowNanos), getWaitNanos(holderCommits.peek(), nowNanos));
+    }
 
-private static long getWaitNanos(@Nullable Submission submission, long nowNanos) {
+    private static long getWaitNanos(@Nullable Submission submission, long nowNanos) {
         return submission == null ? 0 : nowNanos - submission.submitNanos;
     }
 
     /** Returns the size of the next message, or 0 if there is none. */
-    int getFirstMessageBytes() { Submission submission = getNextQueue().peek();
+    int getFirstMessageBytes() {
+        Submission submission = getNextQueue().peek();
         return submission == null ? 0 : submission.byteCount;
     }
 
@@ -61,19 +62,22 @@ private static long getWaitNanos(@Nullable Submission submission, long nowNanos)
     }
 
     private Queue<Submission> getNextQueue() {
-return holderCommits.isEmpty() ? submissions : holderCommits;
-}
+        return holderCommits.isEmpty() ? submissions : holderCommits;
+    }
 
-/** Moves the matching messages to removed, as far as they were submitted by lastSubmitNanos. */
+    /** Moves the matching messages to removed, as far as they were submitted by lastSubmitNanos. */
     void removeMatching(long lastSubmitNanos, Predicate<Submission> condition, List<Submission> removed) {
-        for (Queue<Submission> queue : List.of(holderCommits, submissions)) { for (Iterator<Submission> iterator = queue.iterator(); iterator.hasNext(); ) {
-            Submission submission = iterator.next();
-            if (submission.submitNanos - lastSubmitNanos > 0) { break;
-            }
-            if (condition.test(submission)) {
-                iterator.remove();
-                queuedBytes.addAndGet(-submission.byteCount);
-                removed.add(submission); }
+        for (Queue<Submission> queue : List.of(holderCommits, submissions)) {
+            for (Iterator<Submission> iterator = queue.iterator(); iterator.hasNext(); ) {
+                Submission submission = iterator.next();
+                if (submission.submitNanos - lastSubmitNanos > 0) {
+                    break;
+                }
+                if (condition.test(submission)) {
+                    iterator.remove();
+                    queuedBytes.addAndGet(-submission.byteCount);
+                    removed.add(submission);
+                }
             }
         }
     }

@@ -7,14 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A message between its submission and its answer. */
 final class Submission {
-/** How a message is treated while it waits for the congestion window. */
-enum Kind {
- /** A commit, or a transaction's first request for row locks. An overloaded site rejects it after a short wait. */
- NEW_UPDATE,
- /** The commit of a transaction that holds row locks. It overtakes the other messages of its queue. */
- LOCK_HOLDER_COMMIT,
- OTHER
-}
+    /** How a message is treated while it waits for the congestion window. */
+    enum Kind {
+        /** A commit, or a transaction's first request for row locks. An overloaded site rejects it after a short wait. */
+        NEW_UPDATE,
+        /** The commit of a transaction that holds row locks. It overtakes the other messages of its queue. */
+        LOCK_HOLDER_COMMIT,
+        OTHER
+    }
 
     final CompletableFuture<Submitter.Delivery> future = new CompletableFuture<>();
     final int byteCount;

@@ -143,10 +143,10 @@ public final class Submitter {
         return submit(message, timeouts.submissionNanos(), null);
     }
 
-/** Submits a message that begins an update, and that {@link #shedNewUpdates} therefore rejects like a commit. */
-public CompletableFuture<Delivery> submitNewUpdate(Message message) {
- return enqueueMessage(message, true, timeouts.submissionNanos(), null);
-}
+    /** Submits a message that begins an update, and that {@link #shedNewUpdates} therefore rejects like a commit. */
+    public CompletableFuture<Delivery> submitNewUpdate(Message message) {
+        return enqueueMessage(message, true, timeouts.submissionNanos(), null);
+    }
 
     /**
      * Submits a message. One thread's messages of one {@link TrafficClass} are ordered as submitted, or not at all. Only the
@@ -155,16 +155,17 @@ public CompletableFuture<Delivery> submitNewUpdate(Message message) {
      * @param successor a message whose loss is harmless, to be ordered after message whatever its class
      */
     public CompletableFuture<Delivery> submit(Message message, long timeoutNanos, @Nullable Message successor) {
-return enqueueMessage(message, message instanceof Message.Commit, timeoutNanos, successor);
-}
+        return enqueueMessage(message, message instanceof Message.Commit, timeoutNanos, successor);
+    }
 
-private CompletableFuture<Delivery> enqueueMessage(Message message, boolean isUpdate, long timeoutNanos, @Nullable Message successor) {
+    private CompletableFuture<Delivery> enqueueMessage(
+            Message message, boolean isUpdate, long timeoutNanos, @Nullable Message successor) {
         ByteWriter encoding = MessageCodec.encodeMessage(message);
         if (encoding.size() > MAX_MESSAGE_BYTES) {
             return CompletableFuture.completedFuture(new Rejected());
         }
         TrafficClass trafficClass = TrafficClass.classifyMessage(message, encoding.size());
-SendQueue queue = getQueue(trafficClass);
+        SendQueue queue = getQueue(trafficClass);
         long nowNanos = scheduler.getNanoTime();
         long deadlineNanos = nowNanos + Math.max(timeoutNanos, timeouts.minSubmissionNanos());
         Submission.Kind kind = isUpdate ? classifyUpdate(message, trafficClass) : Submission.Kind.OTHER;
@@ -182,12 +183,15 @@ SendQueue queue = getQueue(trafficClass);
     }
 
     /** A commit of {@link TrafficClass#BULK} must not overtake its chunks. */
-private static Submission.Kind classifyUpdate(Message message, TrafficClass trafficClass) {
- return trafficClass == TrafficClass.TRANSACTION && message instanceof Message.Commit commit && commit.guards().rowLocks().holdsLocks()
-   ? Submission.Kind.LOCK_HOLDER_COMMIT : Submission.Kind.NEW_UPDATE;
-}
+    private static Submission.Kind classifyUpdate(Message message, TrafficClass trafficClass) {
+        return trafficClass == TrafficClass.TRANSACTION
+                        && message instanceof Message.Commit commit
+                        && commit.guards().rowLocks().holdsLocks()
+                ? Submission.Kind.LOCK_HOLDER_COMMIT
+                : Submission.Kind.NEW_UPDATE;
+    }
 
-/** Thread-safe. */
+    /** Thread-safe. */
     public SendQueue getQueue(TrafficClass trafficClass) {
         return switch (trafficClass) {
             case CONTROL -> controlQueue;
@@ -267,8 +271,8 @@ private static Submission.Kind classifyUpdate(Message message, TrafficClass traf
                 Math.min(
                         LATENCY_MARGIN_FACTOR * inFlightLimit.getLastDataLatencyNanos(),
                         timeouts.submissionNanos() / 2));
-        Predicate<Submission> isTooLate =
-                submission -> submission.deadlineNanos - nowNanos < (submission.kind == Submission.Kind.OTHER ? minNanos : requiredNanos);
+        Predicate<Submission> isTooLate = submission -> submission.deadlineNanos - nowNanos
+                < (submission.kind == Submission.Kind.OTHER ? minNanos : requiredNanos);
         rejectMatching(transactionQueue, minNanos / 2, isTooLate, nowNanos);
         rejectMatching(bulkQueue, minNanos / 2, isTooLate, nowNanos);
         boolean endsEpoch = false;
@@ -299,7 +303,8 @@ private static Submission.Kind classifyUpdate(Message message, TrafficClass traf
 
     /** Rejects the new updates of {@link TrafficClass#TRANSACTION} that have been queued for waitNanos. */
     public void shedNewUpdates(long waitNanos, long nowNanos) {
-        rejectMatching(transactionQueue, waitNanos, submission -> submission.kind == Submission.Kind.NEW_UPDATE, nowNanos);
+        rejectMatching(
+                transactionQueue, waitNanos, submission -> submission.kind == Submission.Kind.NEW_UPDATE, nowNanos);
     }
 
     /** Answers everything that is pending, and drops later messages. */

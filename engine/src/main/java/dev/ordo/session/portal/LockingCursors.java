@@ -2,7 +2,6 @@ package dev.ordo.session.portal;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.ordo.transaction.RowReservations;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.Expression;
@@ -11,6 +10,7 @@ import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.ast.WithClause;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.RowReservations;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.statement.ReplayableCursor;
@@ -46,7 +46,7 @@ public final class LockingCursors {
         boolean isLazy =
                 reservesForEachFetch || syntax.limit() != null || syntax.offset() != null || query.hasInnerLock();
         ReplayableCursor replayable = cursor.replayableCursor;
-RowReservations reservations = transaction.getRowReservations();
+        RowReservations reservations = transaction.getRowReservations();
         if (reservesForEachFetch) {
             reservations.advanceSnapshot();
 

@@ -23,9 +23,11 @@ public record CommitRowLocks(
     public static final long NO_SESSION_ID = 0;
     public static final CommitRowLocks NONE = new CommitRowLocks(false, NO_SESSION_ID, List.of(), List.of(), List.of());
 
-    public boolean holdsLocks() { return !tickets.isEmpty(); }
+    public boolean holdsLocks() {
+        return !tickets.isEmpty();
+    }
 
-public void encode(ByteWriter out) {
+    public void encode(ByteWriter out) {
         CommitGuards.encodeTickets(tickets, out.writeBoolean(isOff).writeSignedVarLong(sessionId));
         out.writeVarInt(unreservedLocks.size());
         unreservedLocks.forEach(locks -> RowLockRequest.encodeLocks(locks, out));

@@ -111,7 +111,8 @@ final class PendingCommit {
             return future;
         }
         // Chunks are paced instead, and a client that has just sent bulk data should not have to send it again.
-        path.admission().admitCommit(chunks.isEmpty(), message.guards().rowLocks().holdsLocks());
+        path.admission()
+                .admitCommit(chunks.isEmpty(), message.guards().rowLocks().holdsLocks());
         enterState(State.AWAITING_LEASE);
         if (intents != null) {
             path.intents().addLocalCommit(intents, this);

@@ -1,8 +1,8 @@
 package dev.ordo.transaction.lock;
 
-import dev.ordo.coordinator.admission.AdmissionControl;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.Timeouts;
+import dev.ordo.coordinator.admission.AdmissionControl;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.LeaseKeeper;
@@ -27,7 +27,7 @@ public final class LockManager {
     final Scheduler scheduler;
     final Timeouts timeouts;
     final Submitter submitter;
-final AdmissionControl admission;
+    final AdmissionControl admission;
     final LeaseKeeper lease;
     final SeqnoWaiters seqnoWaiters;
     final RowIntents intents;
@@ -48,7 +48,9 @@ final AdmissionControl admission;
             LocalDatabase database,
             Scheduler scheduler,
             Timeouts timeouts,
-            Submitter submitter, AdmissionControl admission, LeaseKeeper lease,
+            Submitter submitter,
+            AdmissionControl admission,
+            LeaseKeeper lease,
             SeqnoWaiters seqnoWaiters,
             RowIntents intents,
             RandomGenerator random) {
@@ -56,7 +58,7 @@ final AdmissionControl admission;
         this.scheduler = scheduler;
         this.timeouts = timeouts;
         this.submitter = submitter;
-this.admission = admission;
+        this.admission = admission;
         this.lease = lease;
         this.seqnoWaiters = seqnoWaiters;
         this.intents = intents;
@@ -73,18 +75,18 @@ this.admission = admission;
 
     /** Submits request, which has the ticket of wait, and returns wait. */
     LockWait submitRequest(LockWait wait, Message request) {
-return registerWait(wait, submitter.submit(request));
-}
+        return registerWait(wait, submitter.submit(request));
+    }
 
-/** As {@link #submitRequest}, for a transaction's first row locks. This is where an overloaded site refuses it, with 53000. */
-LockWait submitFirstRequest(LockWait wait, Message request) {
- admission.admitFirstLockRequest();
- CompletableFuture<Submitter.Delivery> delivery = submitter.submitNewUpdate(request);
- Futures.whenDone(delivery, _ -> admission.endSubmission());
- return registerWait(wait, delivery);
-}
+    /** As {@link #submitRequest}, for a transaction's first row locks. This is where an overloaded site refuses it, with 53000. */
+    LockWait submitFirstRequest(LockWait wait, Message request) {
+        admission.admitFirstLockRequest();
+        CompletableFuture<Submitter.Delivery> delivery = submitter.submitNewUpdate(request);
+        Futures.whenDone(delivery, _ -> admission.endSubmission());
+        return registerWait(wait, delivery);
+    }
 
-private LockWait registerWait(LockWait wait, CompletableFuture<Submitter.Delivery> delivery) {
+    private LockWait registerWait(LockWait wait, CompletableFuture<Submitter.Delivery> delivery) {
         waitsByTicket.put(wait.ticket, wait);
         var _ = wait.answer.whenComplete((_, _) -> waitsByTicket.remove(wait.ticket));
         Futures.whenDone(delivery, wait::handleDelivery);
@@ -95,7 +97,9 @@ private LockWait registerWait(LockWait wait, CompletableFuture<Submitter.Deliver
     void withdrawRequest(LockWait wait) {
         wait.answer.cancel(false);
         // A release for each rejected request would keep the queue of an overloaded site full.
-if (!wait.isRejected) { var _ = submitRelease(List.of(wait.ticket)); }
+        if (!wait.isRejected) {
+            var _ = submitRelease(List.of(wait.ticket));
+        }
     }
 
     /** Repeats the release until it is applied, and returns the future of the first attempt. */

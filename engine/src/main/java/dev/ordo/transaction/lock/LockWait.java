@@ -29,9 +29,9 @@ final class LockWait {
     final CompletableFuture<Answer> answer = new CompletableFuture<>();
 
     /** Whether the request has never left this site. */
-volatile boolean isRejected;
+    volatile boolean isRejected;
 
-private final LockManager manager;
+    private final LockManager manager;
     private final String lockName;
     private final long startNanos;
     private final long timeoutNanos;
@@ -51,7 +51,7 @@ private final LockManager manager;
     void handleDelivery(Submitter.Delivery delivery) {
         if (!(delivery instanceof Submitter.Applied applied)) {
             isRejected = delivery instanceof Submitter.Rejected;
-answer.completeExceptionally(createDeliveryError(delivery));
+            answer.completeExceptionally(createDeliveryError(delivery));
             return;
         }
         long seqno = applied.seqno();

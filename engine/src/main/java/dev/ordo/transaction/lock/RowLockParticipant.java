@@ -107,11 +107,11 @@ public final class RowLockParticipant implements TransactionParticipant {
     }
 
     /** Returns whether the transaction or its running statement has reserved rows. */
-public boolean holdsLocks() {
- return held.getGrantCount() > 0 || (statementLocks != null && statementLocks.hasGrant());
-}
+    public boolean holdsLocks() {
+        return held.getGrantCount() > 0 || (statementLocks != null && statementLocks.hasGrant());
+    }
 
-/** Throws 40001 if the transaction is known to have lost its locks, and otherwise restarts its idle time. */
+    /** Throws 40001 if the transaction is known to have lost its locks, and otherwise restarts its idle time. */
     public void checkHeld() {
         if (held.isLost()) {
             throw RowLockCertifier.createLostLocksError();

@@ -299,16 +299,25 @@ final class StatementLocks implements RowLocker {
 
     private LockWait submitRequest(RowLockRequest rows, List<Long> replacedTickets) {
         long ticket = session.manager.random.nextLong();
-        LockWait newWait = new LockWait(session.manager, ticket, "a row lock", startNanos, session.getTimeoutNanos(LockSession.DEFAULT_TIMEOUT));
-Message message = new Message.AcquireRowLocks(ticket, session.id, replacedTickets, rows);
-try {
- return hasGrant() || held.getGrantCount() > 0 ? session.manager.submitRequest(newWait, message) : session.manager.submitFirstRequest(newWait, message);
-} catch (SqlException e) {
- throw new StatementAbort(e); // Replay could not repeat a routine's handling of the refusal.
-}
-}
+        LockWait newWait = new LockWait(
+                session.manager,
+                ticket,
+                "a row lock",
+                startNanos,
+                session.getTimeoutNanos(LockSession.DEFAULT_TIMEOUT));
+        Message message = new Message.AcquireRowLocks(ticket, session.id, replacedTickets, rows);
+        try {
+            return hasGrant() || held.getGrantCount() > 0
+                    ? session.manager.submitRequest(newWait, message)
+                    : session.manager.submitFirstRequest(newWait, message);
+        } catch (SqlException e) {
+            throw new StatementAbort(e); // Replay could not repeat a routine's handling of the refusal.
+        }
+    }
 
-boolean hasGrant() { return grant != null; }
+    boolean hasGrant() {
+        return grant != null;
+    }
 
     /**
      * Takes over the answer to the last request, and moves the snapshot past it. It may throw {@link WouldBlockException}, and be called again.

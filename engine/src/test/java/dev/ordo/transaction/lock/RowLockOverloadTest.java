@@ -2,24 +2,24 @@ package dev.ordo.transaction.lock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeEach;
-import dev.ordo.storage.BlockingMode;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import dev.ordo.coordinator.commit.Futures;
-import java.util.List;
+import com.google.common.base.Throwables;
 import com.google.common.collect.Multiset;
-import org.junit.jupiter.params.ParameterizedTest;
+import com.google.common.collect.TreeMultiset;
+import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.transaction.retry.StatementSuspension;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
-import com.google.common.base.Throwables;
-import dev.ordo.transaction.Transaction;
 import dev.ordo.testkit.VirtualCluster;
-import com.google.common.collect.TreeMultiset;
+import dev.ordo.transaction.Transaction;
+import dev.ordo.transaction.retry.StatementSuspension;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An open-loop load of payments, each of which locks a row, calls a gateway, updates the row and commits. */
 class RowLockOverloadTest {
@@ -44,39 +44,46 @@ class RowLockOverloadTest {
     }
 
     @ParameterizedTest
-@CsvSource({"750, 300", "1500, 0", "1500, 2000"})
-void overloadRefusesPaymentsOnlyBeforeTheyHoldALock(int paymentsPerSecond, int gatewayMillis) {
- offerPayments(paymentsPerSecond, gatewayMillis, 10);
- cluster.runUntil(() -> outcomes.size() == paymentCount);
- assertThat(outcomes.elementSet()).containsExactly("SELECT 53000", "paid");
- assertThat(outcomes.count("paid")).isGreaterThan(CAPACITY_PER_SECOND * 10 * 85 / 100);
-}
+    @CsvSource({"750, 300", "1500, 0", "1500, 2000"})
+    void overloadRefusesPaymentsOnlyBeforeTheyHoldALock(int paymentsPerSecond, int gatewayMillis) {
+        offerPayments(paymentsPerSecond, gatewayMillis, 10);
+        cluster.runUntil(() -> outcomes.size() == paymentCount);
+        assertThat(outcomes.elementSet()).containsExactly("SELECT 53000", "paid");
+        assertThat(outcomes.count("paid")).isGreaterThan(CAPACITY_PER_SECOND * 10 * 85 / 100);
+    }
 
-/** The initial window admits so much that the leases expire once. Commits that wait for a lease then reach their deadline. */
-@Test
-void holdersCommitAgainAfterTheOnsetHasExpiredTheLeases() {
- offerPayments(1500, 300, 4);
- outcomes.clear();
- offerPayments(1500, 300, 6);
- assertThat(outcomes.elementSet()).containsExactly("SELECT 53000", "paid");
- assertThat(outcomes.count("paid")).isGreaterThan(CAPACITY_PER_SECOND * 6 * 85 / 100);
-}
+    /** This onset stalls the sites once, so that some holders reach the deadline of their commit. */
+    @Test
+    void holdersCommitAgainAfterAStallAtTheOnset() {
+        offerPayments(1500, 300, 4);
+        outcomes.clear();
+        offerPayments(1500, 300, 6);
+        assertThat(outcomes.elementSet()).containsExactly("SELECT 53000", "paid");
+        assertThat(outcomes.count("paid")).isGreaterThan(CAPACITY_PER_SECOND * 6 * 85 / 100);
+    }
 
-private void offerPayments(int paymentsPerSecond, int gatewayMillis, int durationSeconds) {
- for (int index = 0; index < paymentsPerSecond * durationSeconds; index++) {
-  startPayment(Duration.ofMillis(gatewayMillis));
-  cluster.runFor(Duration.ofSeconds(1).dividedBy(paymentsPerSecond));
- }
-}
+    private void offerPayments(int paymentsPerSecond, int gatewayMillis, int durationSeconds) {
+        for (int index = 0; index < paymentsPerSecond * durationSeconds; index++) {
+            startPayment(Duration.ofMillis(gatewayMillis));
+            cluster.runFor(Duration.ofSeconds(1).dividedBy(paymentsPerSecond));
+        }
+    }
 
-private void startPayment(Duration gatewayTime) {
+    private void startPayment(Duration gatewayTime) {
         int orderId = paymentCount++;
         int siteId = orderId % 3 + 1;
         TestClient client = cluster.connect(siteId, "site-" + siteId);
-        Runnable commit = () -> Futures.whenDone(client.startCommit(), _ -> outcomes.add("paid"),
-            failure -> outcomes.add("COMMIT " + ((SqlException) Throwables.getRootCause(failure)).code()));
-        Runnable update = () -> startStatement(client, "UPDATE orders SET is_paid = true WHERE id = $1", orderId, commit);
-        startStatement(client, "SELECT is_paid FROM orders WHERE id = $1 FOR UPDATE", orderId, () -> cluster.schedule(gatewayTime.toNanos(), update));
+        Runnable commit = () -> Futures.whenDone(
+                client.startCommit(),
+                _ -> outcomes.add("paid"),
+                failure -> outcomes.add("COMMIT " + ((SqlException) Throwables.getRootCause(failure)).code()));
+        Runnable update =
+                () -> startStatement(client, "UPDATE orders SET is_paid = true WHERE id = $1", orderId, commit);
+        startStatement(
+                client,
+                "SELECT is_paid FROM orders WHERE id = $1 FOR UPDATE",
+                orderId,
+                () -> cluster.schedule(gatewayTime.toNanos(), update));
     }
 
     /** Runs continuation once the statement has succeeded, or else records its error. */
@@ -85,7 +92,8 @@ private void startPayment(Duration gatewayTime) {
         runAfter(transaction.awaitReady(), () -> {
             try {
                 PreparedSql statement = transaction.prepare(sql, List.of(), BlockingMode.BLOCKING);
-                TestClient.readRows(transaction.executeOrSuspend(statement, new Object[] {orderId}, false, BlockingMode.BLOCKING));
+                TestClient.readRows(
+                        transaction.executeOrSuspend(statement, new Object[] {orderId}, false, BlockingMode.BLOCKING));
                 transaction.markResultsReceived();
                 continuation.run();
             } catch (StatementSuspension suspension) {

@@ -32,15 +32,19 @@ class RowLockWaitTest extends RowLockFixture {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"P0001", "55000", "42501"})
-void routineWaitsInsteadOfRaisingAnErrorForTheOldRow(String sqlState) throws IOException {
- client.queryRows("BEGIN; " + LOCK_FIRST_SEAT);
- startWaiter(otherClient, BEGIN_WAITING + "DO $$BEGIN IF (%s) = 0 THEN RAISE SQLSTATE '%s'; END IF; END$$".formatted(LOCK_FIRST_SEAT, sqlState));
- client.queryRows("UPDATE seats SET sold = 7 WHERE id = 1; COMMIT");
- assertThat(otherClient.readUntilReady()).contains("C:DO");
-}
+    @ValueSource(strings = {"P0001", "55000", "42501"})
+    void routineWaitsInsteadOfRaisingAnErrorForTheOldRow(String sqlState) throws IOException {
+        client.queryRows("BEGIN; " + LOCK_FIRST_SEAT);
+        startWaiter(
+                otherClient,
+                BEGIN_WAITING
+                        + "DO $$BEGIN IF (%s) = 0 THEN RAISE SQLSTATE '%s'; END IF; END$$"
+                                .formatted(LOCK_FIRST_SEAT, sqlState));
+        client.queryRows("UPDATE seats SET sold = 7 WHERE id = 1; COMMIT");
+        assertThat(otherClient.readUntilReady()).contains("C:DO");
+    }
 
-@Test
+    @Test
     void waiterMovesOnFromARowThatNoLongerQualifies() throws IOException {
         client.queryRows("BEGIN; " + LOCK_FIRST_SEAT);
         startWaiter(otherClient, BEGIN_WAITING + "SELECT id FROM seats WHERE sold = 0 ORDER BY id LIMIT 1 FOR UPDATE");
