@@ -253,6 +253,7 @@
 - [A subscriber stores a new table's rows in the table whose name it takes](new-table-takes-former-name.md)
 - [A subscriber stores the wrong label in a column that becomes an enum](converted-column-swaps-labels.md)
 - [A subscriber truncated a temporary value to a duplicate](truncated-temporary-value-stops-subscriber.md)
+- [A subscriber's former type rounded the values of a widened column](former-type-rounds-streamed-values.md)
 - [A subscriber's initial copy omitted a generated key column](initial-copy-omits-generated-key.md)
 - [A successful dump did not restore](dump-is-not-restorable.md)
 - [A sudden cap of all links ends leases](sudden-link-cap.md)

@@ -74,7 +74,8 @@ class SubscriberTest {
 
             for (Connection connection : List.of(subscriber, client)) {
                 Jdbc.execute(
-                        connection, "ALTER TABLE events ADD rank float8; ALTER TABLE tickets ALTER classes TYPE text");
+                        connection,
+                        "ALTER TABLE events ADD rank float8; ALTER TABLE tickets ALTER classes TYPE text[]");
             }
             Jdbc.execute(client, "UPDATE events SET rank = random() WHERE name = 'twin'");
             Jdbc.execute(client, "DELETE FROM tickets");

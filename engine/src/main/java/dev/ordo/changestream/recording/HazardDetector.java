@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the {@link Hazard}s of DDL. A subscriber matches tables and columns by name, and rows by their replica identity. So there
- * are three kinds: values change without a change of rows, a name denotes another object, or the identity changes for all rows.
+ * are four kinds: values change without a change of rows, a former type would alter new values, a name denotes another object,
+ * or the identity changes for all rows.
  */
 final class HazardDetector {
     private final SchemaHistory formerNames;
@@ -114,6 +115,14 @@ final class HazardDetector {
                         PublishedTable.isSent(table, column)
                                 ? "was generated, and is sent from now on"
                                 : "is generated, and no longer sent");
+            } else if (old != null
+                    && PublishedTable.isSent(table, column)
+                    && !SubscriberTypes.preservesValues(old.type(), column.type())) {
+                reportColumn(
+                        published,
+                        column.name(),
+                        "gets the type %s, whose values its former type %s can alter"
+                                .formatted(column.type(), old.type()));
             } else if (old == null && sendsWholeOldRows && column.missingValue() != null) {
                 reportColumn(published, column.name(), "is added to the replica identity with a default");
             } else if (old != null

@@ -30,6 +30,7 @@ class StreamStopTest extends StreamFixture {
             UPDATE fares SET price = 3.5; ALTER TABLE fares ALTER price TYPE int; DELETE FROM fares | COPY / U fares N(id=1 price=3.5), D fares K(id=1) | other values
             DELETE FROM scans; ALTER TABLE fares ALTER price TYPE int; INSERT INTO scans VALUES (1) | STOP / D scans O(gate=4 hall=2), I scans N(gate=1) | other values
             DELETE FROM fares / ALTER TABLE fares ALTER id TYPE int USING -id          | D fares K(id=1) / STOP | other values
+            DELETE FROM fares / ALTER TABLE fares ALTER price TYPE numeric(5, 1) USING price::int | D fares K(id=1) / STOP | other values
             ALTER TABLE fares ADD code uuid DEFAULT gen_random_uuid()                  | STOP | a default
             ALTER TABLE fares ADD number serial                                        | STOP | a default
             ALTER TABLE fares ADD added timestamptz DEFAULT now()                      | STOP | a default
@@ -67,7 +68,7 @@ class StreamStopTest extends StreamFixture {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "ALTER TABLE fares ALTER price TYPE numeric(8, 3), ALTER id TYPE text",
+                "ALTER TABLE fares ALTER price TYPE numeric(8, 1), ALTER id TYPE bigint",
                 "ALTER TABLE scans ALTER gate TYPE numeric(8, 2), ADD PRIMARY KEY (hall)",
                 "CREATE TYPE class AS ENUM ('low'); ALTER TABLE fares ALTER grade TYPE class USING grade::text::class",
                 "ALTER TABLE fares ADD zone int NOT NULL DEFAULT 1 + 2; ALTER TABLE fares ALTER zone DROP DEFAULT, DROP price",
@@ -81,6 +82,38 @@ class StreamStopTest extends StreamFixture {
         runTransactions(ddl, "DELETE FROM seats");
         consumer.startStream("sales");
         assertThat(consumer.readTransaction()).containsExactly("D seats K(id=1)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            numeric(8, 2)   | numeric(10, 4) | true
+            numeric(8, 2)   | numeric        | true
+            numeric(8, 2)[] | numeric[]      | true
+            numeric         | int            | true
+            timestamp(0)    | timestamp      | true
+            timestamp       | timestamptz    | true
+            date            | timestamp      | true
+            real            | float8         | true
+            int             | text           | true
+            int             | real           | true
+            bigint          | numeric(20, 2) | true
+            jsonb           | text           | true
+            varchar(3)      | varchar(9)     | true
+            int             | bigint         | false
+            int[]           | bigint[]       | false
+            int             | numeric        | false
+            numeric         | numeric(8, 2)  | false
+            timestamp       | timestamp(3)   | false
+            text            | varchar(9)     | false
+            grade           | text           | false
+            """)
+    void stopsIfTheFormerTypeCanAlterNewValues(String oldType, String newType, boolean expectsStop) throws IOException {
+        runTransactions(
+                "ALTER TABLE fares ADD extra " + oldType,
+                "ALTER TABLE fares ALTER extra TYPE " + newType,
+                "DELETE FROM seats");
+        consumer.startStream("sales");
+        assertThat(consumer.readTransaction()).containsExactly(expectsStop ? TestConsumer.STOP : "D seats K(id=1)");
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -46,11 +47,18 @@ final class ConversionCheck {
         }
     }
 
-    private static boolean isCastOf(Column column, Expression expression) {
+    /** Returns whether expression casts column only to its new type and to text. Another cast could round or truncate. */
+    private boolean isCastOf(Column column, Expression expression) {
         return expression instanceof Expression.Cast cast
-                ? isCastOf(column, cast.operand())
+                ? isExactTarget(column, context.getType(cast.type())) && isCastOf(column, cast.operand())
                 : expression instanceof Expression.ColumnReference reference
                         && reference.name().equals(column.name());
+    }
+
+    private boolean isExactTarget(Column column, SqlType target) {
+        SqlType newType = newTable.getColumn(column.name()).type();
+        return List.of(newType, newType.withoutModifier(), Types.TEXT, Types.VARCHAR)
+                .contains(target);
     }
 
     void compareRows(@Nullable Object[] oldRow, @Nullable Object[] newRow) {
