@@ -122,6 +122,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Replication slot {{ $labels.slot }} is lost; its consumer needs a new snapshot."
+      - alert: OrdoIndexOutdated
+        expr: max by (job) (ordo_outdated_indexes) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "An upgrade has not rebuilt an index; see the view ordo_outdated_definitions."
       - alert: OrdoRowsDiffer
         expr: ordo_verification_unresolved == 1
         for: 1m

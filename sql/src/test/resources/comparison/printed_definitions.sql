@@ -100,3 +100,6 @@ TABLE w5
 CREATE VIEW x1 AS SELECT string_agg(DISTINCT code, ',' ORDER BY code) FROM late
 SELECT count(*) FROM (VALUES (1, ROW(1, 2)), (1, NULL)) v
 CREATE TABLE counted (a int, b int GENERATED ALWAYS AS (num_nulls(counted)) STORED)
+SELECT j.* FROM seats a JOIN seats b USING (id) AS j FOR UPDATE OF j
+CREATE VIEW x2 AS SELECT to_jsonb(j.*) FROM seats a JOIN seats b USING (id) AS j
+DO $$ BEGIN EXECUTE 'CREATE VIEW x3 AS ' || pg_get_viewdef('x2'); END $$

@@ -458,4 +458,9 @@ public final class Engine implements AutoCloseable {
         site.hotRows.tick(nowNanos);
         site.seqnoWaiters.releaseWaiters(nowNanos);
     }
+
+    /** Returns the indexes that an upgrade has yet to rebuild. */
+    public List<String> listOutdatedIndexNames() {
+        return site.indexRebuilder.listOutdatedIndexNames();
+    }
 }

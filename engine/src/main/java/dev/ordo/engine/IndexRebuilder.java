@@ -50,10 +50,12 @@ final class IndexRebuilder {
     private final TransactionServices transactions;
     private final Map<Integer, Long> retryNanosByIndexOid = new ConcurrentHashMap<>();
 
+    private volatile List<Index> outdatedIndexes = List.of();
+
     // Only the scheduler uses these.
     private long nextCheckNanos;
     private @Nullable CatalogVersion checkedVersion;
-    private List<Index> outdatedIndexes = List.of();
+
     private @Nullable Thread worker;
 
     IndexRebuilder(LocalDatabase database, Scheduler scheduler, LeaseKeeper lease, TransactionServices transactions) {
@@ -79,6 +81,11 @@ final class IndexRebuilder {
                     .daemon()
                     .start(() -> dueIndexes.forEach(this::rebuildIndex));
         }
+    }
+
+    /** Returns the names as of the last check. Thread-safe. */
+    List<String> listOutdatedIndexNames() {
+        return outdatedIndexes.stream().map(Index::name).toList();
     }
 
     private List<Index> listOutdatedIndexes() {

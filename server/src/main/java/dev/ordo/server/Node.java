@@ -29,4 +29,7 @@ interface Node {
 
     /** Prepares a shutdown, and waits up to {@code timeout} for open transactions. */
     void drain(Duration timeout);
+
+    /** Returns the indexes that an upgrade has yet to rebuild. */
+    List<String> listOutdatedIndexNames();
 }

@@ -27,6 +27,7 @@ final class ProtectionMonitor implements AutoCloseable {
     private final SiteConfiguration configuration;
     private final Store store;
     private final Node node;
+
     private final SiteMetrics metrics;
     private final SystemScheduler thread;
     private volatile List<String> warnings = List.of();
@@ -34,9 +35,11 @@ final class ProtectionMonitor implements AutoCloseable {
 
     ProtectionMonitor(
             SiteConfiguration configuration, Store store, Node node, SiteMetrics metrics, SiteThreads threads) {
+
         this.configuration = configuration;
         this.store = store;
         this.node = node;
+
         this.metrics = metrics;
         thread = new SystemScheduler("protection", threads);
     }
@@ -66,7 +69,8 @@ final class ProtectionMonitor implements AutoCloseable {
                             : configuration.get(Setting.BACKUP_MAX_AGE).orElse(null),
                     describeSlots(slots, snapshot),
                     slots.getRetentionBytes(),
-                    node.getVerificationStatus());
+                    node.getVerificationStatus(),
+                    node.listOutdatedIndexNames());
             metrics.setProtectionStatus(status);
             warnings = status.listWarnings(Instant.now());
         } catch (StorageException | SnapshotExpiredException _) {

@@ -320,4 +320,9 @@ final class Replica implements Node, Follower.Listener {
             Files.deleteIfExists(unflushedMarker);
         }
     }
+
+    @Override
+    public List<String> listOutdatedIndexNames() {
+        return engine.listOutdatedIndexNames();
+    }
 }

@@ -411,4 +411,9 @@ final class Site implements Node, SiteMonitor.Source {
                 && status.configuration().sites().size() > 1
                 && (status.isSequencer() || status.sequencerSiteId() == 0);
     }
+
+    @Override
+    public List<String> listOutdatedIndexNames() {
+        return engine.listOutdatedIndexNames();
+    }
 }

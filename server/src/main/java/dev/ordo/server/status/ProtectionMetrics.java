@@ -44,6 +44,10 @@ final class ProtectionMetrics {
                 "ordo_slot_retained_bytes",
                 "The changes that a slot's consumer has not confirmed",
                 ProtectionStatus.Slot::retainedBytes);
+        metrics.addGauge(
+                "ordo_outdated_indexes",
+                "The indexes that an upgrade has yet to rebuild",
+                status -> status.outdatedIndexNames().size());
         addSlotGauge("ordo_slot_lost", "1 if a slot has exceeded the retention", slot -> slot.isLost() ? 1 : 0);
         metrics.addCounter(
                 "ordo_verified_bytes",

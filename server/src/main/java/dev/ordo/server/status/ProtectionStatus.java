@@ -22,7 +22,8 @@ public record ProtectionStatus(
         @Nullable Duration maxBackupAge,
         List<Slot> slots,
         long slotRetentionBytes,
-        VerificationStatus verification) {
+        VerificationStatus verification,
+        List<String> outdatedIndexNames) {
     /** A replication slot, and the size of the changes that its consumer has not confirmed. */
     public record Slot(String name, long retainedBytes, boolean isLost) {}
 
@@ -46,6 +47,9 @@ public record ProtectionStatus(
         if (verification.problem() != null) {
             warnings.add(verification.problem());
         }
+        outdatedIndexNames.forEach(name ->
+                warnings.add("Index %s is not rebuilt yet, so statements scan its table. See ordo_outdated_definitions"
+                        .formatted(name)));
         for (Slot slot : slots) {
             if (slot.isLost()) {
                 warnings.add("Replication slot %s is lost. Drop it, and start its consumer from a new snapshot"

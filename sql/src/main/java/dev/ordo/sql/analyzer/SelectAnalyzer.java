@@ -218,6 +218,13 @@ final class SelectAnalyzer {
                         name);
             }
         }
+        for (RangeVariable variable : from.variables()) {
+            // The alias of USING is the only variable whose row is constructed.
+            if (clause.tables().contains(variable.name())
+                    && variable.rowFactory().get() instanceof BoundExpression.Row) {
+                throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "FOR UPDATE cannot be applied to a join");
+            }
+        }
         return new BoundQuery.LockingClause(
                 clause.strength(),
                 from.variables().stream()

@@ -19,6 +19,13 @@ public final class FunctionRevisions {
     private static final Map<String, Integer> ZONE_ARGUMENT_INDEX_BY_FUNCTION =
             Map.of("timezone", 0, "date_trunc", 2, "make_timestamptz", 6);
 
+    /** A regular expression with at most one quantifier, and no alternative or group, has only one match at each position. */
+    private static final String SIMPLE_REGEX = "[^|?(*+{']*+[*+]?+[^|?(*+{']*+";
+
+    /** In a text: the parenthesis and the first argument of a call, if that nests at most two levels, and the comma. */
+    private static final String FIRST_ARGUMENT =
+            "\\s*+\\((?:[^(),]++|\\((?:[^()]++|\\([^()]*+\\)){0,20}+\\)){1,20}+,\\s*+";
+
     private static final Pattern CORRECTED_TEMPLATE = Pattern.compile("(?i:y,yyy)|SP");
 
     /** The historical offsets of MSK. In a text: the zone's name, or a conversion whose zone is not a literal. */
@@ -37,13 +44,16 @@ public final class FunctionRevisions {
             // Date input, and the choice among several matches of a regular expression.
             new Change(
                     1,
-                    call -> call.function().name().matches("regexp_.*|to_date|to_timestamp")
-                            || (call.function().name().equals("substring")
-                                    && call.arguments().get(1).type().category() == 'S'),
-                    "\\b(regexp_\\w++|to_date|to_timestamp|substring)\\b"),
+                    call -> call.function().name().matches("to_date|to_timestamp") || mayHaveSeveralMatches(call),
+                    "\\b(to_date|to_timestamp)\\b|\\bsubstring\\s*+\\([^;']*'|\\bregexp_\\w++(?!" + FIRST_ARGUMENT + "'"
+                            + SIMPLE_REGEX + "'\\s*+[,)])"),
             // NULLIF of two types, date() of a literal, and dynamic SQL, which can have any change. A bound tree keeps
             // its result.
-            new Change(2, _ -> false, "\\b(nullif|execute)\\b|\\bdate\"?\\s*+\\([\\s(]*+(\\w?&?'|\\$\\D)"));
+            new Change(
+                    2,
+                    _ -> false,
+                    "\\bnullif\\b(?!" + FIRST_ARGUMENT
+                            + "'[^']*+'\\s*+\\))|\\bexecute\\b|\\bdate\"?\\s*+\\([\\s(]*+(\\w?&?'|\\$\\D)"));
 
     /** A correction, the calls in a bound tree that it can affect, and the same for the text of a quoted body. */
     private record Change(int revision, Predicate<BoundExpression.Call> affectsCall, Pattern affectedText) {
@@ -95,5 +105,11 @@ public final class FunctionRevisions {
     private static boolean mayMatch(BoundExpression argument, Predicate<String> condition) {
         return !(argument instanceof BoundExpression.Constant constant)
                 || (constant.value() instanceof String text && condition.test(text));
+    }
+
+    private static boolean mayHaveSeveralMatches(BoundExpression.Call call) {
+        return call.function().name().matches("regexp_.*|substring")
+                && call.arguments().get(1).type().category() == 'S'
+                && mayMatch(call.arguments().get(1), regex -> !regex.matches(SIMPLE_REGEX));
     }
 }

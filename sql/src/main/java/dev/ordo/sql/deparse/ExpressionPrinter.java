@@ -2,6 +2,7 @@ package dev.ordo.sql.deparse;
 
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.BoundTrees;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -148,8 +149,7 @@ final class ExpressionPrinter {
                 createAtom(context.calls.formatSpecialForm(
                         "NULLIF", List.of(nullIf.value(), getOperand(nullIf.equality(), 1))));
             case BoundExpression.ArrayConstructor array -> printArray(array);
-            case BoundExpression.Row row ->
-                createAtom("ROW(" + PrintContext.joinItems(row.fields(), this::formatListItem) + ")");
+            case BoundExpression.Row row -> createAtom(formatRow(row));
             case BoundExpression.FieldSelection field -> createAtom(formatField(field));
             case BoundExpression.Subscript subscript ->
                 createAtom(formatContainer(subscript.operand()) + "[" + formatAssigned(subscript.index()) + "]");
@@ -361,6 +361,20 @@ final class ExpressionPrinter {
         }
         return createAtom("ARRAY[" + formatAll(elements) + "]"
                 + (elements.isEmpty() ? "::" + context.constants.formatType(array.type()) : ""));
+    }
+
+    /** Only a subquery can name the fields, as the alias of USING does. */
+    private String formatRow(BoundExpression.Row row) {
+        List<String> names =
+                row.type().fields().stream().map(SqlType.Field::name).toList();
+        String fields = PrintContext.joinItems(row.fields(), this::formatListItem);
+        boolean needsNames = row.type().findRelationOid() == 0
+                && names.stream().anyMatch(name -> !name.matches("f\\d+"))
+                && BoundTrees.findAll(row, BoundExpression.Call.class).isEmpty();
+        return needsNames
+                ? "(SELECT named.*::record FROM (SELECT %s) named(%s))"
+                        .formatted(fields, PrintContext.joinItems(names, Identifiers::quote))
+                : "ROW(" + fields + ")";
     }
 
     private String formatField(BoundExpression.FieldSelection field) {

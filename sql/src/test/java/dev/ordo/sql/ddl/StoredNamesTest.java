@@ -124,4 +124,13 @@ class StoredNamesTest {
                 ALTER TYPE deck RENAME VALUE 'lower' TO 'main'""");
         assertThat(database.query("SELECT get_deck()")).containsExactly("main");
     }
+
+    @Test
+    void printedRowOfUsingKeepsItsFieldNames() {
+        database.execute(
+                "CREATE VIEW merged AS SELECT to_jsonb(j.*) FROM (SELECT 1 AS i) a JOIN (SELECT 1 AS i) b USING (i) AS j");
+        assertThat(database.query(
+                        database.query("SELECT pg_get_viewdef('merged')").getFirst()))
+                .containsExactly("{\"i\": 1}");
+    }
 }

@@ -34,6 +34,7 @@ import dev.ordo.sql.replay.PlanningBudget;
 import dev.ordo.sql.system.SystemFunctions;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.ValueContext;
 import java.io.IOException;
@@ -229,6 +230,14 @@ class RoundTripTest {
                         array.elements(), array.type().withoutModifier());
             case BoundExpression.Case choice when choice.operand() != null -> substituteValue(choice, choice.operand());
             case BoundExpression.NullIf nullIf -> substituteValue(nullIf, nullIf.value());
+            case BoundExpression.Subquery subquery
+            when subquery.query().body() instanceof BoundQuery.Select select
+                    && select.from().size() == 1
+                    && select.from().getFirst() instanceof BoundFromItem.SubqueryRange range
+                    && subquery.type().kind() == TypeKind.RECORD
+                    && range.query().body() instanceof BoundQuery.Select inner
+                    && inner.from().isEmpty() ->
+                new BoundExpression.Row(OutputColumn.listValues(inner.columns()), Types.RECORD);
             case BoundExpression.Let let -> substituteValue(let.body(), let.value());
             case BoundExpression.Not(
                     BoundExpression.ArrayComparison(BoundExpression.Call call, BoundExpression array, boolean isAll))

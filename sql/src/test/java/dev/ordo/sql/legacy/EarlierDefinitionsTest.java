@@ -227,12 +227,24 @@ class EarlierDefinitionsTest {
         assertThat(database.query(query)).containsExactly(definition);
     }
 
-    @Test
-    void indexWhoseRoutineUsesNoChangedFunctionIsKept() throws IOException {
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            to_char(day, 'YYYY');                         false
+            nullif(lower(trim(day::text)), '');           false
+            regexp_replace(day::text, '[^0-9]+', '', 'g'); false
+            substring(day::text, 1, 4);                   false
+            regexp_replace(day::text, '2|20', '');        true
+            substring(day::text from '2|20');             true
+            nullif(day, '2000-01-01'::timestamp)::text;   true
+            date('2020-01-02 23:00-11')::text;            true
+            format_day(day);                              true
+            """)
+    void indexIsRebuiltOnlyIfItsRoutineMayHaveChanged(String expression, boolean isRebuilt) throws IOException {
         loadKeyspace("0.3.0");
-        migrateWithEditedText("Y,YYY", "YYYY");
-        assertThat(database.query("SELECT object_name FROM ordo_outdated_definitions"))
-                .containsExactly("by_day");
+        migrateWithEditedText("to_char(day, 'Y,YYY')", expression);
+        assertThat(database.query("SELECT object_name FROM ordo_outdated_definitions")
+                        .contains("by_year"))
+                .isEqualTo(isRebuilt);
     }
 
     @ParameterizedTest

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 record UnindexedRows(TableLayout table, IndexLayout index) {
 
+    /** In a larger table, a statement repeats the search for each of its keys. */
+    private static final int MAX_HASHED_ROW_COUNT = 4 << 20;
+
     /** Adds the missing entry of a row that has uniqueKey, unless the value of that entry is ownEntryValue. */
     void addMissingEntry(byte[] uniqueKey, byte @Nullable [] ownEntryValue, Execution execution) {
         KeyValueTransaction transaction = execution.getTransaction();
@@ -42,13 +45,17 @@ record UnindexedRows(TableLayout table, IndexLayout index) {
                     transaction.put(entry.key(), entry.value());
                     return;
                 }
-                execution.reserveWorkingMemory(++rowCount * 2 * Long.BYTES);
-                hashes.add(hashKey(entry.key()));
+                if (++rowCount <= MAX_HASHED_ROW_COUNT) {
+                    execution.reserveWorkingMemory(rowCount * 2 * Long.BYTES);
+                    hashes.add(hashKey(entry.key()));
+                }
             }
         }
-        execution
-                .getKeyHashesByIndexOid()
-                .put(index.getIndex().oid(), hashes.build().sorted().toArray());
+        if (rowCount <= MAX_HASHED_ROW_COUNT) {
+            execution
+                    .getKeyHashesByIndexOid()
+                    .put(index.getIndex().oid(), hashes.build().sorted().toArray());
+        }
     }
 
     private static long hashKey(byte[] key) {
