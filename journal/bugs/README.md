@@ -7,6 +7,7 @@
 - [A cut-off site serves unmarked reads during its lease](lease-outlives-partition.md)
 - [A forced recovery beside a live majority splits the cluster](forced-recovery-splits-cluster.md)
 - [A generated key column stops a subscriber](generated-key-stops-subscriber.md)
+- [A new job aborts a worker whose SKIP LOCKED batch is short](new-job-aborts-short-batch.md)
 - [A range reservation in two statements repeats values](two-statement-reservation-repeats-values.md)
 - [A replica stays on a link that is too slow for small rows](replica-stays-at-slow-upstream.md)
 - [A restart beside an absent voter stops commits for 10 s](restart-beside-absent-voter-stalls-commits.md)

@@ -127,7 +127,7 @@ final class ReplayTransaction extends BufferedTransaction {
                 || !Arrays.equals(range.key(), start)
                 || !Arrays.equals(range.end(), end)
                 || !Read.isCatalogUnchanged(state, commit.snapshotSeqno(), getReadMode())) {
-            return scan(start, end, reverse);
+            return filter.isRecorded() ? scan(start, end, reverse) : scanUnrecorded(start, end, reverse);
         }
         ChangedKeys log = new ChangedKeys(state, getReadMode());
         Set<byte[]> changedKeys = log.findKeys(range, range.validatedSeqno());

@@ -16,6 +16,7 @@ import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.activity.StatementTexts;
 import dev.ordo.transaction.escrow.EscrowReads;
+import dev.ordo.transaction.lock.RowClaims;
 import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.record.CapturedStatement;
 import dev.ordo.transaction.record.NonReplayableSteps;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /** Explains a transaction's conflict to its client: the statement, the column or the limit of replay, and the remedy. */
 final class ConflictReport {
     private static final String RETRY = "Retry the transaction.";
+    private static final String EXHAUSTED_SCAN_HINT =
+            " SKIP LOCKED ran out of rows, so the transaction depends on the absence of further matches."
+                    + " To avoid that, select the keys in an earlier transaction, and lock them with WHERE key = ANY (...) FOR UPDATE SKIP LOCKED.";
 
     private final RecordingTransaction transaction;
     private final CommitClient client;
@@ -66,7 +70,9 @@ final class ConflictReport {
         boolean isLocked = conflict.reason().equals(RowLockCertifier.LOCKED_REASON);
         String hint = isLocked ? RowLockParticipant.WAIT_HINT : RETRY;
         RecordedStep step = findStep(conflict.stepIndex(), conflict.key());
-        if (isUnreplayable) {
+        if (!isLocked && cause == null && conflict.result() == null && step != null && hasExhaustedScan(step)) {
+            hint += EXHAUSTED_SCAN_HINT;
+        } else if (isUnreplayable) {
             hint += transaction.isReplayable()
                     ? " If it keeps failing, access the contended rows in a statement that can be replayed."
                     : " If it keeps failing, split it into smaller transactions.";
@@ -91,6 +97,11 @@ final class ConflictReport {
                 .withDetail(detail.toString())
                 .withHint(hint)
                 .withTable(key.tableName());
+    }
+
+    private boolean hasExhaustedScan(RecordedStep step) {
+        RowClaims claims = transaction.participants.find(RowClaims.class);
+        return claims != null && claims.hasExhaustedScan(transaction.getSteps().indexOf(step));
     }
 
     /** Returns what has prevented the replay of the step that read key. */

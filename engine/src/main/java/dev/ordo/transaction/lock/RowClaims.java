@@ -14,6 +14,7 @@ import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -36,6 +37,9 @@ public final class RowClaims implements TransactionParticipant {
 
     /** By step. */
     private final List<RowLockSet> unreservedLocks = new ArrayList<>();
+
+    /** The indexes of the steps in which a scan has run out of rows. */
+    private final BitSet exhaustedSteps = new BitSet();
 
     // What the running attempt has met.
     private boolean hasOutdatedCandidates;
@@ -74,6 +78,7 @@ public final class RowClaims implements TransactionParticipant {
         }
 
         void recordExhaustion() {
+            exhaustedSteps.set(transaction.getStepCount());
             hasExhaustedAfterSkipping |= !scanSkippedKeys.isEmpty();
             for (byte[] key : scanSkippedKeys) {
                 if (skippedKeyBytes < RowLockSet.MAX_KEY_BYTES && skippedKeys.add(key)) {
@@ -153,6 +158,11 @@ public final class RowClaims implements TransactionParticipant {
         return locks;
     }
 
+    /** Returns whether a scan with SKIP LOCKED has run out of rows in the step at stepIndex. */
+    public boolean hasExhaustedScan(int stepIndex) {
+        return exhaustedSteps.get(stepIndex);
+    }
+
     /** Returns whether the running attempt has met a row that is newer than the snapshot. */
     public boolean hasOutdatedCandidates() {
         return hasOutdatedCandidates;
@@ -190,6 +200,7 @@ public final class RowClaims implements TransactionParticipant {
     public void rollbackTo(Savepoint savepoint, RollbackCause cause) {
         if (cause == RollbackCause.STATEMENT_RESTART) {
             releaseClaimsFrom(savepoint.mark());
+            exhaustedSteps.clear(savepoint.stepCount());
         }
         while (unreservedLocks.size() > savepoint.stepCount()) {
             unreservedLocks.removeLast();

@@ -12,6 +12,7 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.transaction.Transaction;
+import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.retry.StatementSuspension;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +31,7 @@ class RowLockOverloadTest {
 
     private final VirtualCluster cluster = new VirtualCluster(3);
     private final Multiset<String> outcomes = TreeMultiset.create();
+    private RowLockPolicy rowLockPolicy = RowLockPolicy.FAIL;
     private int paymentCount;
 
     @BeforeEach
@@ -44,8 +46,10 @@ class RowLockOverloadTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"750, 300", "1500, 0", "1500, 2000"})
-    void overloadRefusesPaymentsOnlyBeforeTheyHoldALock(int paymentsPerSecond, int gatewayMillis) {
+    @CsvSource({"FAIL, 750, 300", "WAIT, 750, 300", "FAIL, 1500, 0", "FAIL, 1500, 2000"})
+    void overloadRefusesPaymentsOnlyBeforeTheyHoldALock(
+            RowLockPolicy policy, int paymentsPerSecond, int gatewayMillis) {
+        rowLockPolicy = policy;
         offerPayments(paymentsPerSecond, gatewayMillis, 10);
         cluster.runUntil(() -> outcomes.size() == paymentCount);
         assertThat(outcomes.elementSet()).containsExactly("SELECT 53000", "paid");
@@ -73,6 +77,7 @@ class RowLockOverloadTest {
         int orderId = paymentCount++;
         int siteId = orderId % 3 + 1;
         TestClient client = cluster.connect(siteId, "site-" + siteId);
+        client.rowLockPolicy = rowLockPolicy;
         Runnable commit = () -> Futures.whenDone(
                 client.startCommit(),
                 _ -> outcomes.add("paid"),

@@ -11,6 +11,11 @@ public interface RowFilter {
     /** Returns whether the scan reads index entries, and then the row of each with {@link KeyValueTransaction#get}. */
     boolean isSecondary();
 
+    /** Returns false if the scan only finds candidates for SKIP LOCKED. */
+    default boolean isRecorded() {
+        return true;
+    }
+
     /** Returns the key of the row that a scanned entry is or refers to. */
     byte[] decodeRowKey(byte[] entryKey, byte[] entryValue);
 

@@ -269,12 +269,17 @@ public final class TableScan implements Operator {
             byte[] start = ranges.encodeBound(prefix, false, frame);
             byte[] end = ranges.encodeBound(prefix, true, frame);
             if (start != null && end != null && Arrays.compareUnsigned(start, end) < 0) {
-                entries = mode.isRecorded
-                        ? scanRecorded(start, end, takeFilteredScan())
-                        : frame.reader.scanUnrecorded(start, end, mode.isReverse);
-                if (!mode.isRecorded && !frame.execution.isReplay()) {
+                if (mode.isRecorded) {
+                    entries = scanRecorded(start, end, takeFilteredScan());
+                } else if (!frame.execution.isReplay()) {
+                    entries = frame.reader.scanUnrecorded(start, end, mode.isReverse);
                     frame.getCandidateReads()
                             .addRead(output.keySlot, skippedKeys -> recordRangeExcept(start, end, skippedKeys));
+                } else {
+                    // If the first execution ran out of rows, it has recorded which ones replay can omit.
+                    entries = !isSecondary && takeFilteredScan()
+                            ? frame.reader.scanFiltered(start, end, mode.isReverse, this)
+                            : frame.reader.scanUnrecorded(start, end, mode.isReverse);
                 }
             }
         }
@@ -333,6 +338,11 @@ public final class TableScan implements Operator {
         @Override
         public byte[] getTablePrefix() {
             return tablePrefix;
+        }
+
+        @Override
+        public boolean isRecorded() {
+            return mode.isRecorded;
         }
 
         @Override

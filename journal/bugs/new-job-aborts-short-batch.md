@@ -1,0 +1,27 @@
+# A new job aborts a worker whose SKIP LOCKED batch is short
+
+Status: open
+
+Found by the independent test of row locks at 5ec9e7ae.
+
+Symptom: a producer adds 20 jobs a second. One worker takes `ORDER BY id LIMIT 100 FOR UPDATE SKIP LOCKED`, pays for 20 ms for each job, and commits. In 12 s it
+committed twice, and paid 170 of 200 jobs more than once. With LIMIT 10 those were 22 and 58 of about 235, and with LIMIT 1 none. Release 0.3.0 repeated none of 238, and PostgreSQL none of 239.
+
+Cause: an exhausted scan certifies the rest of its range, so that no customer waits beside a free seat. The batches of a queue that keeps up are always short. The
+data stays serializable, but the abort comes after the side effects.
+
+Options, none of them built:
+
+| Option | Cost |
+| --- | --- |
+| Exempt a transaction that writes nothing but the rows that this scan returned | The narrowest. It still gives up serializability, and does not cover a worker that inserts a receipt |
+| Also exempt its inserts, or certify only an empty result | A customer who gets two of four seats can join a waiting list beside a free seat |
+| Order the worker before a producer that read nothing of it | Snapshots between the two would show no serial state, and certification would need the producer's read set |
+| Lock the range | Serializable, but the producers fail or wait instead |
+
+Workaround: select the keys in an earlier transaction, and lock those. The hint of the 40001 names it.
+
+Fixed on the way: a scan of over 10,000 rows of a table also aborted for rows that failed its condition. The origin had recorded its matches, but replay ignored them and exceeded its row limit.
+A transaction that cannot be replayed, such as one with a cursor that has a LIMIT, still aborts for such rows.
+
+Test: `JobQueueTest`. `shortBatchCommitsAlthoughAJobWasAdded` and `cursorIgnoresARowThatFailsItsCondition` are expected to fail.
