@@ -19,7 +19,8 @@ Options, none of them built:
 | Order the worker before a producer that read nothing of it | Snapshots between the two would show no serial state, and certification would need the producer's read set |
 | Lock the range | Serializable, but the producers fail or wait instead |
 
-Workaround: select the keys in an earlier transaction, and lock those. The hint of the 40001 names it.
+Workaround: select the keys in an earlier transaction, and lock those. The hint of the 40001 names it. In single runs of 10 s on three local sites, it repeated none of
+224 jobs with one worker and none of 221 with three, where the plain query repeated 88 of 180.
 
 Fixed on the way: a scan of over 10,000 rows of a table also aborted for rows that failed its condition. The origin had recorded its matches, but replay ignored them and exceeded its row limit.
 A transaction that cannot be replayed, such as one with a cursor that has a LIMIT, still aborts for such rows.

@@ -77,6 +77,8 @@ The load of `RowLockOverloadTest`, for 18 s of virtual time at a capacity of 500
 
 All 300 were refused in the fourth second, in which new statements also got 57P03. The likely cause is that the initial window holds too many of these small messages, so that the leases expire once.
 
+In one run of `opening` for 25 s on three local sites with links of 1 Mbit/s, 4,444 transactions got 53000, among them 1,009 payments. None of those had been charged.
+
 ## The checks can fail
 
 Granting `FOR NO KEY UPDATE` beside other holders failed 14 of 20 simulation seeds with `LockExclusion`. Letting writers ignore locks failed 9 of 20 with
