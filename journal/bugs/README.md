@@ -4,26 +4,31 @@
 
 - [A backup after a second forced recovery is not rolled forward from a shared archive](backup-after-second-forced-recovery.md)
 - [A bridge that has just restarted stalls the sites behind it](restarted-bridge.md)
-- [A cut-off site serves unmarked reads during its lease](lease-outlives-partition.md)
-- [A forced recovery beside a live majority splits the cluster](forced-recovery-splits-cluster.md)
-- [A generated key column stops a subscriber](generated-key-stops-subscriber.md)
 - [A new job aborts a worker whose SKIP LOCKED batch is short](new-job-aborts-short-batch.md)
-- [A range reservation in two statements repeats values](two-statement-reservation-repeats-values.md)
 - [A replica stays on a link that is too slow for small rows](replica-stays-at-slow-upstream.md)
 - [A restart beside an absent voter stops commits for 10 s](restart-beside-absent-voter-stalls-commits.md)
 - [A restarted site answers late after it reports ready](restarted-site-loses-lease.md)
-- [A rollback without a witness loses a commit](rollback-without-witness-loses-commit.md)
-- [A row that changes in memory is served](memory-error-changes-row.md)
 - [A stalled upload holds the budget for large messages for 20 s](stalled-upload-holds-budget.md)
 - [An offline backup is refused just after keep-store](kept-store-refuses-offline-backup.md)
 - [An unstaged large commit delays others](unstaged-large-commit-delays-others.md)
-- [Confirmed transactions are sent again after a failure](change-stream-repeats-confirmed.md)
 - [Debezium's incremental snapshot fails on a hot row](debezium-incremental-snapshot-is-empty.md)
 - [One large message on slow links ends leases](large-message-on-slow-links-ends-leases.md)
 - [The first queue after a deep fall of the bandwidth outlasts the deadline](deep-link-cap-outlasts-the-deadline.md)
 - [The routes of a long chain form slowly](long-chain-forms-slowly.md)
-- [The same error at a majority outvotes the correct site](same-error-at-majority-outvotes-correct-site.md)
 - [`ordo cluster restart` fails if the killed site's main thread exits last](restart-races-last-main-thread.md)
+
+## Stated limits
+
+[The promises](../../docs/promises.md#limits) describe each precisely.
+
+- [A cut-off site serves unmarked reads during its lease](lease-outlives-partition.md)
+- [A forced recovery beside a live majority splits the cluster](forced-recovery-splits-cluster.md)
+- [A generated key column stops a subscriber](generated-key-stops-subscriber.md)
+- [A range reservation in two statements repeats values](two-statement-reservation-repeats-values.md)
+- [A rollback without a witness loses a commit](rollback-without-witness-loses-commit.md)
+- [A row that changes in memory is served](memory-error-changes-row.md)
+- [Confirmed transactions are sent again after a failure](change-stream-repeats-confirmed.md)
+- [The same error at a majority outvotes the correct site](same-error-at-majority-outvotes-correct-site.md)
 
 ## In other software
 

@@ -14,6 +14,7 @@
 - [Packet loss between sites](packet-loss.md)
 - [Packets and wake-ups on the commit path](packets-and-wake-ups.md)
 - [The log's format](log-format.md)
+- [Named timeouts and one estimate of delay](protocol-timeouts.md)
 
 ## Certification, replay and hot rows
 
@@ -27,6 +28,12 @@
 - [Catalog loads, large transactions and stuck entries](apply-thread-limits.md)
 - [Advisory locks as queues in the order](advisory-locks.md)
 - [Whose request id it is, and for how long](request-id-ownership.md)
+- [Row locks](row-locks.md)
+- [A request id belongs to one transaction](request-id-scope.md)
+- [An id for every commit](generated-request-ids.md)
+- [A corrupt row must not spread](row-checksums.md)
+- [One lifecycle for a transaction's state](transaction-lifecycle.md)
+- [The previous release's SQL engine runs until an upgrade is finalized](previous-release-engine.md)
 
 ## Overload
 
@@ -56,6 +63,8 @@
 - [Deferrable keys](deferrable-keys.md)
 - [Spilling sorts and aggregates](spilling.md)
 - [SQL of applications that were not written for Ordo](application-sql.md)
+- [The analyzer is separate from the planner](analyzer-and-bound-trees.md)
+- [Definitions are stored as bound trees](stored-bound-trees.md)
 
 ## Clients
 
@@ -64,6 +73,7 @@
 - [Event loops for clients: fewer, and separate ones for updates](client-event-loops.md)
 - [COPY beyond the transaction limit](copy-in-parts.md)
 - [Bounding what a client makes a site hold](session-memory.md)
+- [A client without its address](client-identity.md)
 
 ## Recovery, replicas and the change stream
 
@@ -75,6 +85,9 @@
 - [Replicas: the order or the net writes, and whose lease](replicas.md)
 - [The change stream: where it is stored, and what a position is](change-stream.md)
 - [Recorded commits: migrations in the change stream](recorded-commits.md)
+- [The start-up planner](startup-planner.md)
+- [Continuous verification](continuous-verification.md)
+- [Warnings, and the settings of a new site](data-protection-warnings.md)
 
 ## Test tools
 
@@ -82,3 +95,4 @@
 - [The history checker and the fault tests](history-checker.md)
 - [A cheaper load generator](load-generator.md)
 - [The link emulator, and nine sites on a small machine](local-cluster.md)
+- [The checkout and opening workloads](shop-workloads.md)
