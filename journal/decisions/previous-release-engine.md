@@ -57,6 +57,9 @@ three runs alternate. The load average was 37 to 118 on 32 cores, so only large 
 a jar alike, so tests, the checkout and the package need no path and no temporary file. The old libraries are bundled too, because
 Joda's time zone rules are part of replay's results.
 
+The old classes are loaded at start-up, by a few statements on a private keyspace. Without that, the first update after a restart took
+0.26 and 0.66 s on crowded cores, around the 0.5 s past which a transaction is not replayed. With it, six such updates took 0.05 to 0.30 s, at a lower load.
+
 ## Kept
 
 `RequestFilterBackfill` serves only data of 0.1.0. As a migration it would scan a day of request ids on the apply thread.

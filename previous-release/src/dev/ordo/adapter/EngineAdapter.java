@@ -23,6 +23,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.statemachine.EngineWarmup;
 import dev.ordo.statemachine.EvaluationAdapter;
 import dev.ordo.transaction.ReleaseSiteObjects;
 import java.util.List;
@@ -34,6 +35,10 @@ import org.jspecify.annotations.Nullable;
 public final class EngineAdapter implements ReleaseEngine {
     /** The host loads this class by its name. */
     public static final class Factory implements ReleaseEngine.Factory {
+        public Factory() {
+            EngineWarmup.runStatements();
+        }
+
         @Override
         public ReleaseEngine createEngine(
                 boolean hasSiteObjects, Function<RuntimeException, @Nullable PortableError> describeHostError) {
