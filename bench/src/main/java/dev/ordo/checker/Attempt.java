@@ -62,6 +62,9 @@ final class Attempt {
     @Nullable
     LockPeriod lock;
 
+    /** Whether it waits for a lock under {@code lock_timeout}, and so may get 55P03. */
+    boolean hasLockTimeout;
+
     boolean isUpdate;
     boolean isMarkedStale;
     /** The attempt whose {@code ordo.seqno} was this one's {@code ordo.min_seqno}, or 0. */

@@ -44,7 +44,7 @@ final class AvailabilityChecks {
                     lastUseMicrosByConnection.put(
                             new ConnectionId(attempt.client, attempt.site, attempt.connectMicros), attempt.startMicros),
                     attempt.connectMicros);
-            if (attempt.sqlState != null && !SqlStates.isExpected(attempt.sqlState)) {
+            if (!SqlStates.isExpected(attempt)) {
                 violations.add(Check.UNEXPECTED_ERROR, attempt);
             } else if (!hasFoundConnectionBroken(attempt, previousUseMicros)) {
                 if (connectivity.isConnected(attempt.site, attempt.startMicros, attempt.endMicros)) {
@@ -87,7 +87,7 @@ final class AvailabilityChecks {
         if (attempt.longestWaitMicros > RESPONSE_LIMIT_MICROS) {
             violations.add(Check.RESPONSE_TIME, attempt);
         }
-        if (!SqlStates.isNormal(attempt.sqlState)) {
+        if (!SqlStates.isNormal(attempt)) {
             violations.add(Check.AVAILABILITY, attempt);
         }
     }

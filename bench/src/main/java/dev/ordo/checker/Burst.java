@@ -107,7 +107,7 @@ public final class Burst implements AutoCloseable {
             if (attempt.outcome == Outcome.COMMITTED) {
                 return attempt;
             }
-            if (attemptCount == MAX_ATTEMPT_COUNT || !SqlStates.isNormal(attempt.sqlState)) {
+            if (attemptCount == MAX_ATTEMPT_COUNT || !SqlStates.isNormal(attempt)) {
                 throw new SQLException("the burst's warm-up failed: " + attempt);
             }
             Thread.sleep(RETRY_PAUSE);

@@ -42,7 +42,7 @@ final class FaultFigures {
         Row row = getRow(attempt.endMicros);
         row.commitCount += attempt.isAcknowledgedUpdate() ? 1 : 0;
         row.overloadCount += SqlStates.OVERLOAD.equals(attempt.sqlState) ? 1 : 0;
-        row.errorCount += SqlStates.isNormal(attempt.sqlState) ? 0 : 1;
+        row.errorCount += SqlStates.isNormal(attempt) ? 0 : 1;
         row.waitMicros = Math.max(row.waitMicros, attempt.longestWaitMicros);
     }
 

@@ -85,6 +85,7 @@ final class RecordingSession implements AutoCloseable {
     /** Runs {@code lock} and {@code append}, and holds the lock for a moment before it commits. */
     void executeWithLock(Attempt attempt, Step lock, Step append) {
         attempt.isUpdate = true;
+        attempt.hasLockTimeout = lock.kind() == Step.Kind.LOCK_OR_WAIT;
         record(
                 attempt,
                 () -> executeInteractively(attempt, List.of(lock), () -> {
@@ -205,7 +206,7 @@ final class RecordingSession implements AutoCloseable {
             attempt.requestId = reportedId.group(1);
             recording.generatedRequestIds.add(attempt.requestId);
         }
-        boolean isDefinite = SqlStates.isDefiniteAbort(sqlState);
+        boolean isDefinite = SqlStates.isDefiniteAbort(attempt);
         attempt.outcome = attempt.isUpdate && isCommitSent && !isDefinite ? Outcome.UNKNOWN : Outcome.ABORTED;
         if (!isDefinite || connection == null) {
             close();

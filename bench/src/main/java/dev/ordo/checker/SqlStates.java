@@ -9,9 +9,11 @@ final class SqlStates {
     static final String DUPLICATE_REQUEST = "OD001";
     static final String REQUEST_ABORTED = "OD002";
 
-    /** Conflicts, deadlocks, lock timeouts, overload, and used request ids. */
+    private static final String LOCK_TIMEOUT = "55P03";
+
+    /** Conflicts, deadlocks, overload, and used request ids. */
     private static final Set<String> NORMAL_ABORTS =
-            Set.of("40001", "40P01", "55P03", OVERLOAD, DUPLICATE_REQUEST, REQUEST_ABORTED);
+            Set.of("40001", "40P01", OVERLOAD, DUPLICATE_REQUEST, REQUEST_ABORTED);
 
     private static final Set<String> REFUSALS = Set.of("25006", "57P03", "53100");
     /** A lost majority, and a shutdown. */
@@ -19,9 +21,9 @@ final class SqlStates {
 
     private SqlStates() {}
 
-    /** Returns whether a site in contact with a majority may give this answer. Null stands for success. */
-    static boolean isNormal(@Nullable String sqlState) {
-        return sqlState == null || NORMAL_ABORTS.contains(sqlState);
+    /** Returns whether a site in contact with a majority may give attempt its answer. */
+    static boolean isNormal(Attempt attempt) {
+        return attempt.sqlState == null || NORMAL_ABORTS.contains(attempt.sqlState) || (attempt.hasLockTimeout && attempt.sqlState.equals(LOCK_TIMEOUT));
     }
 
     /** Returns whether this is the answer of a site that is cut off, recovering or out of disk space. */
@@ -29,8 +31,8 @@ final class SqlStates {
         return sqlState != null && REFUSALS.contains(sqlState);
     }
 
-    static boolean isDefiniteAbort(String sqlState) {
-        return isNormal(sqlState) || isRefusal(sqlState);
+    static boolean isDefiniteAbort(Attempt attempt) {
+        return attempt.sqlState != null && (isNormal(attempt) || isRefusal(attempt.sqlState));
     }
 
     static boolean isConnectionFailure(@Nullable String sqlState) {
@@ -42,8 +44,8 @@ final class SqlStates {
         return "08006".equals(sqlState) || "57P01".equals(sqlState);
     }
 
-    /** Returns whether any fault explains this answer. */
-    static boolean isExpected(String sqlState) {
-        return isDefiniteAbort(sqlState) || isConnectionFailure(sqlState) || INTERRUPTIONS.contains(sqlState);
+    /** Returns whether any fault explains the answer of attempt. */
+    static boolean isExpected(Attempt attempt) {
+        return attempt.sqlState == null || isDefiniteAbort(attempt) || isConnectionFailure(attempt.sqlState) || INTERRUPTIONS.contains(attempt.sqlState);
     }
 }

@@ -239,6 +239,15 @@ class HistoryAnalysisTest {
     }
 
     @Test
+    void acceptsALockTimeoutOnlyOfAnAttemptThatHasSetOne() {
+        Attempt attempt = addAttempt(0);
+        setError(attempt, "55P03");
+        assertFailures(Check.UNEXPECTED_ERROR);
+        attempt.hasLockTimeout = true;
+        assertFailures();
+    }
+
+    @Test
     void excusesBrokenConnectionOnlyIfItIsOlderThanRecovery() {
         addFault(Effect.UNAVAILABLE, 10, 20, 1);
         addAttempt(30, append(X, 1));
