@@ -380,6 +380,7 @@
 - [In strict mode, a conflict was reported as a cut-off site](strict-mode-conflict-reports-cut-off.md)
 - [Invalid times and intervals had a value](invalid-time-input-accepted.md)
 - [Keys were processed before AFTER triggers of any name](foreign-keys-precede-triggers.md)
+- [Large batches of SKIP LOCKED ignored the lock timeout](queued-batches-ignore-lock-timeout.md)
 - [LOCK TABLE let a migration run twice](lock-table-excludes-nothing.md)
 - [LOCK TABLE prevented the retry of an autocommit statement](lock-table-prevents-retry.md)
 - [Lasting write errors end the process](write-errors-end-the-process.md)

@@ -23,7 +23,9 @@ final class SqlStates {
 
     /** Returns whether a site in contact with a majority may give attempt its answer. */
     static boolean isNormal(Attempt attempt) {
-        return attempt.sqlState == null || NORMAL_ABORTS.contains(attempt.sqlState) || (attempt.hasLockTimeout && attempt.sqlState.equals(LOCK_TIMEOUT));
+        return attempt.sqlState == null
+                || NORMAL_ABORTS.contains(attempt.sqlState)
+                || (attempt.hasLockTimeout && attempt.sqlState.equals(LOCK_TIMEOUT));
     }
 
     /** Returns whether this is the answer of a site that is cut off, recovering or out of disk space. */
@@ -46,6 +48,9 @@ final class SqlStates {
 
     /** Returns whether any fault explains the answer of attempt. */
     static boolean isExpected(Attempt attempt) {
-        return attempt.sqlState == null || isDefiniteAbort(attempt) || isConnectionFailure(attempt.sqlState) || INTERRUPTIONS.contains(attempt.sqlState);
+        return attempt.sqlState == null
+                || isDefiniteAbort(attempt)
+                || isConnectionFailure(attempt.sqlState)
+                || INTERRUPTIONS.contains(attempt.sqlState);
     }
 }

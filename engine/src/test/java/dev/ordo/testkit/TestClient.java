@@ -46,6 +46,7 @@ public final class TestClient extends SystemClient {
     public DateOrder dateOrder = DateOrder.MDY;
 
     public RowLockPolicy rowLockPolicy;
+    public long lockTimeoutNanos;
 
     private final VirtualCluster cluster;
     private final Engine engine;
@@ -96,6 +97,11 @@ public final class TestClient extends SystemClient {
     @Override
     public RowLockPolicy getRowLockPolicy() {
         return rowLockPolicy;
+    }
+
+    @Override
+    public long getLockTimeoutNanos() {
+        return lockTimeoutNanos;
     }
 
     @Override

@@ -5,7 +5,6 @@ import dev.ordo.coordinator.commit.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Limits the rows that the large scans with SKIP LOCKED of one site reserve at a time. They all offer the same candidates, so that most of
@@ -16,7 +15,6 @@ final class BatchPermits {
     static final int MIN_ROW_COUNT = 64;
 
     private static final int MAX_ROW_COUNT = 2000;
-    private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** A statement's share of the rows. */
     record Permit(int rowCount, CompletableFuture<Void> grant) {}
@@ -24,12 +22,17 @@ final class BatchPermits {
     /** The leading ones are granted. */
     private final List<Permit> permits = new ArrayList<>();
 
-    /** The permit is granted after a timeout in any case, so that a slow statement cannot hold up the others for long. */
-    Permit requestPermit(int rowCount, Scheduler scheduler) {
-        Permit permit = new Permit(
-                Math.min(rowCount, MAX_ROW_COUNT),
-                Futures.createTimed(scheduler, scheduler.getNanoTime() + MAX_WAIT_NANOS));
+    /** The permit's grant fails with 55P03 once timeoutNanos have passed since startNanos. The caller releases it in any case. */
+    Permit requestPermit(int rowCount, Scheduler scheduler, long startNanos, long timeoutNanos) {
+        Permit permit = new Permit(Math.min(rowCount, MAX_ROW_COUNT), new CompletableFuture<>());
         changePermits(() -> permits.add(permit));
+        if (!permit.grant().isDone()) {
+            scheduler.schedule(
+                    () -> permit.grant()
+                            .completeExceptionally(LockWait.createTimeoutError(
+                                    "the earlier large batches of SKIP LOCKED", timeoutNanos)),
+                    Math.max(0, timeoutNanos - (scheduler.getNanoTime() - startNanos)));
+        }
         return permit;
     }
 

@@ -116,12 +116,15 @@ final class LockWait {
         if (manager.lease.isRevoked() || nowNanos - lastConnectedNanos > manager.timeouts.submissionNanos()) {
             abandonWait();
         } else if (completion == null && nowNanos - startNanos >= timeoutNanos) {
-            answer.completeExceptionally(
-                    new SqlException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
-                            .withDetail("The wait for %s exceeded timeoutMillis=%d."
-                                    .formatted(lockName, TimeUnit.NANOSECONDS.toMillis(timeoutNanos)))
-                            .withHint("Raise lock_timeout to wait longer."));
+            answer.completeExceptionally(createTimeoutError(lockName, timeoutNanos));
         }
+    }
+
+    static SqlException createTimeoutError(String lockName, long timeoutNanos) {
+        return new SqlException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
+                .withDetail("The wait for %s exceeded timeoutMillis=%d."
+                        .formatted(lockName, TimeUnit.NANOSECONDS.toMillis(timeoutNanos)))
+                .withHint("Raise lock_timeout to wait longer.");
     }
 
     /** Ends the wait because the site cannot learn its answer. */

@@ -279,7 +279,11 @@ final class StatementLocks implements RowLocker {
         if (waits && demand.hasMissingLock) {
             releaseBatchPermit();
         } else if (batchPermit == null && rowCount >= BatchPermits.MIN_ROW_COUNT) {
-            batchPermit = session.manager.batchPermits.requestPermit(rowCount, session.manager.scheduler);
+            batchPermit = session.manager.batchPermits.requestPermit(
+                    rowCount,
+                    session.manager.scheduler,
+                    startNanos,
+                    session.getTimeoutNanos(LockSession.DEFAULT_TIMEOUT));
             if (!batchPermit.grant().isDone()) {
                 throw createRestart(batchPermit.grant());
             }
