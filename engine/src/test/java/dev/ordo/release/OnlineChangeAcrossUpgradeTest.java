@@ -29,7 +29,9 @@ class OnlineChangeAcrossUpgradeTest {
             cluster = new VirtualCluster(2, 4);
             cluster.runFor(Duration.ofSeconds(1));
             TestClient client = cluster.connect(1);
-            client.run("CREATE FUNCTION add_fee(price int) RETURNS int IMMUTABLE RETURN nullif(price, 0) + 1");
+            // The finalization restarts the build of an index on a quoted body with NULLIF.
+            client.run(
+                    "CREATE FUNCTION add_fee(price int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT nullif(price, 0) + 1'");
             client.run("CREATE TABLE seats (id int PRIMARY KEY, price int)");
             client.run("INSERT INTO seats SELECT n, n FROM generate_series(1, 3000) n");
 
