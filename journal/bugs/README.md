@@ -10,6 +10,7 @@
 - [A restarted site answers late after it reports ready](restarted-site-loses-lease.md)
 - [A stalled upload holds the budget for large messages for 20 s](stalled-upload-holds-budget.md)
 - [An offline backup is refused just after keep-store](kept-store-refuses-offline-backup.md)
+- [An outdated unique index stalls the writers of a large table](outdated-unique-index-stalls-writers.md)
 - [An unstaged large commit delays others](unstaged-large-commit-delays-others.md)
 - [Debezium's incremental snapshot fails on a hot row](debezium-incremental-snapshot-is-empty.md)
 - [One large message on slow links ends leases](large-message-on-slow-links-ends-leases.md)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.TestDatabase;
 import dev.ordo.sql.catalog.Catalog;
@@ -208,6 +209,21 @@ class EarlierDefinitionsTest {
                     .containsExactly("1");
             rebuildIndex(name);
         }
+    }
+
+    @Test
+    void insertionReadsFewRowsWhileAUniqueIndexIsOutdated() throws IOException {
+        loadKeyspace("0.3.0");
+        database.executeScript(
+                "DROP INDEX by_year; INSERT INTO trips (id, day) SELECT n, '1990-01-01'::date + n FROM generate_series(101, 1100) n");
+        assertThat(database.query("SELECT object_name FROM ordo_outdated_definitions"))
+                .contains("by_day");
+        migrateDefinitions();
+        long startRowCount = database.getChargedRowCount();
+        database.execute(INSERT + "(9, '2001-01-01', NULL)");
+        long readRowCount = database.getChargedRowCount() - startRowCount;
+        ExpectedFailure.assertStillFails(
+                "less than", () -> assertThat(readRowCount).isLessThan(100));
     }
 
     @Test
