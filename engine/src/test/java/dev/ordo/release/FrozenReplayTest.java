@@ -9,6 +9,7 @@ import com.google.common.base.Splitter;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import com.google.common.io.Resources;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.MessageCodec;
@@ -111,6 +112,13 @@ class FrozenReplayTest {
                 .isInstanceOf(IllegalStateException.class)
                 .hasMessageContainingAll("clusterVersion=2", "initcap(text)", "ordo_set_replay(false)");
         applyEditedLog(3, "reverse", "initcap");
+    }
+
+    @Test
+    void keepsTheAllowList() throws IOException {
+        assertThat(Resources.asByteSource(Resources.getResource("dev/ordo/sql/replay/replayable-functions.txt"))
+                        .hash(Hashing.crc32c()))
+                .hasToString("6530eefa");
     }
 
     @Test
