@@ -50,6 +50,7 @@
 - [A DELETE before a TRUNCATE stopped a subscriber](truncate-after-delete-stops-subscriber.md)
 - [A DELETE beside REPLICA IDENTITY FULL exhausted every heap](published-delete-crashes-all-sites.md)
 - [A Flyway instance that has waited for its lock applies a migration twice](flyway-applies-migration-twice.md)
+- [A generated request id of a sold-out sale resolved as committed](sold-out-resolves-as-committed.md)
 - [A MAXVALUE below a reserved block is refused](maxvalue-below-reserved-block-is-refused.md)
 - [A RETURN body depended on its caller's settings](body-depends-on-caller-settings.md)
 - [A RETURN body needed its caller's USAGE on schemas](body-needs-callers-schema-usage.md)

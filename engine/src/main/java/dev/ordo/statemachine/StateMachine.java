@@ -328,7 +328,9 @@ public final class StateMachine {
             Outcome outcome = message instanceof Message.Commit commit
                     ? applyCommit(entry.getOriginId(), commit, refusal)
                     : refusal != null ? new Outcome.Failed(refusal) : applyMessage(entry.getOriginId(), message);
-            if (id != null && outcome.isFailure()) {
+            // As with a client's own id, only a write counts: replay may have found the last seat sold.
+            if (id != null
+                    && (outcome.isFailure() || (message instanceof Message.Commit && !transactions.hasWrites()))) {
                 generatedRequests.recordFailure(writer, id);
             }
             entry.setOutcome(index, outcome);

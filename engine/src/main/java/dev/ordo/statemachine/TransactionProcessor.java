@@ -74,6 +74,11 @@ final class TransactionProcessor {
         this.isOracleEnabled = isOracleEnabled;
     }
 
+    /** Returns whether the last processed transaction has written. */
+    boolean hasWrites() {
+        return hasWrites;
+    }
+
     /** Unless earlierRefusal is null, the transaction fails with it. */
     Outcome process(int originSiteId, Message.Commit commit, @Nullable SqlException earlierRefusal) {
         hasWrites = false;

@@ -42,7 +42,7 @@ public final class GeneratedRequestTable {
     private static final int CLOSED_RANGE = 1;
     private static final int OUTCOME = 2;
 
-    /** The message was applied and has failed. */
+    /** The message was applied and has failed, or is a commit without a write. */
     private static final byte[] FAILED = {0};
 
     /** The message fails, unless it was applied before this row was written. */

@@ -98,6 +98,17 @@ class GeneratedRequestIdTest {
     }
 
     @Test
+    void saleThatReplayFindsSoldOutIsAborted() throws Exception {
+        String sale = SALE + " ON CONFLICT DO NOTHING";
+        VirtualSession rival = new VirtualSession(cluster, 1, "seller");
+        cluster.getSite(1).isInboundBlocked = true;
+        cluster.await(CompletableFuture.allOf(seller.startQuery(sale), rival.startQuery(sale)));
+
+        assertThat(resolveRequest(catchRequestId(seller::getRows))).isEqualTo("committed");
+        assertThat(resolveRequest(catchRequestId(rival::getRows))).isEqualTo("aborted");
+    }
+
+    @Test
     void lostBatchBetweenAppliedOnesIsAborted() throws Exception {
         cluster.getSite(1).setCutOff(true);
         String requestId = catchRequestId(() -> seller.queryRows(SALE));
