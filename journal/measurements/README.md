@@ -7,6 +7,7 @@
 - [PostgreSQL's regression suite](postgres-regression-suite.md)
 - [Audit of durability, determinism and privileges](audit.md)
 - [Review of changed fault tests](fault-test-review.md)
+- [Independent check of the upgrade from 0.3.0](independent-check-of-the-upgrade.md)
 - [Suspected transaction bugs that broke no promise](suspected-transaction-bugs.md)
 
 ## Speed

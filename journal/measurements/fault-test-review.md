@@ -51,3 +51,20 @@ The independent test of the fixes at 74c840a6 found none of these less strict.
 | `PartitionScenarioTest` | It keeps 3,000 ms and adds 1,500 ms. The new case of a chain allows 7,000 ms, and is expected to fail at 3,000 ms |
 | `ReconfigurationScenarioTest`, `TimestampOrderTest` | More tests |
 | `SiteProcess` | A `ForkException` still fails a test, unless it forked that disk |
+
+## The differences between ad6e011f and fdf48fa3
+
+The scenarios of `ordo fault-test`, `FaultToleranceTest`, the models in `spec` and the existing frozen logs are unchanged, apart from imports.
+No limit, duration or seed of an existing test in the reviewed files has changed.
+
+| File | Change | Verdict |
+| --- | --- | --- |
+| The checker's `Recorder` and `RecordingSession` | A request id is set inside its transaction. Further clients lock rows and resolve generated ids | Stricter. The former clients remain |
+| `SqlStates` | 55P03 became a normal answer to every attempt | Less strict. Since 7b13a127 only an attempt with `lock_timeout` may get it, which is as strict |
+| The simulation's `HistoryChecker` | `AtMostOnce` permits a further commit of an id whose earlier commits wrote nothing | As strict for the new promise. No commit may follow a write, a duplicate error needs a write, and `FencedAttemptNeverCommits` is new |
+| `SqlApplication`, `SlowLinkScenarioTest` | Locking clients, and one more test | As strict. Only new tests start those clients |
+| `FrozenLog` | It skips logs below version 5 if the build lacks the previous release | As strict in CI, which permits no skipped test |
+| `FrozenReplayTest` | It also applies logs of version 4 | Stricter for versions 2 to 4. The bundled engine of 0.3.0 now evaluates them, so version 5 needs logs of its own when it is released |
+| `keepsTheAllowList`, `ReplayableSyntaxTest` | Deleted in 7dd2b589 | Less strict. Both are restored in fdf48fa3, with their original expected values |
+| `RestoredDiskTest`, `SiteFaultTest`, `VolatileWatermarkTest` | The verdict on a disk comes from the start-up planner | As strict, with the same faults and expected results |
+| `OfflineSiteTest` | Calls follow the methods that moved to `StoreWithLog` | As strict |
