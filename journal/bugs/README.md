@@ -9,6 +9,7 @@
 - [A restart beside an absent voter stops commits for 10 s](restart-beside-absent-voter-stalls-commits.md)
 - [A restarted site answers late after it reports ready](restarted-site-loses-lease.md)
 - [A stalled upload holds the budget for large messages for 20 s](stalled-upload-holds-budget.md)
+- [A view of 0.3.0 has lost the table of a star](earlier-view-loses-star-qualifier.md)
 - [An offline backup is refused just after keep-store](kept-store-refuses-offline-backup.md)
 - [An outdated unique index stalls the writers of a large table](outdated-unique-index-stalls-writers.md)
 - [An unstaged large commit delays others](unstaged-large-commit-delays-others.md)

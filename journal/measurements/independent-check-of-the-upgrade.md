@@ -13,7 +13,7 @@ The load average was 60 to 140 on 32 cores, so times are only indicative. The sc
 | A view of 0.3.0 with `string_agg(DISTINCT v::text, ',' ORDER BY v)` failed. Without the cast, its dump did not restore | The analyzer and the deparser treated the implicit cast differently in the two positions | Fixed, and verified at 99472aa7 |
 | Dumps with `NULL::record` in `VALUES`, or with the alias of a `USING` join, failed or changed a field name | The deparser | Fixed, and verified at 99472aa7. A view of 0.3.0 that locks such an alias no longer breaks the dump, but gets 0A000, as in PostgreSQL |
 | A generated column could use its table's whole row | A missing check | Fixed, and verified at 99472aa7 |
-| `RETURN 'a'` in a function that returns an enum did not follow `RENAME VALUE` | The literal was stored as text | Fixed for new routines, but not for migrated ones. PostgreSQL refuses that function |
+| `RETURN 'a'` in a function that returns an enum did not follow `RENAME VALUE` | The literal was stored as text | Fixed for new routines. A later fix for migrated ones has only its own test. PostgreSQL refuses that function |
 | A view of 0.3.0 with `a.*` in a subquery, where `a` is an outer table, fails with 42804 or keeps a wrong column | 0.3.0 stored the columns without `a.`, so an inner table could capture them | Not fixed. New views are right |
 
 Once, at 970cdbe3, a `CREATE INDEX` across the finalization got 55000 (`has rows left to process`). The other three runs did not repeat it.

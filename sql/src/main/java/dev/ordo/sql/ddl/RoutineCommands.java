@@ -8,9 +8,8 @@ import dev.ordo.sql.ast.ParsedStatement;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.TypeName;
-import dev.ordo.sql.bound.BoundExpression;
-import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundStatement;
+import dev.ordo.sql.bound.ReturnedLabels;
 import dev.ordo.sql.bound.StandardBody;
 import dev.ordo.sql.catalog.Grant;
 import dev.ordo.sql.catalog.Privilege;
@@ -24,7 +23,6 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
@@ -96,30 +94,10 @@ final class RoutineCommands {
                 }
                 statements.add(analyzeBodyStatement(statement, routine));
             }
-            if (!statements.isEmpty() && routine.returnType().kind() == TypeKind.ENUM) {
-                statements.add(bindReturnedLabel(statements.removeLast(), routine.returnType()));
-            }
+            return new StandardBody(ReturnedLabels.bindResult(statements, routine.returnType()), isReturn);
         } catch (SqlException e) {
             throw e.withPosition(0);
         }
-        return new StandardBody(statements, isReturn);
-    }
-
-    /** Makes a literal that statement returns a value of enumType, so that it follows a rename of its label. */
-    private BoundStatement bindReturnedLabel(BoundStatement statement, SqlType enumType) {
-        if (statement instanceof BoundQuery query
-                && query.orderBy().isEmpty()
-                && query.body() instanceof BoundQuery.Select select
-                && select.columns().size() == 1
-                && select.groupBy().isEmpty()
-                && select.distinctOn().isEmpty()
-                && select.columns().getFirst().value() instanceof BoundExpression.Constant(SqlType _, String label)) {
-            BoundExpression value =
-                    new BoundExpression.Constant(enumType, TextFormat.parse(enumType, label, context.execution));
-            return query.withBody(
-                    select.withColumns(List.of(select.columns().getFirst().withValue(value))));
-        }
-        return statement;
     }
 
     /** Only a call that fits no other function denotes routine itself. Thus the dump of a recursive routine can be restored. */

@@ -11,6 +11,7 @@ import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.bound.InvalidDefinition;
+import dev.ordo.sql.bound.ReturnedLabels;
 import dev.ordo.sql.bound.StandardBody;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
@@ -182,7 +183,8 @@ public record TextDefinitionReader(FunctionRegistry functions, SiteObjects siteO
                         catalog.getDefinitionSearchPath(routine.schemaOid()),
                         routine.isProcedure() ? PROCEDURE_DIALECT : FUNCTION_DIALECT,
                         null));
-        return new StandardBody(statements, hasReturnForm(routine, statements));
+        return new StandardBody(
+                ReturnedLabels.bindResult(statements, routine.returnType()), hasReturnForm(routine, statements));
     }
 
     /** Binds the text of routine, a SQL function or procedure. */

@@ -139,7 +139,8 @@ public final class TextFormat {
         return new UUID(HexFormat.fromHexDigitsToLong(digits, 0, 16), HexFormat.fromHexDigitsToLong(digits, 16, 32));
     }
 
-    private static long parseEnum(SqlType type, String text) {
+    /** Returns the sort key of the label text of the enum type. */
+    public static long parseEnum(SqlType type, String text) {
         for (EnumLabel label : type.labels()) {
             if (label.name().equals(text)) {
                 return label.sortKey();

@@ -348,6 +348,30 @@ class EarlierDefinitionsTest {
     }
 
     @Test
+    void migratedBodyFollowsARenameOfItsReturnedLabel() throws IOException {
+        loadKeyspace("0.3.0");
+        String definition =
+                "[%d,-1],\"returnRelationOid\":0,\"returnsSet\":false,\"language\":\"SQL\",\"body\":\"/* SQL-standard body */ %s\"";
+        int fareTypeOid = 16384;
+        migrateWithEditedText(
+                definition.formatted(23, "SELECT cents FROM public.fares"),
+                definition.formatted(fareTypeOid, "SELECT 'half'"));
+        database.execute("ALTER TYPE fare RENAME VALUE 'half' TO 'reduced'");
+        assertThat(database.query("SELECT get_fare()")).containsExactly("reduced");
+    }
+
+    /** Release 0.3.0 stores {@code r.*} in a subquery as column names without {@code r}. */
+    @Test
+    void starOfAnOuterTableKeepsItsColumns() throws IOException {
+        loadKeyspace("0.3.0");
+        migrateWithEditedText(
+                "SELECT r.origin FROM public.routes r (destination, origin)",
+                "SELECT s.origin FROM public.routes r, LATERAL (SELECT origin, destination FROM (SELECT 'Zug'::text AS origin) z) s");
+        ExpectedFailure.assertStillFails(
+                "Zug", () -> assertThat(database.query("TABLE returns")).containsExactly("Bern"));
+    }
+
+    @Test
     void systemViewListsWhatNeedsAttention() throws IOException {
         loadKeyspace("0.2.0");
         migrateDefinitions();
