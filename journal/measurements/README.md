@@ -20,3 +20,4 @@
 - [Rejoins and restarts on nine machines](rejoin-runs.md)
 - [The peak at 40 GB on nine machines](full-size-runs.md)
 - [BenchBase: TPC-C and SEATS](benchbase.md)
+- [An independent check of locks and request ids](independent-check-of-locks-and-request-ids.md)
