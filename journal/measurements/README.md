@@ -21,3 +21,5 @@
 - [The peak at 40 GB on nine machines](full-size-runs.md)
 - [BenchBase: TPC-C and SEATS](benchbase.md)
 - [An independent check of locks and request ids](independent-check-of-locks-and-request-ids.md)
+- [The CPU cost of the restructuring](cost-of-the-restructuring.md)
+- [A baseline for `checkout` and `opening`](checkout-and-opening-baseline.md)
