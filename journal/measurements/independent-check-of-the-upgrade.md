@@ -1,6 +1,6 @@
 # Independent check of the upgrade from 0.3.0
 
-A tester who wrote none of the code ran unchanged builds as separate processes on one machine, beside 0.3.0 (ad6e011f) and PostgreSQL 15.
+A model that wrote none of the code ran unchanged builds as separate processes on one machine, beside 0.3.0 (ad6e011f) and PostgreSQL 15.
 The load average was 60 to 140 on 32 cores, so times are only indicative. The scripts are not part of the project.
 
 ## Finds
