@@ -16,6 +16,27 @@ public interface Cursor extends AutoCloseable {
 
     byte[] getValue();
 
+    /**
+     * Returns an array that begins with the current key, which has {@link #getKeyLength()} bytes. Unlike {@link #getKey()}
+     * it allocates nothing. The caller must not change the array, and the cursor may overwrite it in its next step.
+     */
+    default byte[] getKeyBuffer() {
+        return getKey();
+    }
+
+    default int getKeyLength() {
+        return getKey().length;
+    }
+
+    /** As {@link #getKeyBuffer()}, for the value, which has {@link #getValueLength()} bytes. */
+    default byte[] getValueBuffer() {
+        return getValue();
+    }
+
+    default int getValueLength() {
+        return getValue().length;
+    }
+
     /** Returns the seqno of the entry that last wrote the current row. */
     long getSeqno();
 
