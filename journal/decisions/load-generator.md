@@ -58,6 +58,22 @@ as with pipelining, would go lower, and that is another workload.
 Higher rates amortize the polls. One machine offered 66,700 reads/s with 2.3 cores (35 µs), and 111,000 with 3.2 to 3.6
 (30 µs). There the site took another 2.9 to 3.5 cores, and the machines were saturated.
 
+## Reads without the driver
+
+At three times the peak the generator would take over 2 of a machine's 8 cores, so `--read-pipeline` adds a mode in which reads bypass
+the driver after its handshake. JDBC stays the default. These are single runs of one site's share of the peak, on 9 cores of a busy machine:
+
+| Reads | µs a read | Cores of the process |
+| --- | --- | --- |
+| JDBC | 43 | 1.44 |
+| Our own messages, one read in each round trip | 40 | 1.36 |
+| The reads of one poll in one write, on two loops | 17 | 0.89 |
+| The same on one loop, about 11 reads a write | 10 | 0.59 |
+
+We expected the driver to be a quarter of the cost, and it was under a tenth. The gain comes from fewer packets, which also relieves the site, so such
+runs are reported apart. The updates take the remaining 0.4 cores. Polling them every 300 µs saved a sixth of that, and was not kept because each round
+trip of an update pays for it. Reusing their most recent connection saved nothing.
+
 ## A fault of our own
 
 The first version closed each idle connection at the last arrival. With 5,800 connections that blocked the loops, and the

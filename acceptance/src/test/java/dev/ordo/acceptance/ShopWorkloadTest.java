@@ -49,9 +49,14 @@ class ShopWorkloadTest {
             loader.loadShop(shop);
 
             for (CheckoutStyle style : CheckoutStyle.values()) {
-                assertThat(countCommits(runWorkload(endpoints, Workload.CHECKOUT, style, 2), RequestType.CHECKOUT))
-                        .as("commits of %s", style)
-                        .isPositive();
+                RunResult checkout = runWorkload(endpoints, Workload.CHECKOUT, style, 2);
+                assertThat(List.of(RequestType.CHECKOUT, RequestType.GET_SEAT_MAP, RequestType.LIST_BOOKINGS))
+                        .as("answers of %s", style)
+                        .allMatch(type -> countCommits(checkout, type) > 0);
+                assertThat(checkout.anomalyCounts()).isEmpty();
+                assertThat(checkout.errorCounts().keySet())
+                        .as("protocol, data and syntax errors")
+                        .noneMatch(error -> error.matches("(08|22|42).*"));
             }
             RunResult opening = runWorkload(endpoints, Workload.OPENING, CheckoutStyle.FUNCTION, 20);
             assertThat(List.of(RequestType.HOLD_SEATS, RequestType.PAY_HOLD, RequestType.RELEASE_HOLDS))
@@ -91,7 +96,8 @@ class ShopWorkloadTest {
 
     private RunResult runWorkload(List<Endpoint> endpoints, Workload workload, CheckoutStyle style, int durationSeconds)
             throws Exception {
-        var variation = new RunSettings.Variation(List.of(), 0, 0, 1, OptionalLong.empty(), style);
+        int readPipelineDepth = style == CheckoutStyle.STATEMENTS ? 8 : 0;
+        var variation = new RunSettings.Variation(List.of(), 0, 0, readPipelineDepth, 1, OptionalLong.empty(), style);
         var settings = new RunSettings(
                 endpoints,
                 1,

@@ -1,6 +1,8 @@
 package dev.ordo.bench;
 
 import com.google.common.collect.ObjectArrays;
+import java.io.IOException;
+import java.net.Socket;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -20,6 +22,8 @@ final class ClientConnection {
     private final EventLoop loop;
     private final Map<String, PreparedStatement> statements = new HashMap<>();
     private @Nullable Connection connection;
+    private @Nullable Socket socket;
+    private @Nullable QueryPipeline pipeline;
     private boolean isCommitSent;
     private @Nullable String requestId;
     private boolean isFirstStatement;
@@ -37,11 +41,23 @@ final class ClientConnection {
     Connection open() throws SQLException {
         Connection current = connection;
         if (current == null) {
-            current = connector.connect(loop);
+            Connector.OpenConnection opened = connector.connect(loop);
+            current = opened.driver();
+            socket = opened.socket();
+            pipeline = null;
             statements.clear();
             connection = current;
         }
         return current;
+    }
+
+    /** Returns a way to send queries past the driver. No transaction may be open. */
+    QueryPipeline openPipeline() throws SQLException, IOException {
+        open();
+        if (pipeline == null) {
+            pipeline = new QueryPipeline(Objects.requireNonNull(socket));
+        }
+        return pipeline;
     }
 
     void startAttempt(boolean isAutoCommit, @Nullable String requestId) throws SQLException {

@@ -18,6 +18,8 @@ final class Connector {
     private static final Map<String, String> DRIVER_PROPERTIES =
             Map.of("socketFactory", EventLoopSocketFactory.class.getName());
 
+    record OpenConnection(Connection driver, EventLoopSocket socket) {}
+
     final Endpoint endpoint;
     private final String applicationName;
     /** A failed handshake keeps its permit during its backoff, which limits the attempts on a site that is down. */
@@ -29,7 +31,7 @@ final class Connector {
     }
 
     /** Call it on a virtual thread of {@code loop}. Only such threads may use the connection. */
-    Connection connect(EventLoop loop) throws SQLException {
+    OpenConnection connect(EventLoop loop) throws SQLException {
         try {
             handshakePermits.acquire();
             try {
@@ -46,7 +48,7 @@ final class Connector {
         }
     }
 
-    private Connection runHandshake(EventLoop loop) throws ExecutionException, IOException, InterruptedException {
+    private OpenConnection runHandshake(EventLoop loop) throws ExecutionException, IOException, InterruptedException {
         // A driver that tries several hosts keeps the last socket.
         var lastSocket = new AtomicReference<EventLoopSocket>();
         var handshake =
@@ -56,9 +58,10 @@ final class Connector {
         Thread.ofPlatform().daemon().start(handshake);
         try {
             Connection connection = handshake.get();
-            Objects.requireNonNull(lastSocket.get(), "the JDBC URL must not set socketFactory or loginTimeout")
-                    .attach(loop);
-            return connection;
+            EventLoopSocket socket =
+                    Objects.requireNonNull(lastSocket.get(), "the JDBC URL must not set socketFactory or loginTimeout");
+            socket.attach(loop);
+            return new OpenConnection(connection, socket);
         } finally {
             handshake.cancel(true);
         }

@@ -6,6 +6,8 @@ import java.sql.SQLException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
 
 /** A JDBC URL with its credentials. Parameters in the URL take precedence. */
 public record Endpoint(String url, String user, String password) {
@@ -55,6 +57,11 @@ public record Endpoint(String url, String user, String password) {
     /** False for MariaDB and MySQL. */
     boolean isPostgresProtocol() {
         return url.startsWith("jdbc:postgresql:");
+    }
+
+    boolean isPlainPostgresProtocol() {
+        Properties parameters = Driver.parseURL(url, null);
+        return parameters != null && "disable".equals(PGProperty.SSL_MODE.getOrDefault(parameters));
     }
 
     /** Omits the credentials and the URL's parameters, which may hold a password. */

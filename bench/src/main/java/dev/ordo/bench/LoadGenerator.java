@@ -25,6 +25,9 @@ public final class LoadGenerator {
     /** Keeps an event loop about half busy on a slow virtual machine. */
     private static final double ROUND_TRIP_RATE_PER_LOOP = 15_000;
 
+    /** The cost of a pipelined read, relative to one with its own round trip. */
+    private static final double MIN_PIPELINED_READ_COST = 1.0 / 3;
+
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
     /** Saves a busy loop of reads a quarter of its CPU. Updates would pay for it with each round trip. */
     private static final long BUSY_POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
@@ -106,17 +109,24 @@ public final class LoadGenerator {
         double roundTripRate = totalRoundTripRate * settings.endpoints().size() / settings.siteCount();
         int coreCount = Runtime.getRuntime().availableProcessors();
         // A request to a lightly loaded site has to wake its thread, so many sites need more loops than their rate.
-        int minLoopCount = Math.clamp(settings.endpoints().size(), 1, Math.max(1, coreCount / 4));
+        int minLoopCount = !isForUpdates && sharesReadRoundTrips()
+                ? 1
+                : Math.clamp(settings.endpoints().size(), 1, Math.max(1, coreCount / 4));
         int loopCount = roundTripRate == 0
                 ? 0
                 : Math.clamp((long) Math.ceil(roundTripRate / ROUND_TRIP_RATE_PER_LOOP), minLoopCount, coreCount);
-        boolean isBusy = !isForUpdates && roundTripRate > loopCount * ROUND_TRIP_RATE_PER_LOOP / 2;
+        boolean isBusy =
+                !isForUpdates && (sharesReadRoundTrips() || roundTripRate > loopCount * ROUND_TRIP_RATE_PER_LOOP / 2);
         for (int index = 0; index < loopCount; index++) {
             loops.add(new EventLoop(
                     (isForUpdates ? "updates-" : "reads-") + index,
                     isBusy ? BUSY_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS));
         }
         return List.copyOf(loops.subList(loops.size() - loopCount, loops.size()));
+    }
+
+    private boolean sharesReadRoundTrips() {
+        return settings.variation().readPipelineDepth() > 1;
     }
 
     private double estimateRoundTripsPerUpdate() {
@@ -134,7 +144,12 @@ public final class LoadGenerator {
         double updateRate = settings.updateRate() * Math.max(1, settings.burst().factor());
         List<EventLoop> updateLoops = startEventLoops(updateRate * estimateRoundTripsPerUpdate(), true);
         updateLoops.forEach(loop -> loop.submitTask(updateThreadSetup));
-        List<EventLoop> readLoops = startEventLoops(settings.readRate(), false);
+        List<EventLoop> readLoops = startEventLoops(
+                settings.readRate()
+                        * Math.max(
+                                MIN_PIPELINED_READ_COST,
+                                1.0 / Math.max(1, settings.variation().readPipelineDepth())),
+                false);
         var sharedRowId = new AtomicLong();
         List<Endpoint> readEndpoints = settings.variation().readEndpoints();
         for (int index = 0; index < settings.endpoints().size(); index++) {
@@ -154,8 +169,11 @@ public final class LoadGenerator {
     /** Splits the rate and the connections among the loops. The sum of their Poisson arrivals is again Poisson. */
     private void startPools(
             Run run, SiteClient client, Connector connector, RequestStream stream, List<EventLoop> streamLoops) {
-        int poolCount =
-                stream.rate() == 0 ? 0 : Math.clamp(stream.connectionCount() / MIN_POOL_SIZE, 1, streamLoops.size());
+        // Only the reads of one pool can share a round trip.
+        int maxPoolCount = stream.isReadOnly() && sharesReadRoundTrips()
+                ? Math.ceilDiv(streamLoops.size(), settings.endpoints().size())
+                : streamLoops.size();
+        int poolCount = stream.rate() == 0 ? 0 : Math.clamp(stream.connectionCount() / MIN_POOL_SIZE, 1, maxPoolCount);
         for (int poolIndex = 0; poolIndex < poolCount; poolIndex++) {
             EventLoop loop = streamLoops.get(Math.floorMod(client.site * poolCount + poolIndex, streamLoops.size()));
             var schedule = new ArrivalSchedule(stream.rate() / poolCount, stream.burst(), settings);

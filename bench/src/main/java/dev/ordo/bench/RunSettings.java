@@ -51,6 +51,7 @@ public record RunSettings(
      * @param readEndpoints where each site's reads go, such as a local standby; empty if they go with the updates
      * @param readConnectionCount for each site; 0 derives it from the rate
      * @param saleConnectionCount for each site; if positive, {@code sell_inventory} has connections of its own
+     * @param readPipelineDepth if positive, reads bypass the JDBC driver, and this many may share a round trip
      * @param seatsPerSale the seats and bookings of one {@code sell_seat} transaction
      * @param firstSeatIndex if present, {@code sell_seat} follows a fixed permutation of the seats from this index
      */
@@ -58,13 +59,18 @@ public record RunSettings(
             List<Endpoint> readEndpoints,
             int readConnectionCount,
             int saleConnectionCount,
+            int readPipelineDepth,
             int seatsPerSale,
             OptionalLong firstSeatIndex,
             CheckoutStyle checkoutStyle) {
         public static final Variation NONE =
-                new Variation(List.of(), 0, 0, 1, OptionalLong.empty(), CheckoutStyle.FUNCTION);
+                new Variation(List.of(), 0, 0, 0, 1, OptionalLong.empty(), CheckoutStyle.FUNCTION);
 
         public Variation {
+            if (readPipelineDepth < 0 || readPipelineDepth > QueryPipeline.MAX_DEPTH) {
+                throw new IllegalArgumentException("readPipelineDepth=%d must be between 0 and %d"
+                        .formatted(readPipelineDepth, QueryPipeline.MAX_DEPTH));
+            }
             if (Math.min(readConnectionCount, saleConnectionCount) < 0
                     || seatsPerSale < 1
                     || firstSeatIndex.orElse(0) < 0) {
@@ -123,6 +129,12 @@ public record RunSettings(
         if (!variation.readEndpoints().isEmpty() && variation.readEndpoints().size() != endpoints.size()) {
             throw new IllegalArgumentException("%d read URLs are given for %d sites; expected one for each site"
                     .formatted(variation.readEndpoints().size(), endpoints.size()));
+        }
+        if (variation.readPipelineDepth() > 0
+                && !(variation.readEndpoints().isEmpty() ? endpoints : variation.readEndpoints())
+                        .stream().allMatch(Endpoint::isPlainPostgresProtocol)) {
+            throw new IllegalArgumentException("readPipelineDepth=%d needs PostgreSQL URLs with sslmode=disable"
+                    .formatted(variation.readPipelineDepth()));
         }
         if (hotRowCount < (workload == Workload.REBOOK ? 2 : 1) || hotRowCount > DataSet.HOT_ROW_COUNT) {
             throw new IllegalArgumentException(

@@ -1,7 +1,10 @@
 package dev.ordo.bench;
 
 import dev.ordo.bench.Statistics.Counter;
+import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
@@ -56,13 +59,14 @@ final class Worker implements Runnable {
         run.waitForDataSet();
         while (!Thread.currentThread().isInterrupted()) {
             if (connection.isOpen()) {
-                WorkerPool.Arrival arrival = pool.takeArrival();
-                if (arrival != null) {
+                List<WorkerPool.Arrival> arrivals = pool.takeArrivals();
+                int doneCount = pool.isPipelined() ? processPipelinedReads(arrivals) : 0;
+                for (WorkerPool.Arrival arrival : arrivals.subList(doneCount, arrivals.size())) {
                     process(
                             arrival.request() != null ? arrival.request() : createRequest(arrival.type()),
                             arrival.nanos());
-                    pool.completeRequest();
                 }
+                pool.completeRequests(arrivals.size());
             } else {
                 openConnection();
             }
@@ -91,6 +95,40 @@ final class Worker implements Runnable {
         return run.getElapsedNanos() < deadlineNanos && !Thread.currentThread().isInterrupted();
     }
 
+    /** Makes one attempt of all reads in one round trip. Returns how many of the first ones need no further attempt. */
+    private int processPipelinedReads(List<WorkerPool.Arrival> arrivals) {
+        int answeredCount = 0;
+        try {
+            QueryPipeline pipeline = connection.openPipeline();
+            List<List<ReadRequests.Query>> queriesByArrival = new ArrayList<>(arrivals.size());
+            for (WorkerPool.Arrival arrival : arrivals) {
+                queriesByArrival.add(reads.drawQueries(arrival.type()));
+                for (ReadRequests.Query query : queriesByArrival.getLast()) {
+                    pipeline.addQuery(query);
+                }
+            }
+            pipeline.flush();
+            for (WorkerPool.Arrival arrival : arrivals) {
+                for (ReadRequests.Query query : queriesByArrival.get(answeredCount)) {
+                    query.rowCountCheck().accept(pipeline.readRowCount());
+                }
+                recordStatistics(arrival.type(), Outcome.COMMITTED, arrival.nanos());
+                answeredCount++;
+            }
+            return answeredCount;
+        } catch (SQLException | IOException exception) {
+            run.recordError(
+                    exception instanceof SQLException error ? error : new SQLException(exception.toString(), "08006"));
+            connection.close();
+            if (run.settings.workload().retriesErrors()) {
+                return answeredCount;
+            }
+            arrivals.subList(answeredCount, arrivals.size())
+                    .forEach(arrival -> recordStatistics(arrival.type(), Outcome.INTERRUPTED, arrival.nanos()));
+            return arrivals.size();
+        }
+    }
+
     private void process(Request request, long arrivalNanos) {
         long deadlineNanos = arrivalNanos + DEADLINE_NANOS;
         Outcome outcome = Outcome.INTERRUPTED;
@@ -111,18 +149,22 @@ final class Worker implements Runnable {
     }
 
     private void recordOutcome(Request request, Outcome outcome, long arrivalNanos) {
-        long endNanos = run.getElapsedNanos();
-        long latencyNanos = endNanos - arrivalNanos - connection.takeApplicationNanos();
+
         if (outcome == Outcome.COMMITTED && request.type().isUpdate()) {
             request.effect().accept(run.acknowledged);
             request.onCommit().run();
-            client.recordCommitTime(run.toMeasuredNanos(endNanos));
+            client.recordCommitTime(run.toMeasuredNanos(run.getElapsedNanos()));
         } else if (outcome == Outcome.UNKNOWN) {
             request.effect().accept(run.unknown);
         }
+        recordStatistics(request.type(), outcome, arrivalNanos);
+    }
+
+    private void recordStatistics(RequestType type, Outcome outcome, long arrivalNanos) {
+        long latencyNanos = run.getElapsedNanos() - arrivalNanos - connection.takeApplicationNanos();
         boolean isAnswered =
                 (outcome == Outcome.COMMITTED || outcome == Outcome.REFUSED) && latencyNanos <= DEADLINE_NANOS;
-        run.record(client, request.type(), arrivalNanos, statistics -> {
+        run.record(client, type, arrivalNanos, statistics -> {
             switch (outcome) {
                 case COMMITTED -> statistics.increment(Counter.COMMIT);
                 case REFUSED -> statistics.increment(Counter.REFUSAL);

@@ -2,8 +2,10 @@ package dev.ordo.bench;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,8 +20,7 @@ final class WorkerPool implements EventLoop.Timer {
     private static final class IdleWorker {
         final Thread thread = Thread.currentThread();
 
-        @Nullable
-        Arrival arrival;
+        final List<Arrival> arrivals = new ArrayList<>();
     }
 
     final SiteClient client;
@@ -30,6 +31,12 @@ final class WorkerPool implements EventLoop.Timer {
     private final Deque<IdleWorker> idleWorkers = new ArrayDeque<>();
     private final Queue<Arrival> queuedArrivals = new ArrayDeque<>();
     private final Queue<Arrival> scheduledArrivals = new PriorityQueue<>(Comparator.comparingLong(Arrival::nanos));
+    /** The arrivals that one worker takes at once. */
+    private final int maxBatchSize;
+
+    /** The worker that this iteration of the loop has woken last. It has not run yet. */
+    private @Nullable IdleWorker wokenWorker;
+
     private long nextArrivalNanos;
     private int activeRequestCount;
     private volatile boolean isFinished;
@@ -40,7 +47,12 @@ final class WorkerPool implements EventLoop.Timer {
         this.connector = connector;
         this.schedule = schedule;
         this.stream = stream;
+        this.maxBatchSize = isPipelined() ? run.settings.variation().readPipelineDepth() : 1;
         this.nextArrivalNanos = schedule.takeNextArrival();
+    }
+
+    boolean isPipelined() {
+        return stream.isReadOnly() && run.settings.variation().readPipelineDepth() > 0;
     }
 
     @Override
@@ -55,6 +67,7 @@ final class WorkerPool implements EventLoop.Timer {
         while (getNextScheduledNanos() <= nowNanos && run.isBeforeEnd(getNextScheduledNanos())) {
             dispatchArrival(scheduledArrivals.remove(), nowNanos);
         }
+        wokenWorker = null;
         failArrivalsBefore(nowNanos - Worker.DEADLINE_NANOS);
         long nextNanos = Math.min(nextArrivalNanos, getNextScheduledNanos());
         if (run.isBeforeEnd(nextNanos)) {
@@ -69,28 +82,29 @@ final class WorkerPool implements EventLoop.Timer {
         scheduledArrivals.add(new Arrival(run.getElapsedNanos() + delay.toNanos(), request.type(), request));
     }
 
-    /** Waits for an arrival. Returns null if the thread is interrupted. */
-    @Nullable
-    Arrival takeArrival() {
-        if (!queuedArrivals.isEmpty()) {
-            activeRequestCount++;
-            return queuedArrivals.remove();
-        }
+    /** Waits for arrivals; only a pipelined pool returns several. Returns none if the thread is interrupted. */
+    List<Arrival> takeArrivals() {
         var worker = new IdleWorker();
-        idleWorkers.add(worker);
-        while (worker.arrival == null) {
+        while (!queuedArrivals.isEmpty() && worker.arrivals.size() < maxBatchSize) {
+            activeRequestCount++;
+            worker.arrivals.add(queuedArrivals.remove());
+        }
+        if (worker.arrivals.isEmpty()) {
+            idleWorkers.add(worker);
+        }
+        while (worker.arrivals.isEmpty()) {
             if (worker.thread.isInterrupted()) {
                 idleWorkers.remove(worker);
-                return null;
+                break;
             }
             LockSupport.park();
         }
-        return worker.arrival;
+        return worker.arrivals;
     }
 
-    /** Ends the request of an arrival that {@link #takeArrival} returned. */
-    void completeRequest() {
-        activeRequestCount--;
+    /** Ends the requests of the arrivals that {@link #takeArrivals} returned. */
+    void completeRequests(int requestCount) {
+        activeRequestCount -= requestCount;
     }
 
     /** Whether every arrival has its outcome. Any thread may call it. */
@@ -117,11 +131,13 @@ final class WorkerPool implements EventLoop.Timer {
         if (isMeasured) {
             run.lateness.recordLatency(nowNanos - arrival.nanos());
         }
-        IdleWorker worker = stream.isReadOnly() ? idleWorkers.pollLast() : idleWorkers.pollFirst();
-        if (worker != null) {
+        if (wokenWorker == null || wokenWorker.arrivals.size() == maxBatchSize) {
+            wokenWorker = stream.isReadOnly() ? idleWorkers.pollLast() : idleWorkers.pollFirst();
+        }
+        if (wokenWorker != null) {
             activeRequestCount++;
-            worker.arrival = arrival;
-            LockSupport.unpark(worker.thread);
+            wokenWorker.arrivals.add(arrival);
+            LockSupport.unpark(wokenWorker.thread);
             return;
         }
         queuedArrivals.add(arrival);

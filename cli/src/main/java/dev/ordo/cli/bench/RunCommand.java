@@ -77,6 +77,12 @@ final class RunCommand implements Callable<Integer> {
     int readConnectionCount;
 
     @Option(
+            names = "--read-pipeline",
+            paramLabel = "DEPTH",
+            description = "Sends reads without the JDBC driver, up to DEPTH in one round trip; 0 uses the driver.")
+    int readPipelineDepth;
+
+    @Option(
             names = "--seats-per-sale",
             paramLabel = "N",
             description = "The seats that one sell_seat transaction sells.")
@@ -161,6 +167,7 @@ final class RunCommand implements Callable<Integer> {
                                 .toList(),
                         readConnectionCount,
                         saleConnectionCount,
+                        readPipelineDepth,
                         seatsPerSale,
                         firstSeatIndex == null ? OptionalLong.empty() : OptionalLong.of(firstSeatIndex),
                         checkoutStyle));
