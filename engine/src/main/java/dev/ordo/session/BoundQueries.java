@@ -6,6 +6,7 @@ import dev.ordo.session.block.TransactionBlock;
 import dev.ordo.session.output.Suspension;
 import dev.ordo.session.portal.LockingCursors;
 import dev.ordo.session.portal.Portal;
+import dev.ordo.session.portal.PreparedStatement;
 import dev.ordo.session.portal.SessionObjects;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ast.Query;
@@ -14,8 +15,8 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.record.QueryResult;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,11 @@ import org.jspecify.annotations.Nullable;
 public final class BoundQueries {
     private final SessionObjects objects;
     private final TransactionBlock block;
-    private final List<Portal> portals = new ArrayList<>(1);
+    /** Null if there is none, which spares most requests a list. */
+    private @Nullable Portal firstPortal;
+
+    /** Those that were bound after firstPortal, or null. */
+    private @Nullable Queue<Portal> laterPortals;
 
     BoundQueries(SessionObjects objects, TransactionBlock block) {
         this.objects = objects;
@@ -34,39 +39,54 @@ public final class BoundQueries {
 
     /** Adds portal, unless it is a command or a modification, which reads the state at its Execute. */
     void add(Portal portal) {
-        PreparedSql sql = portal.statement.sql();
-        if (portal.statement.command() == null
-                && sql != null
-                && sql.getStatement() instanceof Query query
-                && !LockingCursors.hasModification(query.with())) {
-            removeClosedPortals();
-            portals.add(portal);
+        if (!portal.statement.isPlainQuery() && !isQueryWithoutModification(portal.statement)) {
+            return;
+        }
+        removePortals(null);
+        if (firstPortal == null) {
+            firstPortal = portal;
+        } else {
+            laterPortals = laterPortals != null ? laterPortals : new ArrayDeque<>();
+            laterPortals.add(portal);
         }
     }
 
-    private void removeClosedPortals() {
-        portals.removeIf(portal -> !objects.containsPortal(portal));
+    private static boolean isQueryWithoutModification(PreparedStatement statement) {
+        PreparedSql sql = statement.sql();
+        return statement.command() == null
+                && sql != null
+                && sql.getStatement() instanceof Query query
+                && !LockingCursors.hasModification(query.with());
+    }
+
+    /** Removes the closed portals, and opened unless it is null. */
+    private void removePortals(@Nullable Portal opened) {
+        if (laterPortals != null) {
+            laterPortals.removeIf(portal -> portal.equals(opened) || !objects.containsPortal(portal));
+        }
+        if (firstPortal != null && (firstPortal.equals(opened) || !objects.containsPortal(firstPortal))) {
+            firstPortal = laterPortals == null ? null : laterPortals.poll();
+        }
     }
 
     /** Opens the queries other than next, which is about to run. Call it again after each suspension. */
     @Nullable
     Suspension openOtherQueries(Portal next, BlockingMode mode) {
-        portals.remove(next);
+        removePortals(next);
         SessionStatement command = next.statement.command();
-        if (portals.isEmpty()
+        if (firstPortal == null
                 || block.getState() == TransactionBlock.State.FAILED
                 || command instanceof SessionStatement.Commit
                 || command instanceof SessionStatement.Rollback) {
             return null;
         }
-        removeClosedPortals();
-        while (!portals.isEmpty()) {
+        for (Portal portal = firstPortal; portal != null; portal = firstPortal) {
             Suspension suspension = block.awaitSite();
             if (suspension != null) {
                 return suspension;
             }
-            openQuery(portals.getFirst(), mode);
-            portals.removeFirst();
+            openQuery(portal, mode);
+            removePortals(portal);
         }
         return null;
     }

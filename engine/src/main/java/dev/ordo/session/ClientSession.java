@@ -18,11 +18,11 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.WireFormat;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
@@ -151,21 +151,31 @@ public final class ClientSession implements AutoCloseable {
         });
     }
 
-    /** Handles Bind. */
+    /**
+     * Handles Bind. parameters has their count and then each one's length and bytes, as in the message. isFollowedByExecute ignores
+     * Describe, and may be false if that message has not arrived.
+     */
     public void bind(
             String portalName,
             String statementName,
             Formats parameterFormats,
-            byte[] @Nullable [] parameters,
-            Formats resultFormats) {
+            byte[] parameters,
+            Formats resultFormats,
+            boolean isFollowedByExecute) {
         start(false, mode -> {
             PreparedStatement statement = objects.getStatement(statementName);
             block.checkNotFailed(statement.command());
-            boolean hasEnum = ParameterLabels.hasEnum(statement.parameterTypes());
+            boolean allowsNewColumns = statementName.isEmpty()
+                    && isUnnamedStatementUnused
+                    && statement.command() == null
+                    && resultFormats.isUniform();
+            // Execute checks the columns anyway, and its error then replaces BindComplete.
+            Suspension check = isFollowedByExecute || allowsNewColumns ? null : preparer.checkColumns(statement, mode);
+            if (check != null) {
+                return check;
+            }
             Catalog catalog = null;
-            // Decoding such a parameter reads the catalog.
-            if (hasEnum
-                    || statement.parameterTypes().stream().anyMatch(type -> TextFormat.isRegType(type.scalarType()))) {
+            if (statement.hasCatalogParameters()) {
                 Suspension pending = block.awaitSite();
                 if (pending != null) {
                     return pending;
@@ -174,7 +184,7 @@ public final class ClientSession implements AutoCloseable {
             }
             @Nullable
             Object[] values = decodeParameters(statement.parameterTypes(), parameterFormats, parameters, catalog, mode);
-            if (hasEnum && catalog != null) {
+            if (catalog != null && ParameterLabels.hasEnum(statement.parameterTypes())) {
                 block.recordParameterLabels(statement.parameterTypes(), values, catalog);
             }
             Portal portal = preparer.createPortal(statement, values, resultFormats);
@@ -184,42 +194,39 @@ public final class ClientSession implements AutoCloseable {
                         "bind message has %d result formats but query has %d columns"
                                 .formatted(resultFormats.binaryFlags().length, portal.columns.size()));
             }
-            if (statementName.isEmpty()) {
-                portal.allowsNewColumns =
-                        isUnnamedStatementUnused && statement.command() == null && resultFormats.isUniform();
-                isUnnamedStatementUnused = false;
-            }
+            portal.allowsNewColumns = allowsNewColumns;
+            isUnnamedStatementUnused &= !statementName.isEmpty();
             objects.addPortal(portalName, portal);
             runner.boundQueries.add(portal);
-            writer.writeBindComplete();
+            portal.writeBindComplete(writer);
             return null;
         });
     }
 
     private @Nullable Object[] decodeParameters(
-            List<SqlType> types,
-            Formats formats,
-            byte[] @Nullable [] parameters,
-            @Nullable Catalog catalog,
-            BlockingMode mode) {
-        if (parameters.length != types.size() || !formats.covers(parameters.length)) {
+            List<SqlType> types, Formats formats, byte[] parameters, @Nullable Catalog catalog, BlockingMode mode) {
+        ByteReader in = new ByteReader(parameters);
+        int parameterCount = Short.toUnsignedInt(in.readShort());
+        if (parameterCount != types.size() || !formats.covers(parameterCount)) {
             throw new SqlException(
                     SqlState.PROTOCOL_VIOLATION,
                     "bind message supplies %d parameters and %d formats, but the prepared statement requires %d"
-                            .formatted(parameters.length, formats.binaryFlags().length, types.size()));
+                            .formatted(parameterCount, formats.binaryFlags().length, types.size()));
         }
-        @Nullable Object[] values = new Object[parameters.length];
+        @Nullable Object[] values = parameterCount == 0 ? Portal.NO_PARAMETERS : new Object[parameterCount];
         for (int index = 0; index < values.length; index++) {
-            byte[] bytes = parameters[index];
+            int length = in.readInt();
             try {
-                if (bytes != null) {
-                    StatementPreparer.checkInlineLength(bytes.length, mode);
+                if (length >= 0) {
+                    StatementPreparer.checkInlineLength(length, mode);
                     values[index] = WireFormat.decode(
                             catalog == null
                                     ? types.get(index)
                                     : SessionValueContext.refreshLabels(types.get(index), catalog),
                             formats.isBinary(index),
-                            bytes,
+                            parameters,
+                            in.skip(length),
+                            length,
                             block.valueContext);
                     context.memory.keepValue();
                 }
@@ -556,6 +563,9 @@ public final class ClientSession implements AutoCloseable {
         suspendedOperation = null;
         Portal failed = runner.getRunningPortal();
         runner.endPortal(true);
+        if (failed != null && PreparedStatement.isResultTypeChange(error)) {
+            failed.retractBindComplete(writer);
+        }
         context.tracker.countError(error);
         context.memory.releaseText();
         copyCommands.abort(error);

@@ -84,6 +84,10 @@ final class PortalRunner {
             }
             begin(portal);
         }
+        if (portal.result == null && mode == BlockingMode.NON_BLOCKING && tryAutocommitQuery(portal, maxRowCount)) {
+            endPortal(false);
+            return null;
+        }
         Suspension suspension = portal.result == null ? start(portal, maxRowCount, mode) : null;
         if (suspension == null) {
             suspension = writeRows(portal, maxRowCount, mode);
@@ -149,6 +153,31 @@ final class PortalRunner {
         return pipelineEnd == PipelineEnd.COMMIT
                 || (pipelineEnd == PipelineEnd.SYNC && block.getState() == TransactionBlock.State.IMPLICIT)
                 || portal.statement.command() instanceof SessionStatement.Commit;
+    }
+
+    /** Returns whether portal has completed without a transaction. If not, it has written nothing. */
+    private boolean tryAutocommitQuery(Portal portal, long maxRowCount) {
+        if (!portal.isLastOfRequest || !portal.statement.isPlainQuery() || portal.copyEncoder != null) {
+            return false;
+        }
+        AutocommitOutput output = new AutocommitOutput(context.settings.getValues(), writer, portal.formats);
+        try {
+            long rowCount = block.tryAutocommitQuery(requireNonNull(portal.statement.sql()), portal.parameters, output);
+            if (rowCount >= 0 && rowCount <= maxRowCount) {
+                if (rowCount == maxRowCount) {
+                    writer.writePortalSuspended();
+                } else {
+                    writer.writeSelectComplete(rowCount);
+                }
+                portal.rowCount = rowCount;
+                portal.isComplete = true;
+            }
+        } finally {
+            if (!portal.isComplete) {
+                output.discardRows();
+            }
+        }
+        return portal.isComplete;
     }
 
     private @Nullable Suspension start(Portal portal, long maxRowCount, BlockingMode mode) {

@@ -1,7 +1,9 @@
 package dev.ordo.transaction;
 
 import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.codec.RowOutput;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.client.TransactionOptions;
@@ -10,6 +12,8 @@ import dev.ordo.transaction.record.DetachedContexts;
 import dev.ordo.transaction.request.RequestResolver;
 import dev.ordo.transaction.sequence.SessionSequences;
 import dev.ordo.transaction.snapshot.ClientVisibility;
+import dev.ordo.transaction.snapshot.ReadGate;
+import dev.ordo.transaction.statement.AutocommitQuery;
 import dev.ordo.transaction.statement.OriginContext;
 import dev.ordo.transaction.statement.SessionState;
 import java.util.List;
@@ -21,6 +25,9 @@ public final class Connection implements AutoCloseable {
     private final TransactionServices services;
     private final SessionState session;
 
+    /** That of the queries that run without a transaction. It never waits, so it has no state. */
+    private final ReadGate autocommitGate;
+
     public Connection(TransactionServices services, ClientContext client) {
         this.services = services;
         this.session = new SessionState(
@@ -28,11 +35,27 @@ public final class Connection implements AutoCloseable {
                 new ClientVisibility(services.readAuthority(), client),
                 services.environment().sequences(),
                 services.environment().locks());
+        this.autocommitGate = new ReadGate(session.visibility);
     }
 
     /** Begins a transaction. It takes its snapshot at its first statement. End it with a commit or a rollback. */
     public Transaction beginTransaction(TransactionOptions options) {
         return new Transaction(services, session, options);
+    }
+
+    /** Returns whether the site may answer query, which is read-only, through {@link #runAutocommitQuery} now. */
+    public boolean mayRunAutocommitQuery(PreparedSql query, TransactionOptions options) {
+        return !session.holdsLocks()
+                && !services.longStatements().contains(query)
+                && services.getDatabase().findReleaseEngine() == null
+                && services.lease().hasHeldLease()
+                && autocommitGate.isOpenWithoutWait(options);
+    }
+
+    /** As {@link AutocommitQuery#writeRows}. timestamp is the value of {@code now()}, or 0 if that is not fixed yet. */
+    public long runAutocommitQuery(PreparedSql query, @Nullable Object[] parameters, long timestamp, RowOutput output) {
+        return new AutocommitQuery(services.environment(), session.client, timestamp)
+                .writeRows(query, parameters, output, services.confirmation());
     }
 
     /** Returns the means to evaluate expressions outside any transaction. */

@@ -11,6 +11,8 @@ import java.util.List;
 
 /** Discards a session's output without allocating, and fails on an error. */
 final class DiscardingWriter implements ResponseWriter {
+    private final ByteWriter row = new ByteWriter();
+
     @Override
     public long getPosition() {
         return 0;
@@ -61,6 +63,19 @@ final class DiscardingWriter implements ResponseWriter {
 
     @Override
     public void writeDataRow(List<ResultColumn> columns, Formats formats, Object[] row, ValueContext context) {}
+
+    @Override
+    public ByteWriter beginDataRow(int columnCount) {
+        return row;
+    }
+
+    @Override
+    public void endDataRow() {
+        row.truncate(0);
+    }
+
+    @Override
+    public void writeSelectComplete(long rowCount) {}
 
     @Override
     public void writeCommandComplete(String tag) {}

@@ -10,6 +10,7 @@ import dev.ordo.transaction.activity.SessionActivity;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,8 +71,13 @@ final class SessionBenchmark {
             for (String name : statementNames) {
                 runInAllSessions(session -> {
                     long key = name.equals("insert") ? ++requestCount : ++requestCount % ROW_COUNT;
-                    byte[][] parameters = {Long.toString(key).getBytes(StandardCharsets.US_ASCII)};
-                    session.bind("", name, Formats.TEXT, parameters, Formats.TEXT);
+                    byte[] digits = Long.toString(key).getBytes(StandardCharsets.US_ASCII);
+                    byte[] parameters = ByteBuffer.allocate(6 + digits.length)
+                            .putShort((short) 1)
+                            .putInt(digits.length)
+                            .put(digits)
+                            .array();
+                    session.bind("", name, Formats.TEXT, parameters, Formats.TEXT, true);
                     session.execute("", Long.MAX_VALUE, name.equals(statementNames.getLast()), PipelineEnd.OPEN);
                 });
             }

@@ -7,7 +7,6 @@ import dev.ordo.session.ClientSession;
 import dev.ordo.session.output.Formats;
 import dev.ordo.sql.error.SqlException;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Decodes the messages of an authenticated client and calls its session. */
 final class MessageDispatcher {
@@ -54,7 +53,7 @@ final class MessageDispatcher {
 
     /** Returns whether the current message is an Execute that must wait for the type of its successor. It stays unread. */
     static boolean needsNextMessage(MessageReader reader, ClientSession session) {
-        if (reader.getMessageType() != 'E' || reader.peekTypeAfterClose() != 0 || session.isCopyingIn()) {
+        if (reader.getMessageType() != 'E' || reader.peekTypeAfter('C') != 0 || session.isCopyingIn()) {
             return false;
         }
         try {
@@ -103,7 +102,7 @@ final class MessageDispatcher {
                 session.execute(
                         portalName,
                         maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE,
-                        reader.peekTypeAfterClose() == 'S',
+                        reader.peekTypeAfter('C') == 'S',
                         reader.lookahead.findEnd(reader, session));
             }
             case 'S' -> session.sync();
@@ -161,16 +160,16 @@ final class MessageDispatcher {
         String portalName = reader.readString();
         String statementName = reader.readString();
         Formats parameterFormats = reader.readFormats();
-        byte[] @Nullable [] parameters = new byte[reader.readUnsignedShort()][];
-        for (int index = 0; index < parameters.length; index++) {
-            int length = reader.readInt();
-            if (length != -1) {
-                parameters[index] = reader.readBytes(length);
-            }
-        }
+        byte[] parameters = reader.readValueList();
         Formats resultFormats = reader.readFormats();
         reader.checkMessageEnd();
-        session.bind(portalName, statementName, parameterFormats, parameters, resultFormats);
+        session.bind(
+                portalName,
+                statementName,
+                parameterFormats,
+                parameters,
+                resultFormats,
+                reader.peekTypeAfter('D') == 'E');
     }
 
     private static boolean readIsPortal(MessageReader reader) {

@@ -165,16 +165,16 @@ final class MessageReader {
         return messageEnd < end && buffer[messageEnd] == type;
     }
 
-    /** Returns the type of the first later message that is not a short Close, or 0 if that has not begun to arrive. */
-    char peekTypeAfterClose() {
+    /** Returns the type of the first later message that is not a short one of skippedType, or 0 if that has not begun to arrive. */
+    char peekTypeAfter(char skippedType) {
         int index = messageEnd;
-        while (index < end && buffer[index] == 'C') {
+        while (index < end && buffer[index] == skippedType) {
             if (end - index <= Integer.BYTES) {
                 return 0;
             }
             int length = getInt(index + 1);
             if (length < Integer.BYTES || length > MAX_LOOKAHEAD_BYTES - (index - messageEnd)) {
-                return 'C';
+                return skippedType;
             }
             index += 1 + length;
         }
@@ -243,12 +243,28 @@ final class MessageReader {
         return Arrays.copyOfRange(buffer, start, start + length);
     }
 
+    /** Returns the bytes of a count and of that many values, each with its length, or -1 for null. */
+    byte[] readValueList() {
+        int start = position;
+        for (int valueCount = readUnsignedShort(); valueCount > 0; valueCount--) {
+            int length = readInt();
+            skip(length == -1 ? 0 : length);
+        }
+        return Arrays.copyOfRange(buffer, start, position);
+    }
+
     /** Reads a count and that many format codes. */
     Formats readFormats() {
         int count = readUnsignedShort();
-        if (count <= 1) {
-            return count == 1 && readFormatCode() ? Formats.BINARY : Formats.TEXT;
+        int start = position;
+        int binaryCount = 0;
+        for (int index = 0; index < count; index++) {
+            binaryCount += readFormatCode() ? 1 : 0;
         }
+        if (binaryCount == 0 || binaryCount == count) {
+            return Formats.repeatFormat(binaryCount > 0, Math.max(count, 1));
+        }
+        position = start;
         boolean[] binaryFlags = new boolean[count];
         for (int index = 0; index < count; index++) {
             binaryFlags[index] = readFormatCode();

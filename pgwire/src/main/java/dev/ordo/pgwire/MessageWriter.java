@@ -11,6 +11,7 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.ValueContext;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -23,6 +24,7 @@ public final class MessageWriter implements ResponseWriter {
 
     private static final int INITIAL_CAPACITY = 256;
     private static final int MAX_IDLE_CAPACITY = 8 << 10;
+    private static final byte[] SELECT_TAG = "SELECT ".getBytes(StandardCharsets.US_ASCII);
     private static final int AUTHENTICATION_OK = 0;
     private static final int AUTHENTICATION_SASL = 10;
     private static final int AUTHENTICATION_SASL_CONTINUE = 11;
@@ -35,6 +37,9 @@ public final class MessageWriter implements ResponseWriter {
     private long basePosition;
 
     private int releasedLength;
+
+    /** The index of the length word of the last DataRow. */
+    private int rowStart;
 
     public MessageWriter(LongAdder errorCount) {
         this.errorCount = errorCount;
@@ -165,22 +170,33 @@ public final class MessageWriter implements ResponseWriter {
     @Override
     public void writeDataRow(
             List<ResultColumn> columns, Formats formats, @Nullable Object[] row, ValueContext context) {
-        int start = beginMessage('D');
-        buffer.writeShort(columns.size());
+        beginDataRow(columns.size());
         try {
             for (int index = 0; index < columns.size(); index++) {
-                Object value = row[index];
-                buffer.writeInt(-1);
-                if (value != null) {
-                    int valueStart = buffer.size();
-                    WireFormat.encode(columns.get(index).type(), formats.isBinary(index), value, buffer, context);
-                    buffer.setInt(valueStart - Integer.BYTES, buffer.size() - valueStart);
-                }
+                WireFormat.encodeField(columns.get(index).type(), formats.isBinary(index), row[index], buffer, context);
             }
         } catch (RuntimeException | StackOverflowError e) {
-            buffer.truncate(start - 1);
+            buffer.truncate(rowStart - 1);
             throw e;
         }
+        endDataRow();
+    }
+
+    @Override
+    public ByteWriter beginDataRow(int columnCount) {
+        rowStart = beginMessage('D');
+        return buffer.writeShort(columnCount);
+    }
+
+    @Override
+    public void endDataRow() {
+        endMessage(rowStart);
+    }
+
+    @Override
+    public void writeSelectComplete(long rowCount) {
+        int start = beginMessage('C');
+        buffer.writeBytes(SELECT_TAG).writeDecimal(rowCount).writeByte(0);
         endMessage(start);
     }
 

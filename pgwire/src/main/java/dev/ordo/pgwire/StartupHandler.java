@@ -110,7 +110,9 @@ final class StartupHandler extends ConnectionHandler {
         if (tlsContext != null) {
             writer.release();
             sendOutput();
-            channel.pipeline().addFirst(tlsContext.newHandler(channel.alloc(), server.workers));
+            SslHandler tls = tlsContext.newHandler(channel.alloc(), server.workers);
+            tls.setHandshakeTimeoutMillis(0); // The authentication timeout covers the handshake.
+            channel.pipeline().addFirst(tls);
         }
     }
 

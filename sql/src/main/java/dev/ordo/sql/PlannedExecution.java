@@ -1,5 +1,6 @@
 package dev.ordo.sql;
 
+import dev.ordo.sql.codec.RowOutput;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,11 @@ public interface PlannedExecution {
 
     /** As {@link PreparedSql#execute}, whatever the columns are now. */
     StatementResult execute(@Nullable Object[] parameters);
+
+    /** Runs a read-only query of this release to completion, and returns the number of rows that it has written to output. */
+    default long writeRows(@Nullable Object[] parameters, RowOutput output) {
+        throw new IllegalStateException("not a plan of this release: " + this);
+    }
 
     /** Opens a query whose rows are computed one by one. It reads reader, and its volatile functions use the transaction. */
     StatementResult openCursor(@Nullable Object[] parameters, KeyValueTransaction reader);

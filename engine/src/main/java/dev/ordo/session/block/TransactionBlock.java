@@ -11,20 +11,24 @@ import dev.ordo.session.portal.SessionObjects;
 import dev.ordo.session.settings.SessionSettings;
 import dev.ordo.session.settings.Setting;
 import dev.ordo.session.settings.SettingValues;
+import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.codec.RowOutput;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.transaction.CommitLoop;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.RepeatableWork;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.client.TransactionOptions;
 import dev.ordo.transaction.participant.CommitResult;
+import dev.ordo.transaction.retry.TransactionRequired;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -185,7 +189,9 @@ public final class TransactionBlock {
 
     /** Unless it is null, work has the effect of all statements of the engine's transaction, and retains inputBytes. It may throw 53200. */
     public void setRepeatableWork(@Nullable RepeatableWork work, long inputBytes) {
-        repeatableInputs.resize(inputBytes);
+        if (work != null || repeatableWork != null) {
+            repeatableInputs.resize(inputBytes);
+        }
         repeatableWork = work;
     }
 
@@ -231,6 +237,33 @@ public final class TransactionBlock {
             current.expectUpdate();
         }
         return current;
+    }
+
+    /**
+     * Runs query, which is read-only and ends its request, without a transaction if that is possible. Returns the number of rows that it
+     * has written to output, or else -1. Unless it returns a count, the caller discards those rows.
+     */
+    public long tryAutocommitQuery(PreparedSql query, @Nullable Object[] parameters, RowOutput output) {
+        TransactionOptions options = context.settings.getValues().getReadOptions();
+        if (isOpen()
+                || options.requestId() != null
+                || context.hasProvisionalDefaults()
+                || context.findExportClient() != null) {
+            return -1;
+        }
+        if (transaction == null) {
+            context.refreshIdentity();
+        }
+        if (!connection.mayRunAutocommitQuery(query, options)) {
+            return -1;
+        }
+        context.checkInterrupted();
+        try {
+            return connection.runAutocommitQuery(
+                    query, parameters, transaction == null ? 0 : transaction.getTimestamp(), output);
+        } catch (TransactionRequired | SqlException | SnapshotExpiredException _) {
+            return -1; // The transaction reports an error that recurs in it.
+        }
     }
 
     /** Hands the engine's transaction, which has only read, to the caller. Later statements get a new one. */

@@ -92,6 +92,22 @@ public final class StatementPreparer {
         return new PreparedStatement(null, command, parameterTypes, 0, parsed.text(), null);
     }
 
+    /** Throws 0A000 if a schema change has altered the columns of statement. Call it again after each suspension. */
+    public @Nullable Suspension checkColumns(PreparedStatement statement, BlockingMode mode) {
+        PreparedSql sql = statement.sql();
+        if (sql == null || statement.command() != null || !sql.returnsRows()) {
+            return null;
+        }
+        checkInlineLength(sql.getText().length(), mode);
+        Suspension pending = block.awaitSite();
+        if (pending == null) {
+            sql.checkColumns(block.getTransaction()
+                    .prepare(sql.getText(), sql.getParameterTypes(), mode)
+                    .getColumns());
+        }
+        return pending;
+    }
+
     PreparedSql prepareSql(ScriptStatement parsed, List<@Nullable SqlType> declaredTypes, BlockingMode mode) {
         try {
             return block.getTransaction().prepare(parsed.text(), declaredTypes, mode);

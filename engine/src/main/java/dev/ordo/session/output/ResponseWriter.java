@@ -49,7 +49,15 @@ public interface ResponseWriter {
 
     void writeDataRow(List<ResultColumn> columns, Formats formats, @Nullable Object[] row, ValueContext context);
 
+    /** Returns the buffer to which the caller appends the fields of a DataRow. It then calls {@link #endDataRow} or {@link #truncate}. */
+    ByteWriter beginDataRow(int columnCount);
+
+    void endDataRow();
+
     void writeCommandComplete(String tag);
+
+    /** Writes the CommandComplete of a query. */
+    void writeSelectComplete(long rowCount);
 
     void writeCopyInResponse(boolean isBinary, int columnCount);
 

@@ -88,6 +88,12 @@ public final class Portal {
 
     public long descriptionEnd;
 
+    /** The position of the portal's BindComplete in the output. */
+    private long bindResponseStart;
+
+    /** The end of that message and of the descriptions that directly follow it, or -1. */
+    private long bindResponseEnd = -1;
+
     /** Whether the request ends after this statement, so that no later one shares its implicit transaction. */
     public boolean isLastOfRequest;
 
@@ -117,12 +123,26 @@ public final class Portal {
         this.savepointSequence = savepointSequence;
     }
 
+    public void writeBindComplete(ResponseWriter writer) {
+        bindResponseStart = writer.getPosition();
+        writer.writeBindComplete();
+        bindResponseEnd = writer.getPosition();
+    }
+
+    /** Makes the next error that of Bind, unless another response has followed. A driver may prepare a statement again only after such an error. */
+    public void retractBindComplete(ResponseWriter writer) {
+        if (bindResponseEnd == writer.getPosition() && writer.isHeld(bindResponseStart)) {
+            writer.truncate(bindResponseStart);
+        }
+    }
+
     /** Writes the RowDescription of a portal that has columns. */
     public void writeDescription(ResponseWriter writer) {
         allowsNewColumns &= descriptionStart < 0;
         descriptionStart = writer.getPosition();
         writer.writeRowDescription(requireNonNull(columns), formats);
         descriptionEnd = writer.getPosition();
+        bindResponseEnd = bindResponseEnd == descriptionStart ? descriptionEnd : -1;
     }
 
     public long estimateBytes() {

@@ -1,10 +1,13 @@
 package dev.ordo.session.portal;
 
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TextFormat;
+import dev.ordo.sql.type.TypeKind;
 import dev.ordo.transaction.activity.HeapEstimates;
 import dev.ordo.transaction.activity.StatementStatistics;
 import java.util.List;
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param statistics null without sql
  * @param longTextBytes the result of {@link SessionMemory#estimateLongText}
+ * @param hasCatalogParameters whether decoding a parameter reads the catalog
+ * @param isPlainQuery whether it is a read-only query without such parameters
  * @param positionOffset the number of characters that precede the statement in the text that the client sent
  */
 public record PreparedStatement(
@@ -24,7 +29,9 @@ public record PreparedStatement(
         int positionOffset,
         String text,
         StatementStatistics.@Nullable Entry statistics,
-        long longTextBytes) {
+        long longTextBytes,
+        boolean hasCatalogParameters,
+        boolean isPlainQuery) {
     public static final PreparedStatement EMPTY = new PreparedStatement(null, null, List.of(), 0, "", null);
 
     public PreparedStatement(
@@ -34,7 +41,25 @@ public record PreparedStatement(
             int positionOffset,
             String text,
             StatementStatistics.@Nullable Entry statistics) {
-        this(sql, command, parameterTypes, positionOffset, text, statistics, SessionMemory.estimateLongText(text));
+        boolean readsCatalog = false;
+        for (SqlType type : parameterTypes) {
+            readsCatalog |= type.scalarType().kind() == TypeKind.ENUM || TextFormat.isRegType(type.scalarType());
+        }
+        this(
+                sql,
+                command,
+                parameterTypes,
+                positionOffset,
+                text,
+                statistics,
+                SessionMemory.estimateLongText(text),
+                readsCatalog,
+                !readsCatalog
+                        && command == null
+                        && sql != null
+                        && sql.isReadOnly()
+                        && sql.returnsRows()
+                        && sql.getStatement() instanceof Query);
     }
 
     long getLargePlanBytes() {

@@ -28,6 +28,7 @@ public final class SessionMemory {
     private long keptValueBytes;
 
     private long peakValueBytes;
+    private boolean hasReservedText;
     private long planBytes;
     private long statementBytes;
     private long reportedBytes;
@@ -46,11 +47,19 @@ public final class SessionMemory {
 
     /** Reserves the memory to parse and plan text until {@link #releaseText}, or throws 53200. */
     public void reserveText(String text) {
-        textReservation.resize(estimateLongText(text));
+        releaseText();
+        long byteCount = estimateLongText(text);
+        if (byteCount > 0) {
+            textReservation.resize(byteCount);
+            hasReservedText = true;
+        }
     }
 
     public void releaseText() {
-        textReservation.resize(0);
+        if (hasReservedText) {
+            hasReservedText = false;
+            textReservation.release();
+        }
     }
 
     /** Reserves byteCount for a parameter, a COPY field or an output row until {@link #releaseValues}, or throws 53200. */
@@ -68,9 +77,11 @@ public final class SessionMemory {
     }
 
     public void releaseValues() {
-        keptValueBytes = 0;
-        peakValueBytes = 0;
-        valueReservation.resize(0);
+        if (keptValueBytes + peakValueBytes > 0) {
+            keptValueBytes = 0;
+            peakValueBytes = 0;
+            valueReservation.resize(0);
+        }
     }
 
     /** Accounts for a named statement, or throws 54000. */

@@ -4,6 +4,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.transaction.activity.HeapEstimates;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,10 +19,13 @@ public final class SessionObjects {
     private static final int MAX_PORTAL_COUNT = 1_000;
 
     private final Map<String, PreparedStatement> statements = new HashMap<>();
-    private final Map<String, Portal> namedPortals = new HashMap<>(4);
-    private final Set<String> replaceableNames = new HashSet<>();
-    private final Set<String> addedNames = new HashSet<>();
-    private final Set<String> removedNames = new HashSet<>();
+
+    // These are shared empty collections until their first use, so that an ordinary request touches less memory.
+    private Map<String, Portal> namedPortals = Collections.emptyMap();
+    private Set<String> replaceableNames = Collections.emptySet();
+    private Set<String> addedNames = Collections.emptySet();
+    private Set<String> removedNames = Collections.emptySet();
+
     private final SessionMemory memory;
     private boolean isTracking;
     private long unnamedStatementBytes;
@@ -57,7 +61,7 @@ public final class SessionObjects {
         // The sessions of a pool use the same names, so a shared key stays in the CPU's cache.
         statements.put(name.intern(), statement);
         if (isTracking) {
-            addedNames.add(name);
+            addedNames = addName(addedNames, name);
         }
     }
 
@@ -106,7 +110,7 @@ public final class SessionObjects {
             if (name.isEmpty() || removedNames.contains(name)) {
                 removeStatement(name);
             } else {
-                replaceableNames.add(name);
+                replaceableNames = addName(replaceableNames, name);
             }
         }
     }
@@ -119,7 +123,7 @@ public final class SessionObjects {
         } else if (statement != null) {
             memory.releaseStatement(name, statement);
             if (isTracking) {
-                removedNames.add(name);
+                removedNames = addName(removedNames, name);
             }
         }
     }
@@ -142,6 +146,7 @@ public final class SessionObjects {
         portal.statementBytes = Math.max(
                 HeapEstimates.estimatePlanBytes(portal.statement.text()), portal.statement.getLargePlanBytes());
         memory.checkLimit("cursors", estimateBytes() + name.length() + portal.estimateBytes());
+        namedPortals = namedPortals.isEmpty() ? new HashMap<>(4) : namedPortals;
         namedPortals.put(name, portal);
     }
 
@@ -193,6 +198,12 @@ public final class SessionObjects {
         closePortal("");
         namedPortals.values().forEach(Portal::close);
         namedPortals.clear();
+    }
+
+    private static Set<String> addName(Set<String> names, String name) {
+        Set<String> extended = names.isEmpty() ? new HashSet<>() : names;
+        extended.add(name);
+        return extended;
     }
 
     private static void checkCount(String name, int count, String limitName, int limit) {

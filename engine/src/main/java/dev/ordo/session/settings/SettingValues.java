@@ -2,6 +2,7 @@ package dev.ordo.session.settings;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -10,6 +11,7 @@ import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.transaction.client.ReadConsistency;
 import dev.ordo.transaction.client.RowLockPolicy;
+import dev.ordo.transaction.client.TransactionOptions;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +49,7 @@ public final class SettingValues {
     private final long rowLockIdleTimeoutNanos;
     private final int extraFloatDigits;
     private final long minSeqno;
+    private final TransactionOptions readOptions;
     private final long byteCount;
     private final long slowStatementNanos;
     private final long statementTimeoutNanos;
@@ -77,6 +80,8 @@ public final class SettingValues {
         dateOrder = DateOrder.valueOf(get(Setting.DATE_STYLE));
         extraFloatDigits = Objects.requireNonNullElse(Ints.tryParse(get(Setting.EXTRA_FLOAT_DIGITS)), 1);
         minSeqno = Long.parseLong(get(Setting.MIN_SEQNO));
+        readOptions =
+                new TransactionOptions(readConsistency, minSeqno, Strings.emptyToNull(get(Setting.REQUEST_ID)), true);
         statementTimeoutNanos = parseNanos(Setting.STATEMENT_TIMEOUT);
         idleInTransactionTimeoutNanos = parseNanos(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
         idleSessionTimeoutNanos = parseNanos(Setting.IDLE_SESSION_TIMEOUT);
@@ -195,6 +200,11 @@ public final class SettingValues {
 
     public int getExtraFloatDigits() {
         return extraFloatDigits;
+    }
+
+    /** Returns the options of a read-only transaction. */
+    public TransactionOptions getReadOptions() {
+        return readOptions;
     }
 
     public long getMinSeqno() {

@@ -10,6 +10,7 @@ import dev.ordo.transaction.activity.StatementStatistics;
 import dev.ordo.transaction.activity.StatementTexts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reports one session's statements to {@code pg_stat_activity}, {@code pg_stat_statements} and the slow statement log. */
@@ -24,7 +25,11 @@ public final class StatementTracker {
     private final StatementStatistics statistics;
     private final SlowStatementLog slowLog;
     private final OutcomeListener outcomes;
-    private final List<StatementStatistics.Entry> transactionEntries = new ArrayList<>();
+
+    /** That of the transaction's first statement, which spares most transactions a list. */
+    private StatementStatistics.@Nullable Entry firstEntry;
+
+    private List<StatementStatistics.Entry> laterEntries = List.of();
 
     /** The transaction's last statement unless it is logged. An implicit commit counts toward its duration. */
     private @Nullable String unloggedText;
@@ -53,9 +58,10 @@ public final class StatementTracker {
 
     public void beginStatement(PreparedStatement statement) {
         long nowNanos = System.nanoTime();
-        activity.query = statement.sql() != null && StatementTexts.mayHoldPassword(statement.sql())
-                ? StatementTexts.normalize(statement.text())
-                : StatementTexts.truncate(statement.text());
+        activity.query =
+                !statement.isPlainQuery() && statement.sql() != null && StatementTexts.mayHoldPassword(statement.sql())
+                        ? StatementTexts.normalize(statement.text())
+                        : StatementTexts.truncate(statement.text());
         activity.queryStartNanos = nowNanos;
         if (requestStartNanos == 0) {
             requestStartNanos = nowNanos;
@@ -63,7 +69,8 @@ public final class StatementTracker {
         activity.stateChangeNanos = nowNanos;
         if (activity.transactionStartNanos == 0) {
             activity.transactionStartNanos = nowNanos;
-            transactionEntries.clear();
+            firstEntry = null;
+            laterEntries = List.of();
         }
         unloggedText = null;
     }
@@ -81,8 +88,20 @@ public final class StatementTracker {
         if (hasFailed) {
             entry.errorCount.increment();
         }
-        if (transactionEntries.size() < MAX_TRANSACTION_ENTRY_COUNT && !transactionEntries.contains(entry)) {
-            transactionEntries.add(entry);
+        if (firstEntry == null) {
+            firstEntry = entry;
+        } else if (!entry.equals(firstEntry)
+                && laterEntries.size() + 1 < MAX_TRANSACTION_ENTRY_COUNT
+                && !laterEntries.contains(entry)) {
+            laterEntries = laterEntries.isEmpty() ? new ArrayList<>() : laterEntries;
+            laterEntries.add(entry);
+        }
+    }
+
+    private void updateTransactionEntries(Consumer<StatementStatistics.Entry> update) {
+        if (firstEntry != null) {
+            update.accept(firstEntry);
+            laterEntries.forEach(update);
         }
     }
 
@@ -102,19 +121,19 @@ public final class StatementTracker {
             outcomes.countCommit(isReplayed);
         }
         long durationNanos = activity.stateChangeNanos - commitStartNanos;
-        for (StatementStatistics.Entry entry : transactionEntries) {
+        updateTransactionEntries(entry -> {
             entry.commitNanos.add(durationNanos);
             if (isReplayed) {
                 entry.replayCount.increment();
             }
-        }
+        });
     }
 
     /** A failed commit has ended its transaction by now, whose entries thus stay until the next one begins. */
     public void countError(SqlException error) {
         if (error.state() == SqlState.SERIALIZATION_FAILURE) {
             outcomes.countAbort();
-            transactionEntries.forEach(entry -> entry.abortCount.increment());
+            updateTransactionEntries(entry -> entry.abortCount.increment());
         }
     }
 

@@ -41,8 +41,7 @@ public final class ReadGate {
             return countWait(authority.confirmation.awaitConfirmation(
                     Long.MAX_VALUE, getAnswerStartNanos() + authority.timeouts.submissionNanos()));
         }
-        if ((authority.lease.isUsable() && (hasSnapshot || isFreshEnough(options)))
-                || waitedNanos >= authority.timeouts.submissionNanos()) {
+        if (isUsable(options, hasSnapshot) || waitedNanos >= authority.timeouts.submissionNanos()) {
             return Futures.DONE;
         }
         long startNanos = getAnswerStartNanos();
@@ -53,6 +52,15 @@ public final class ReadGate {
         }
         return (hasSnapshot ? leaseWait : new FreshnessWait(options, deadlineNanos).start(leaseWait))
                 .thenRun(() -> waitedNanos = authority.scheduler.getNanoTime() - startNanos);
+    }
+
+    /** Returns whether a first statement needs no wait, and passes {@link #checkOpen} with an answer that is not stale. */
+    public boolean isOpenWithoutWait(TransactionOptions options) {
+        return isStateConfirmed() && isUsable(options, false);
+    }
+
+    private boolean isUsable(TransactionOptions options, boolean hasSnapshot) {
+        return authority.lease.isUsable() && (hasSnapshot || isFreshEnough(options));
     }
 
     /** Returns whether the site may answer now, without marking the answer stale. */

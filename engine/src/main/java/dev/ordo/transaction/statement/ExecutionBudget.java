@@ -6,8 +6,8 @@ import dev.ordo.memory.MemoryAccount;
 import dev.ordo.memory.SiteMemory;
 import dev.ordo.storage.BlockReads;
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.client.ClientContext;
-import dev.ordo.transaction.record.StatementAttempt;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,19 +30,31 @@ final class ExecutionBudget {
     private final Scheduler scheduler;
     private final SiteMemory memory;
     private final ClientContext client;
-    private final StatementAttempt attempt;
+
     private final long startNanos;
+    private BlockingMode mode;
     private long rowCount;
     private long firstBlockByteCount;
     private long workingByteCount;
     private @Nullable MemoryAccount account;
 
-    ExecutionBudget(Scheduler scheduler, SiteMemory memory, ClientContext client, StatementAttempt attempt) {
+    ExecutionBudget(Scheduler scheduler, SiteMemory memory, ClientContext client, BlockingMode mode) {
         this.scheduler = scheduler;
         this.memory = memory;
         this.client = client;
-        this.attempt = attempt;
+        this.mode = mode;
         this.startNanos = scheduler.getNanoTime();
+    }
+
+    /** Notes that the attempt continues on a worker. */
+    void allowBlocking() {
+        mode = BlockingMode.BLOCKING;
+    }
+
+    private void requireWorker() {
+        if (mode == BlockingMode.NON_BLOCKING) {
+            throw WouldBlockException.INSTANCE;
+        }
     }
 
     long getRowCount() {
@@ -65,16 +77,16 @@ final class ExecutionBudget {
             checkElapsedTime();
         }
         if (rowCount / BLOCK_CHECK_ROW_COUNT != previousCount / BLOCK_CHECK_ROW_COUNT
-                && attempt.getMode() == BlockingMode.NON_BLOCKING) {
+                && mode == BlockingMode.NON_BLOCKING) {
             if (previousCount < BLOCK_CHECK_ROW_COUNT) {
                 firstBlockByteCount = BlockReads.getByteCount();
             } else if (BlockReads.getByteCount() - firstBlockByteCount > MAX_NON_BLOCKING_BLOCK_BYTES) {
-                attempt.requireWorker();
+                requireWorker();
             }
         }
         if (rowCount / INTERRUPT_CHECK_ROW_COUNT != previousCount / INTERRUPT_CHECK_ROW_COUNT) {
             if (isLong()) {
-                attempt.requireWorker();
+                requireWorker();
             }
             client.checkInterrupted();
             CpuPacer.paceCurrentTask();
@@ -84,7 +96,7 @@ final class ExecutionBudget {
     /** Ends, or moves to a worker, a statement that takes long for the few rows that it has read. */
     private void checkElapsedTime() {
         if (getElapsedNanos() > MAX_NON_BLOCKING_NANOS) {
-            attempt.requireWorker();
+            requireWorker();
             client.checkInterrupted();
         }
     }
@@ -99,8 +111,8 @@ final class ExecutionBudget {
 
     void reserveMemory(long byteCount) {
         account = account != null ? account : new MemoryAccount(memory, client, SiteMemory.Eviction.NEVER);
-        boolean mayWait = attempt.getMode() == BlockingMode.BLOCKING
-                && account.getReservedBytes() + byteCount >= SiteMemory.MIN_LIMITED_BYTES;
+        boolean mayWait =
+                mode == BlockingMode.BLOCKING && account.getReservedBytes() + byteCount >= SiteMemory.MIN_LIMITED_BYTES;
         if (!account.tryGrow(byteCount, mayWait)) {
             throw memory.createExhaustedError();
         }

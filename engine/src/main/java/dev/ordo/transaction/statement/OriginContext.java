@@ -92,7 +92,7 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
 
     StatementAttempt beginAttempt(@Nullable KeyValueTransaction transaction, BlockingMode mode) {
         attempt = new StatementAttempt(transaction, mode);
-        budget = new ExecutionBudget(environment.scheduler(), environment.memory(), client, attempt);
+        budget = new ExecutionBudget(environment.scheduler(), environment.memory(), client, mode);
         return attempt;
     }
 
@@ -171,6 +171,7 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
     /** Lets a streaming result compute its next row on a worker. Each row has its own limit on notices. */
     void continueStreaming() {
         getAttempt().continueStreaming();
+        getBudget().allowBlocking();
         StatementNotices notices = participants.find(StatementNotices.class);
         if (notices != null) {
             notices.byteCount = 0;

@@ -53,7 +53,8 @@ class StatementDescriptionTest extends ServerFixture {
         client.parse("all", "SELECT * FROM fares").sync();
         otherClient.queryRows(MOVE_PRICE);
         for (int attempt = 0; attempt < 2; attempt++) {
-            assertThat(client.bind("", "all").execute("", 0).sync()).containsExactly("2", "E:0A000", "Z:I");
+            assertThat(client.bind("", "all").execute("", 0).sync()).containsExactly("E:0A000", "Z:I");
+            assertThat(client.bind("", "all").sync()).containsExactly("E:0A000", "Z:I");
         }
     }
 

@@ -2,8 +2,10 @@ package dev.ordo.sql.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.math.LongMath;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.math.RoundingMode;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
@@ -72,6 +74,23 @@ public final class ByteWriter {
         ensureCapacity(8);
         LONG_VIEW.set(buffer, size, value);
         size += 8;
+        return this;
+    }
+
+    /** Writes the decimal digits of value in ASCII, after a minus sign if it is negative. */
+    public ByteWriter writeDecimal(long value) {
+        if (value < 0) {
+            return value == Long.MIN_VALUE
+                    ? writeUtf8(Long.toString(value))
+                    : writeByte('-').writeDecimal(-value);
+        }
+        int digitCount = value == 0 ? 1 : 1 + LongMath.log10(value, RoundingMode.FLOOR);
+        ensureCapacity(digitCount);
+        long rest = value;
+        for (int index = size + digitCount - 1; index >= size; index--, rest /= 10) {
+            buffer[index] = (byte) ('0' + rest % 10);
+        }
+        size += digitCount;
         return this;
     }
 

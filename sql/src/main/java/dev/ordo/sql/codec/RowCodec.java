@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * create a codec with only those.
  */
 public final class RowCodec {
+    /** The result of {@link #locateValues} for a column that is stored as null. */
+    public static final int NULL_OFFSET = -1;
+
+    /** The same for a column that the row lacks, and that therefore has its missing value. */
+    public static final int MISSING_OFFSET = -2;
+
     private static final int FORMAT_VERSION = 1;
     private static final int WIRE_NULL = 0;
     private static final int WIRE_VARINT = 1;
@@ -63,20 +69,9 @@ public final class RowCodec {
     /** As {@link #decode(byte[], Object[])}, from a range of {@code bytes}. */
     public void decode(byte[] bytes, int offset, int length, @Nullable Object[] row) {
         ByteReader in = new ByteReader(bytes, offset, length);
-        int version = in.readByte();
-        if (version != FORMAT_VERSION) {
-            throw new IllegalStateException("unknown row format version " + version + "; expected " + FORMAT_VERSION);
-        }
-        int tag = readTag(in);
+        int tag = readFirstTag(in);
         for (Column column : columns) {
-            while (tag >> 2 < column.id) {
-                if ((tag & 3) == WIRE_VARINT) {
-                    in.readVarLong();
-                } else if ((tag & 3) == WIRE_SIZED) {
-                    in.skip(in.readVarInt());
-                }
-                tag = readTag(in);
-            }
+            tag = skipToColumn(in, tag, column.id);
             if (tag >> 2 == column.id) {
                 row[column.rowIndex] = (tag & 3) == WIRE_NULL ? null : ValueCodec.decodeNonNull(in, column.type);
                 tag = readTag(in);
@@ -84,6 +79,44 @@ public final class RowCodec {
                 row[column.rowIndex] = column.missingValue;
             }
         }
+    }
+
+    /** Returns the columns in the order of their ids. */
+    public List<Column> getColumns() {
+        return List.of(columns);
+    }
+
+    /** Sets each element of offsets to the index in bytes of the value of that element of {@link #getColumns}. */
+    public void locateValues(byte[] bytes, int[] offsets) {
+        ByteReader in = new ByteReader(bytes);
+        int tag = readFirstTag(in);
+        for (int index = 0; index < columns.length; index++) {
+            int id = columns[index].id;
+            tag = skipToColumn(in, tag, id);
+            offsets[index] = tag >> 2 != id ? MISSING_OFFSET : (tag & 3) == WIRE_NULL ? NULL_OFFSET : in.position();
+        }
+    }
+
+    private static int readFirstTag(ByteReader in) {
+        int version = in.readByte();
+        if (version != FORMAT_VERSION) {
+            throw new IllegalStateException("unknown row format version " + version + "; expected " + FORMAT_VERSION);
+        }
+        return readTag(in);
+    }
+
+    /** Skips the values of the columns below id, starting with that of currentTag. Returns the first other tag. */
+    private static int skipToColumn(ByteReader in, int currentTag, int id) {
+        int tag = currentTag;
+        while (tag >> 2 < id) {
+            if ((tag & 3) == WIRE_VARINT) {
+                in.readVarLong();
+            } else if ((tag & 3) == WIRE_SIZED) {
+                in.skip(in.readVarInt());
+            }
+            tag = readTag(in);
+        }
+        return tag;
     }
 
     private static int readTag(ByteReader in) {

@@ -33,10 +33,19 @@ public final class WireFormat {
 
     /** Decodes and validates a value that a client sent. */
     public static Object decode(SqlType type, boolean isBinary, byte[] bytes, ValueContext context) {
+        return decode(type, isBinary, bytes, 0, bytes.length, context);
+    }
+
+    /** The same for a range of bytes, to which the result does not refer. */
+    public static Object decode(
+            SqlType type, boolean isBinary, byte[] bytes, int offset, int length, ValueContext context) {
         if (!isBinary) {
-            return TextFormat.parse(type, Utf8.decode(bytes, 0, bytes.length), context);
+            return TextFormat.parse(type, Utf8.decode(bytes, offset, length), context);
         }
-        ByteReader in = new ByteReader(bytes);
+        if (type.kind() == TypeKind.INTEGER && length == type.length()) {
+            return readInteger(new ByteReader(bytes, offset, length), length);
+        }
+        ByteReader in = new ByteReader(bytes, offset, length);
         try {
             Object value = decodeBinary(type, in, context);
             checkFormat(!in.hasRemaining(), type);
@@ -49,8 +58,70 @@ public final class WireFormat {
         }
     }
 
+    /** Appends the length word, and value unless it is null. */
+    public static void encodeField(
+            SqlType type, boolean isBinary, @Nullable Object value, ByteWriter out, ValueContext context) {
+        int start = out.writeInt(-1).size();
+        if (value != null) {
+            encode(type, isBinary, value, out, context);
+            out.setInt(start - Integer.BYTES, out.size() - start);
+        }
+    }
+
+    /** As {@link #encodeField}, for the value of storedType that {@link ValueCodec#encodeNonNull} wrote at offset of row. */
+    public static void transcodeField(
+            SqlType storedType,
+            byte[] row,
+            int offset,
+            SqlType type,
+            boolean isBinary,
+            ByteWriter out,
+            ValueContext context) {
+        TypeKind kind = type.kind();
+        int start = out.writeInt(0).size();
+        if (kind == storedType.kind() && isEncodedAsInteger(kind, isBinary)) {
+            encodeInteger(type, isBinary, new ByteReader(row, offset, row.length - offset).readSignedVarLong(), out);
+        } else if (kind == storedType.kind() && isEncodedAsStoredText(type, isBinary)) {
+            ByteReader in = new ByteReader(row, offset, row.length - offset);
+            int length = in.readVarInt();
+            out.writeBytes(row, in.skip(length), length);
+        } else {
+            encode(
+                    type,
+                    isBinary,
+                    ValueCodec.decodeNonNull(new ByteReader(row, offset, row.length - offset), storedType),
+                    out,
+                    context);
+        }
+        out.setInt(start - Integer.BYTES, out.size() - start);
+    }
+
+    private static boolean isEncodedAsInteger(TypeKind kind, boolean isBinary) {
+        return kind == TypeKind.INTEGER || (isBinary && (kind == TypeKind.TIMESTAMPTZ || kind == TypeKind.TIMESTAMP));
+    }
+
+    private static boolean isEncodedAsStoredText(SqlType type, boolean isBinary) {
+        TypeKind kind = type.kind();
+        return (kind == TypeKind.TEXT && type.length() < 0)
+                || kind == TypeKind.PADDED_TEXT
+                || kind == TypeKind.JSON
+                || (kind == TypeKind.JSONB && !isBinary);
+    }
+
+    private static void encodeInteger(SqlType type, boolean isBinary, long value, ByteWriter out) {
+        if (isBinary) {
+            writeInteger(out, value, type.length());
+        } else {
+            out.writeDecimal(value);
+        }
+    }
+
     /** Appends {@code value} to {@code out}. */
     public static void encode(SqlType type, boolean isBinary, Object value, ByteWriter out, ValueContext context) {
+        if (isEncodedAsInteger(type.kind(), isBinary)) {
+            encodeInteger(type, isBinary, (Long) value, out);
+            return;
+        }
         if (!isBinary) {
             out.writeUtf8(TextFormat.format(type, value, context));
             return;
@@ -95,13 +166,16 @@ public final class WireFormat {
         }
     }
 
+    private static long readInteger(ByteReader in, int byteCount) {
+        return byteCount == 8 ? in.readLong() : byteCount == 4 ? in.readInt() : in.readShort();
+    }
+
     private static Object decodeBinary(SqlType type, ByteReader in, ValueContext context) {
         if (type.isSameAs(Types.CHAR) && in.remaining() == 1) {
             return TextFormat.parse(type, "\\%03o".formatted(in.readByte()), context);
         }
         return switch (type.kind()) {
-            case INTEGER ->
-                type.length() == 8 ? in.readLong() : type.length() == 4 ? (long) in.readInt() : (long) in.readShort();
+            case INTEGER -> readInteger(in, type.length());
             case TEXT, PADDED_TEXT, JSON, PSEUDO, ENUM, JSONB -> {
                 checkFormat(type.kind() != TypeKind.JSONB || in.readByte() == JSONB_VERSION, type);
                 int length = in.remaining();
@@ -208,12 +282,7 @@ public final class WireFormat {
             if (!type.isArray()) {
                 out.writeInt(memberType.oid());
             }
-            int start = out.writeInt(-1).size();
-            Object member = members.get(i);
-            if (member != null) {
-                encode(memberType, true, member, out, context);
-                out.setInt(start - 4, out.size() - start);
-            }
+            encodeField(memberType, true, members.get(i), out, context);
         }
     }
 

@@ -8,6 +8,7 @@ import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.codec.RowOutput;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.PlanVersion;
 import dev.ordo.sql.executor.StatementPlan;
@@ -42,6 +43,11 @@ final class CachedStatement implements PreparedSql {
         @Override
         public StatementResult execute(@Nullable Object[] parameters) {
             return described.version.plan().execute(parameters, execution);
+        }
+
+        @Override
+        public long writeRows(@Nullable Object[] parameters, RowOutput output) {
+            return described.version.plan().writeRows(parameters, execution, output);
         }
 
         @Override

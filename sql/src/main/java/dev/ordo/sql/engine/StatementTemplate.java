@@ -2,6 +2,7 @@ package dev.ordo.sql.engine;
 
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.codec.RowOutput;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.IncrementalQuery;
 import dev.ordo.sql.executor.StatementPlan;
@@ -134,6 +135,11 @@ record StatementTemplate(String text, List<String> literals, List<SqlType> types
             @Override
             public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
                 return templatePlan.execute(parseLiterals(execution), execution);
+            }
+
+            @Override
+            public long writeRows(@Nullable Object[] parameters, Execution execution, RowOutput output) {
+                return templatePlan.writeRows(parseLiterals(execution), execution, output);
             }
 
             @Override

@@ -2,6 +2,7 @@ package dev.ordo.sql.executor;
 
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.codec.RowOutput;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.keyspace.RowFilter;
 import java.util.List;
@@ -43,6 +44,11 @@ public interface StatementPlan {
 
     /** Starts the statement. One that may write has completed on return. */
     StatementResult execute(@Nullable Object[] parameters, Execution execution);
+
+    /** Runs a client's query that {@link #isReadOnly} to completion, and returns the number of rows that it has written to output. */
+    default long writeRows(@Nullable Object[] parameters, Execution execution, RowOutput output) {
+        throw new IllegalStateException("not a query: " + this);
+    }
 
     /** As {@link #execute}, for a query whose functions may write, and run only when their row is fetched. It reads reader. */
     default StatementResult openCursor(@Nullable Object[] parameters, KeyValueTransaction reader, Execution execution) {

@@ -33,6 +33,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.operator.ResultEncoder;
 import dev.ordo.sql.executor.plan.DmlPlan;
 import dev.ordo.sql.executor.plan.ReplayProfile;
 import dev.ordo.sql.executor.table.CopyInserter;
@@ -217,14 +218,14 @@ public final class StatementPlanner {
                         || (context.callsVolatileRoutine && context.tableScanCount + context.stableCallCount > 0)
                 ? DmlPlan.Effect.INTERLEAVED_WRITE
                 : context.isWriting || context.callsVolatileRoutine ? DmlPlan.Effect.WRITE : DmlPlan.Effect.NONE;
+        Scalar[] outputs = PhysicalPlanner.toArray(query.getValues());
+        List<ResultColumn> columns = returnsRows
+                ? query.columns().stream().map(NamedValue::toResultColumn).toList()
+                : null;
         return new DmlPlan(
                 plan.operator(),
-                PhysicalPlanner.toArray(query.getValues()),
-                returnsRows
-                        ? query.columns().stream()
-                                .map(NamedValue::toResultColumn)
-                                .toList()
-                        : null,
+                outputs,
+                columns,
                 tagPrefix,
                 effect,
                 context.isModifying,
@@ -235,7 +236,10 @@ public final class StatementPlanner {
                 List.copyOf(context.subqueries),
                 context.dependencies.listOids(),
                 createReplayProfile(plan.operator()),
-                context.budget.finish());
+                context.budget.finish(),
+                effect == DmlPlan.Effect.NONE && columns != null
+                        ? new ResultEncoder(plan.operator(), outputs, columns, context.budget.getSlotCount())
+                        : null);
     }
 
     /** The cost of a step covers both the analysis and the compilation of a node, so the larger count applies. */

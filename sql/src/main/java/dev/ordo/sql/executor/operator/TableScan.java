@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.codec.RowCodec;
 import dev.ordo.sql.executor.Cursor;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.Operator;
@@ -37,12 +38,22 @@ public final class TableScan implements Operator {
      * @param rowDecoder null if the entries of a secondary index hold all needed columns, which entryDecoder reads
      * @param matchDecoder if not null, it reads the columns that no condition needs, of the rows that pass the filters
      * @param keySlot receives the row's key, unless it is -1
+     * @param valueSlot receives the row's stored value, unless it is -1
      */
     public record Output(
             TableLayout.@Nullable Decoder rowDecoder,
             TableLayout.@Nullable KeyDecoder entryDecoder,
             TableLayout.@Nullable Decoder matchDecoder,
-            int keySlot) {}
+            int keySlot,
+            int valueSlot) {
+        public Output(
+                TableLayout.@Nullable Decoder rowDecoder,
+                TableLayout.@Nullable KeyDecoder entryDecoder,
+                TableLayout.@Nullable Decoder matchDecoder,
+                int keySlot) {
+            this(rowDecoder, entryDecoder, matchDecoder, keySlot, -1);
+        }
+    }
 
     /**
      * How the index is read.
@@ -157,6 +168,28 @@ public final class TableScan implements Operator {
                 condition);
     }
 
+    /** Returns the codec of the stored columns that only the scan's consumer reads, or null. */
+    @Nullable
+    RowCodec findUnfilteredColumns() {
+        TableLayout.Decoder decoder = output.matchDecoder != null || localFilters.length + otherFilters.length > 0
+                ? output.matchDecoder
+                : output.rowDecoder;
+        return decoder == null || decoder.numericKeyDecoder() != null ? null : decoder.valueCodec();
+    }
+
+    /** Returns a scan that puts each row's stored value in valueSlot, in place of decoding {@link #findUnfilteredColumns}. */
+    TableScan withStoredValue(int valueSlot) {
+        Output undecoded = output.matchDecoder != null
+                ? new Output(output.rowDecoder, null, output.matchDecoder.withKeyOnly(), output.keySlot, valueSlot)
+                : new Output(requireNonNull(output.rowDecoder).withKeyOnly(), null, null, output.keySlot, valueSlot);
+        return new TableScan(description, tablePrefix, ranges, undecoded, mode, listFilters(), condition);
+    }
+
+    private List<Scalar> listFilters() {
+        return Stream.concat(Arrays.stream(localFilters), Arrays.stream(otherFilters))
+                .toList();
+    }
+
     private boolean readPoint(byte[] key, Frame frame) {
         frame.execution.chargeRows(1);
         byte[] value = read(key, frame);
@@ -195,6 +228,9 @@ public final class TableScan implements Operator {
         if (output.keySlot >= 0) {
             frame.slots[output.keySlot] = rowKey;
         }
+        if (output.valueSlot >= 0) {
+            frame.slots[output.valueSlot] = rowValue;
+        }
         if (!frame.areAllTrue(localFilters)) {
             return false;
         }
@@ -219,8 +255,7 @@ public final class TableScan implements Operator {
 
     @Override
     public String describe() {
-        Object[] filters = Stream.concat(Arrays.stream(localFilters), Arrays.stream(otherFilters))
-                .toArray();
+        Object[] filters = listFilters().toArray();
         return description.get() + (filters.length == 0 ? "" : "\nFilter: " + Operators.joinAll(filters, " AND "));
     }
 

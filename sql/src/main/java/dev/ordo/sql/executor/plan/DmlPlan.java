@@ -2,6 +2,7 @@ package dev.ordo.sql.executor.plan;
 
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.codec.RowOutput;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.CompletedResult;
 import dev.ordo.sql.executor.Cursor;
@@ -16,12 +17,14 @@ import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.executor.expression.Subquery;
 import dev.ordo.sql.executor.operator.LockRows;
 import dev.ordo.sql.executor.operator.Operators;
+import dev.ordo.sql.executor.operator.ResultEncoder;
 import dev.ordo.sql.executor.operator.TableScan;
 import dev.ordo.sql.executor.snapshot.StatementSnapshot;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.keyspace.RowFilter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param depth the nesting of its expressions and operators
  * @param dependencyOids the catalog objects that the statement refers to, also through views and defaults
  * @param operatorBytes an estimate of the heap that its expressions and operators take
+ * @param resultEncoder null unless it is a query that only reads
  */
 public record DmlPlan(
         Operator root,
@@ -50,7 +54,8 @@ public record DmlPlan(
         List<Subquery> subqueries,
         List<Integer> dependencyOids,
         ReplayProfile replayProfile,
-        long operatorBytes)
+        long operatorBytes,
+        @Nullable ResultEncoder resultEncoder)
         implements StatementPlan {
     private static final long START_COST = 200;
     private static final long OUTPUT_BYTES = 160;
@@ -150,6 +155,13 @@ public record DmlPlan(
         } finally {
             execution.events = outerEvents;
         }
+    }
+
+    @Override
+    public long writeRows(@Nullable Object[] parameters, Execution execution, RowOutput output) {
+        execution.rootOperator = root;
+        chargeStart(execution);
+        return Objects.requireNonNull(resultEncoder).writeRows(parameters, execution, output);
     }
 
     @Override

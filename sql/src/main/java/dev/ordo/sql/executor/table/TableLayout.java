@@ -220,6 +220,10 @@ public final class TableLayout {
 
         private static final int MAX_UNRESERVED_ROW_BYTES = 8 << 10;
 
+        public Decoder withKeyOnly() {
+            return new Decoder(keyDecoder, null, null, false, false);
+        }
+
         public void decode(byte[] key, byte[] value, @Nullable Object[] target, ValueContext context) {
             keyDecoder.decode(key, target);
             if (valueCodec != null) {
