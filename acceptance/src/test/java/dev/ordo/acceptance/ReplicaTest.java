@@ -75,7 +75,11 @@ class ReplicaTest {
                 Jdbc.execute(site, "SELECT ordo_remove_replica(?)", CHAINED_ID);
                 Jdbc.execute(site, "SET lock_timeout = '60s'");
                 Jdbc.execute(site, "SELECT pg_advisory_lock(1)");
-                assertThatThrownBy(() -> Jdbc.execute(replica, READ)).hasMessageContaining("read refused");
+                assertThatThrownBy(() -> Jdbc.execute(replica, READ))
+                        .hasMessageContaining("is not in contact with a majority");
+                try (Connection later = nodes.connect(CHAINED_ID)) {
+                    assertThatThrownBy(() -> Jdbc.execute(later, READ)).hasMessageContaining("read refused");
+                }
             }
         }
     }

@@ -67,6 +67,9 @@ final class Attempt {
 
     boolean isUpdate;
     boolean isMarkedStale;
+
+    /** Whether the site ended the session with 57P01 while it did not accept stale reads. */
+    boolean isEvicted;
     /** The attempt whose {@code ordo.seqno} was this one's {@code ordo.min_seqno}, or 0. */
     long predecessorId;
 

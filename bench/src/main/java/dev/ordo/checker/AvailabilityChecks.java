@@ -101,6 +101,8 @@ final class AvailabilityChecks {
         boolean isCorrect;
         if (attempt.startMicros < partition.startMicros() + OrderChecks.LEASE_MICROS) {
             isCorrect = !attempt.isAcknowledgedUpdate() && !SqlStates.isConnectionFailure(attempt.sqlState);
+        } else if (attempt.isEvicted) {
+            isCorrect = attempt.operations.stream().allMatch(Operation::isAppend);
         } else if (attempt.readMode == ReadMode.STALE && !attempt.isUpdate) {
             isCorrect = attempt.outcome == Outcome.COMMITTED && attempt.isMarkedStale;
         } else {

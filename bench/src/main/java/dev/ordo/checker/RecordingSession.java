@@ -196,6 +196,7 @@ final class RecordingSession implements AutoCloseable {
     private void handleError(Attempt attempt, SQLException exception) {
         String sqlState = String.valueOf(exception.getSQLState());
         attempt.sqlState = sqlState;
+        attempt.isEvicted = sqlState.equals(SqlStates.SESSION_ENDED) && readMode != ReadMode.STALE;
         attempt.errorMessage = Throwables.getRootCause(exception)
                 .toString()
                 .lines()

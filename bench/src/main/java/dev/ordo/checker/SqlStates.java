@@ -9,6 +9,7 @@ final class SqlStates {
     static final String DUPLICATE_REQUEST = "OD001";
     static final String REQUEST_ABORTED = "OD002";
 
+    static final String SESSION_ENDED = "57P01";
     private static final String LOCK_TIMEOUT = "55P03";
 
     /** Conflicts, deadlocks, overload, and used request ids. */
@@ -17,7 +18,7 @@ final class SqlStates {
 
     private static final Set<String> REFUSALS = Set.of("25006", "57P03", "53100");
     /** A lost majority, and a shutdown. */
-    private static final Set<String> INTERRUPTIONS = Set.of("40003", "57P01");
+    private static final Set<String> INTERRUPTIONS = Set.of("40003", SESSION_ENDED);
 
     private SqlStates() {}
 
@@ -43,7 +44,7 @@ final class SqlStates {
 
     /** Returns whether an open connection was lost, or closed by a shutdown. */
     static boolean isBrokenConnection(@Nullable String sqlState) {
-        return "08006".equals(sqlState) || "57P01".equals(sqlState);
+        return "08006".equals(sqlState) || SESSION_ENDED.equals(sqlState);
     }
 
     /** Returns whether any fault explains the answer of attempt. */

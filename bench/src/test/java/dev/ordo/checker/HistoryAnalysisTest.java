@@ -317,6 +317,10 @@ class HistoryAnalysisTest {
         assertFailures(Check.CUT_OFF_SERVICE);
         setError(lateUpdate, "25006");
         assertFailures();
+        setError(lateUpdate, "57P01");
+        assertFailures(Check.CUT_OFF_SERVICE);
+        lateUpdate.isEvicted = true;
+        assertFailures();
     }
 
     @Test

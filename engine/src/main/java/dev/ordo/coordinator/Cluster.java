@@ -42,6 +42,16 @@ public interface Cluster {
         return true;
     }
 
+    /** Returns whether new clients should choose this site, provided that it has its lease. */
+    default boolean isReady() {
+        return hasCaughtUp();
+    }
+
+    /** Returns whether this site has lacked a majority for so long that its clients should stop waiting, and use another site. */
+    default boolean isIsolated() {
+        return false;
+    }
+
     /** Returns why the rows must not grow, or null if the disks have space. */
     default @Nullable String findDiskShortage() {
         return null;

@@ -160,7 +160,7 @@ public final class Engine implements AutoCloseable {
 
     /** Returns whether new clients should choose this site. */
     public boolean isReady() {
-        return isCurrent() && hasCaughtUp();
+        return isCurrent() && site.cluster.isReady();
     }
 
     /** Returns false from the site's start until it first keeps pace with the order. */

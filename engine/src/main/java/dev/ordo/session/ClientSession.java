@@ -27,11 +27,13 @@ import dev.ordo.sql.type.TypeKind;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.activity.SessionActivity;
+import dev.ordo.transaction.client.ReadConsistency;
 import dev.ordo.transaction.readset.NameLookups;
 import dev.ordo.transaction.retry.StatementSuspension;
 import dev.ordo.transaction.statement.ParameterLabels;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,12 @@ public final class ClientSession implements AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientSession.class);
 
+    private static final Set<SqlState> SITE_REFUSALS = Set.of(
+            SqlState.CANNOT_CONNECT_NOW,
+            SqlState.READ_ONLY_SQL_TRANSACTION,
+            SqlState.DISK_FULL,
+            SqlState.STATEMENT_COMPLETION_UNKNOWN);
+
     private final SessionContext context;
     private final ResponseWriter writer;
     private final SessionObjects objects;
@@ -91,6 +99,8 @@ public final class ClientSession implements AutoCloseable {
 
     private boolean isSkippingUntilSync;
     private boolean isBetweenRequests;
+    /** Whether the last request got an error that another site would not have given. */
+    private boolean wasRefused;
 
     ClientSession(SessionContext context, LongAdder statementCount, boolean isReplication) {
         this.context = context;
@@ -417,6 +427,12 @@ public final class ClientSession implements AutoCloseable {
         return isBetweenRequests && !block.isOpen();
     }
 
+    /** Returns whether a site that cannot serve should end the session now. A session that isOlderThanFault needs no refusal first. */
+    public boolean isEvictable(boolean isOlderThanFault) {
+        return ((isBetweenRequests && wasRefused) || (isOlderThanFault && isIdle()))
+                && context.settings.getValues().getReadConsistency() != ReadConsistency.STALE;
+    }
+
     /** Returns how long the session may now wait for its client to send or to read, or 0 for no limit. */
     public long getIdleTimeoutNanos() {
         return getChangeSender() != null
@@ -495,6 +511,7 @@ public final class ClientSession implements AutoCloseable {
     private void start(boolean operationEndsRequest, Operation operation) {
         if (isBetweenRequests) {
             isBetweenRequests = false;
+            wasRefused = false;
             context.activity.isActive = true;
             context.clearCancelRequest();
         }
@@ -559,6 +576,7 @@ public final class ClientSession implements AutoCloseable {
     private void fail(SqlException cause) {
         SqlException error = block.commitReport.convertError(context.explainCancellation(cause), false);
         block.commitReport.recordError(error);
+        wasRefused = SITE_REFUSALS.contains(error.state());
         suspension = null;
         suspendedOperation = null;
         Portal failed = runner.getRunningPortal();

@@ -64,6 +64,7 @@ public final class PgServer implements AutoCloseable {
                     protected void initChannel(Channel channel) {
                         if (state.pendingLogins.tryAdd(channel, System.nanoTime())) {
                             channel.pipeline().addLast(new StartupHandler(state, channel, throttle));
+                            TcpKeepalive.configureProbes(channel, 0, 0, 0);
                             throttle.admitConnection(channel);
                         } else {
                             state.refusedConnectionCount.increment();
@@ -124,6 +125,19 @@ public final class PgServer implements AutoCloseable {
             var _ = queryLoops.schedule(sessions.get(index)::notifyDrain, index * intervalNanos, TimeUnit.NANOSECONDS);
         }
         awaitNoSessions(timeout);
+    }
+
+    /**
+     * Until {@link #endEviction}, ends each open session with SQLSTATE 57P01 once it is outside a transaction, and any session once
+     * the site has refused one of its statements. So an operator can still connect. Sessions that accept stale reads stay.
+     */
+    public void beginEviction(String reason) {
+        state.eviction = new Eviction(reason);
+        state.listSessions().forEach(session -> session.submitTask(session::processInput));
+    }
+
+    public void endEviction() {
+        state.eviction = null;
     }
 
     /** Closes the listener and every connection, and stops the threads. */

@@ -42,6 +42,8 @@ final class ServerState {
     private final Map<Integer, SessionHandler> sessionsByProcessId = new HashMap<>();
     private int lastProcessId;
     private volatile boolean isDraining;
+    /** Null unless the site is ending its sessions. */
+    volatile @Nullable Eviction eviction;
 
     ServerState(
             PgServerConfig config,
@@ -104,6 +106,10 @@ final class ServerState {
     /** Refuses new sessions from now on, and returns the open ones. */
     synchronized List<SessionHandler> beginDrain() {
         isDraining = true;
+        return listSessions();
+    }
+
+    synchronized List<SessionHandler> listSessions() {
         return List.copyOf(sessionsByProcessId.values());
     }
 

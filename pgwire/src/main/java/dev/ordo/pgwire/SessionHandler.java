@@ -52,6 +52,8 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
 
     private final UploadTimeout uploadTimeout =
             new UploadTimeout(reader, server.config.uploadTimeout(), this::submitTask, this::terminate);
+    private final @Nullable Eviction evictionAtLogin = server.eviction;
+
     private State state = State.READY;
     private volatile boolean isDraining;
     private boolean isReadingPaused;
@@ -115,6 +117,15 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
                 close();
             } else {
                 processInput();
+            }
+        });
+    }
+
+    @Override
+    public void setKeepalive(long idleSeconds, long intervalSeconds, long probeCount) {
+        submitTask(() -> {
+            if (channel.isOpen()) {
+                TcpKeepalive.configureProbes(channel, idleSeconds, intervalSeconds, probeCount);
             }
         });
     }
@@ -241,6 +252,10 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         sendOutput();
         if (isDraining && session.isIdle()) {
             throw createShutdownError();
+        }
+        Eviction eviction = server.eviction;
+        if (eviction != null && session.isEvictable(!eviction.equals(evictionAtLogin))) {
+            throw eviction.createError();
         }
         if (!channel.isWritable()) {
             state = State.AWAITING_WRITABILITY;

@@ -7,6 +7,7 @@ import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +20,19 @@ public final class ReplicaCluster implements Cluster {
     private final ReportRouter router;
 
     private final LongConsumer divergenceHandler;
+    private final BooleanSupplier isReady;
+    private final BooleanSupplier isIsolated;
 
     public ReplicaCluster(
-            int replicaId, Store store, UpstreamLink link, ReportRouter router, LongConsumer divergenceHandler) {
+            int replicaId,
+            Store store,
+            UpstreamLink link,
+            ReportRouter router,
+            LongConsumer divergenceHandler,
+            BooleanSupplier isReady,
+            BooleanSupplier isIsolated) {
+        this.isReady = isReady;
+        this.isIsolated = isIsolated;
 
         this.replicaId = replicaId;
         this.store = store;
@@ -72,6 +83,16 @@ public final class ReplicaCluster implements Cluster {
     @Override
     public boolean hasMajority() {
         return link.getUpstreamId() != 0;
+    }
+
+    @Override
+    public boolean isReady() {
+        return isReady.getAsBoolean();
+    }
+
+    @Override
+    public boolean isIsolated() {
+        return isIsolated.getAsBoolean();
     }
 
     @Override

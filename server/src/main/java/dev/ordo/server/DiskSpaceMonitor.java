@@ -68,6 +68,11 @@ final class DiskSpaceMonitor {
         return isLow;
     }
 
+    /** Returns whether this site refuses updates for lack of space, and a majority does not. */
+    boolean hasLocalShortage() {
+        return isLow && majorityShortage == null;
+    }
+
     boolean releasesLogSpace() {
         return releasesLogSpace;
     }

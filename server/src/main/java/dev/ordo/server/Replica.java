@@ -70,6 +70,7 @@ final class Replica implements Node, Follower.Listener {
     private final ProtectionMonitor protection;
     private final ApplyPipeline pipeline;
     private final PgServer clientListener;
+    private final ReadinessGate readiness = new ReadinessGate();
     private final RateLimiter warningLimiter = RateLimiter.create(0.1);
     private volatile boolean hasStoreFailed;
     private volatile boolean isDraining;
@@ -123,8 +124,9 @@ final class Replica implements Node, Follower.Listener {
                 store,
                 link,
                 router,
-                seqno ->
-                        transfer.discardStore("the state digest at seqno=%d differs from the sites'".formatted(seqno)));
+                seqno -> transfer.discardStore("the state digest at seqno=%d differs from the sites'".formatted(seqno)),
+                readiness::isOpen,
+                readiness::isIsolated);
         SystemScheduler scheduler = new SystemScheduler("engine-timer", threads);
         closer.register(scheduler::close);
         engine = new Engine(
@@ -183,6 +185,8 @@ final class Replica implements Node, Follower.Listener {
         SystemScheduler monitor = new SystemScheduler("monitor", threads);
         closer.register(monitor::close);
         sampleMetrics(metrics, monitor);
+        closer.register(
+                new ReadinessMonitor(configuration, readiness, this::sampleReadiness, clientListener, threads)::close);
         protection = new ProtectionMonitor(configuration, store, this, metrics, threads);
         closer.register(protection::close);
         protection.start();
@@ -199,6 +203,23 @@ final class Replica implements Node, Follower.Listener {
 
     private void handleReport(int sourceId, byte[] message) {
         engine.handlePeerMessage(sourceId, message);
+    }
+
+    private ReadinessGate.Sample sampleReadiness() {
+        List<Cluster.Site> sites = cluster.getSites();
+        long activeCount = sites.stream()
+                .filter(site -> site.state().equals(SiteState.ACTIVE.getLabel()))
+                .count();
+        // The search for another upstream ends within the lease, if any site can be reached.
+        boolean hasLease = engine.isCurrent();
+        return new ReadinessGate.Sample(
+                hasLease,
+                hasLease || cluster.hasMajority(),
+                false,
+                false,
+                cluster.hasMajority() && 2 * activeCount > sites.size(),
+                0,
+                0);
     }
 
     private void sampleMetrics(SiteMetrics metrics, SystemScheduler monitor) {
@@ -234,7 +255,7 @@ final class Replica implements Node, Follower.Listener {
             return SiteState.DISK_FAILED;
         } else if (transfer.isRunning()) {
             return SiteState.STATE_TRANSFER;
-        } else if (engine.isCurrent()) {
+        } else if (engine.isReady()) {
             return SiteState.ACTIVE;
         }
         return cluster.hasMajority() ? SiteState.CATCHING_UP : SiteState.CUT_OFF;
@@ -266,6 +287,7 @@ final class Replica implements Node, Follower.Listener {
                 address.id(),
                 address.name(),
                 state,
+                readiness.isOpen() && !isDraining && !hasStoreFailed && !transfer.isRunning(),
                 false,
                 sequencerId,
                 0,

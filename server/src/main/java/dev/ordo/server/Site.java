@@ -67,6 +67,7 @@ final class Site implements Node, SiteMonitor.Source {
     private final DurableLogStore logStore;
     private final PeerNetwork network;
     private final SiteMonitor monitor;
+    private final DiskSpaceMonitor diskSpace;
     private final Optional<Archiver> archiver;
     private final SiteCluster cluster;
     private final Recovery recovery;
@@ -112,7 +113,7 @@ final class Site implements Node, SiteMonitor.Source {
         closer.register(protocolThread::close);
         network = new PeerNetwork(configuration, protocolThread);
         closer.register(network::close);
-        DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(configuration.getSiteId());
+        diskSpace = new DiskSpaceMonitor(configuration.getSiteId());
         logStore = new DurableLogStore(
                 disk.log,
                 directory.getVoteFile(),
@@ -130,7 +131,8 @@ final class Site implements Node, SiteMonitor.Source {
                 threads);
         closer.register(logStore::close);
         ProtectionMonitor protection = new ProtectionMonitor(configuration, store, this, metrics, threads);
-        monitor = new SiteMonitor(configuration, this, metrics, network, protection, threads);
+        ReadinessGate readiness = new ReadinessGate();
+        monitor = new SiteMonitor(configuration, this, metrics, network, protection, readiness, diskSpace, threads);
         ReportRouter router = new ReportRouter(configuration.getSiteId(), this::handleReport, this::forwardReport);
         network.setTopicHandler(PeerNetwork.REPLICA_TOPIC, router::handleSiteFrame);
         cluster = new SiteCluster(
@@ -235,6 +237,8 @@ final class Site implements Node, SiteMonitor.Source {
         }
         closer.register(monitor::close);
         monitor.start();
+        closer.register(new ReadinessMonitor(
+                configuration, readiness, monitor::sampleReadiness, clientListener, threads)::close);
         closer.register(protection::close);
         protection.start();
     }
@@ -307,7 +311,10 @@ final class Site implements Node, SiteMonitor.Source {
 
     private boolean isCatchingUp() {
         BroadcastStatus status = protocolThread.getStatus();
-        return !engine.isReady() && status.hasMajority() && status.sequencerSiteId() != 0;
+        return !engine.isReady()
+                && !diskSpace.hasLocalShortage()
+                && status.hasMajority()
+                && status.sequencerSiteId() != 0;
     }
 
     private long getExtraLogBytes() {
@@ -330,7 +337,9 @@ final class Site implements Node, SiteMonitor.Source {
     @Override
     public @Nullable String describeCondition() {
 
-        return logStore.getWriteFailure().orElse(recovery.describeCondition());
+        return logStore.getWriteFailure()
+                .or(() -> Optional.ofNullable(recovery.describeCondition()))
+                .orElse(diskSpace.getShortage());
     }
 
     @Override

@@ -130,6 +130,16 @@ final class SiteCluster implements Cluster, RecoveryHost {
     }
 
     @Override
+    public boolean isReady() {
+        return monitor.isReady();
+    }
+
+    @Override
+    public boolean isIsolated() {
+        return monitor.isIsolated();
+    }
+
+    @Override
     public @Nullable String findDiskShortage() {
         return diskSpace.getShortage();
     }

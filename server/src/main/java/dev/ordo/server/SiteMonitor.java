@@ -72,7 +72,8 @@ final class SiteMonitor implements AutoCloseable {
     private final SystemScheduler reportThread;
     private final SystemScheduler loggerThread;
     private final Map<Integer, ReceivedReport> reports = new ConcurrentHashMap<>();
-    private final ReadinessGate readiness = new ReadinessGate();
+    private final ReadinessGate readiness;
+    private final DiskSpaceMonitor diskSpace;
     private volatile boolean isDraining;
     // The next two belong to the logger thread.
     private SiteState loggedState = SiteState.STARTING;
@@ -84,7 +85,11 @@ final class SiteMonitor implements AutoCloseable {
             SiteMetrics metrics,
             PeerNetwork network,
             ProtectionMonitor protection,
+            ReadinessGate readiness,
+            DiskSpaceMonitor diskSpace,
             SiteThreads threads) {
+        this.readiness = readiness;
+        this.diskSpace = diskSpace;
         this.localSite = configuration.getLocalSite();
         this.source = source;
         this.metrics = metrics;
@@ -99,22 +104,41 @@ final class SiteMonitor implements AutoCloseable {
         network.setTopicHandler(PeerNetwork.RELAYED_REPORT_TOPIC, (_, message) -> handleRelayedReport(message));
         reportThread.schedule(() -> sendReports(source.collectMeasurements(), System.nanoTime() - 1), 0);
         loggerThread.schedule(this::logChanges, 0);
-        reportThread.schedule(this::sampleReadiness, 0);
     }
 
-    private void sampleReadiness() {
+    ReadinessGate.Sample sampleReadiness() {
         EngineStatistics engine = source.getEngineStatistics();
-        readiness.recordSample(
+        BroadcastStatus status = source.getBroadcastStatus();
+        return new ReadinessGate.Sample(
                 engine.isCurrent(),
+                status.hasMajority(),
+                status.hasSaturatedLinks(),
+                diskSpace.hasLocalShortage(),
+                !engine.isCurrent() && areOthersActive(status),
                 engine.appliedSeqno(),
-                source.getBroadcastStatus().clusterStableSeqno());
-        if (!readiness.isOpen()) {
-            reportThread.schedule(this::sampleReadiness, CHANGE_CHECK_INTERVAL_NANOS);
-        }
+                status.clusterStableSeqno());
+    }
+
+    private boolean areOthersActive(BroadcastStatus status) {
+        List<Member> others = getMembers(status).stream()
+                .filter(member -> member.id() != localSite.id())
+                .toList();
+        long activeCount = others.stream()
+                .filter(member -> member.state() == SiteState.ACTIVE && member.report() != null)
+                .count();
+        return activeCount > 0 && 2 * activeCount >= others.size();
     }
 
     boolean hasCaughtUp() {
-        return readiness.isOpen();
+        return readiness.hasOpened();
+    }
+
+    boolean isReady() {
+        return readiness.isOpen() && !isDraining;
+    }
+
+    boolean isIsolated() {
+        return readiness.isIsolated();
     }
 
     void markDraining() {
@@ -127,6 +151,7 @@ final class SiteMonitor implements AutoCloseable {
                 localSite.id(),
                 localSite.name(),
                 getLocalState(status),
+                isReady() && status.participation() == Participation.ACTIVE,
                 status.isSequencer(),
                 status.sequencerSiteId(),
                 status.view(),
@@ -149,8 +174,13 @@ final class SiteMonitor implements AutoCloseable {
             return SiteState.DRAINING;
         }
         SiteState state = getProtocolState(status.participation(), status.isDiskStalled());
-        if (!status.hasMajority() && (state == SiteState.ACTIVE || state == SiteState.REJOINING)) {
+        if (!status.hasMajority()
+                && !readiness.isOpen()
+                && (state == SiteState.ACTIVE || state == SiteState.REJOINING)) {
             return SiteState.CUT_OFF;
+        }
+        if (state == SiteState.ACTIVE && !readiness.isOpen() && diskSpace.hasLocalShortage()) {
+            return SiteState.DISK_FAILED;
         }
         return state == SiteState.ACTIVE
                         && !(readiness.isOpen() && source.getEngineStatistics().isCurrent())

@@ -28,12 +28,18 @@ class FailoverTest {
     void multiHostClientsSkipACutOffSite() throws Exception {
         try (TestCluster cluster = TestCluster.start(3);
                 Connection first = cluster.connect(1);
+                Connection pooled = cluster.connect(1);
                 Connection second = cluster.connect(2)) {
             assertThat(showReadOnly(first)).isEqualTo("off");
+            try (Statement statement = first.createStatement()) {
+                statement.execute("SET ordo.read_mode = stale");
+            }
             cluster.getCluster().getNetwork().partition(List.of(Set.of(1), Set.of(2, 3)), false);
             await().atMost(Duration.ofMinutes(1))
                     .until(() -> showReadOnly(first).equals("on")
                             && showReadOnly(second).equals("off"));
+            await().atMost(Duration.ofMinutes(1)).until(() -> !pooled.isValid(0));
+
             String hosts = "127.0.0.1:%d,127.0.0.1:%d".formatted(cluster.getPort(1), cluster.getPort(2));
             try (Connection connection = DriverManager.getConnection(
                             "jdbc:postgresql://" + hosts + "/ordo?targetServerType=primary",

@@ -261,9 +261,10 @@ public final class Submitter {
         }
     }
 
-    /** Reports the submissions that have passed their deadline, and stops their resubmission. */
+    /** Reports the submissions that have passed their deadline, which at an isolated site are all, and stops their resubmission. */
     public void expireSubmissions(long nowNanos) {
         trackRerouting();
+        boolean isIsolated = cluster.isIsolated();
         long minNanos = timeouts.minSubmissionNanos();
         // A message that would probably time out in flight gets a definite answer instead.
         long requiredNanos = Math.max(
@@ -271,8 +272,9 @@ public final class Submitter {
                 Math.min(
                         LATENCY_MARGIN_FACTOR * inFlightLimit.getLastDataLatencyNanos(),
                         timeouts.submissionNanos() / 2));
-        Predicate<Submission> isTooLate = submission -> submission.deadlineNanos - nowNanos
-                < (submission.kind == Submission.Kind.OTHER ? minNanos : requiredNanos);
+        Predicate<Submission> isTooLate = submission -> isIsolated
+                || submission.deadlineNanos - nowNanos
+                        < (submission.kind == Submission.Kind.OTHER ? minNanos : requiredNanos);
         rejectMatching(transactionQueue, minNanos / 2, isTooLate, nowNanos);
         rejectMatching(bulkQueue, minNanos / 2, isTooLate, nowNanos);
         boolean endsEpoch = false;
@@ -282,7 +284,7 @@ public final class Submitter {
             }
             for (int index = 0; index < batch.submissions().size(); index++) {
                 Submission submission = batch.submissions().get(index);
-                if (nowNanos - submission.deadlineNanos >= 0
+                if ((isIsolated || nowNanos - submission.deadlineNanos >= 0)
                         && submission.future.complete(new TimedOut(batch.id(), index))) {
                     endsEpoch |= batch.epoch() == epoch;
                 }

@@ -49,6 +49,8 @@ public final class LeaseKeeper {
 
     private volatile boolean hasHeldLease;
     private volatile boolean isRevoked;
+    /** As {@link Cluster#isIsolated} at the last tick. The lease does not count meanwhile. */
+    private volatile boolean isIsolated;
 
     /** Whether the site has held a lease, and has been in contact with a majority lately. */
     private volatile boolean isConnected;
@@ -88,12 +90,12 @@ public final class LeaseKeeper {
     }
 
     public boolean isCurrent() {
-        return getRemainingNanos() > 0 && !isRevoked;
+        return getRemainingNanos() > 0 && !isRevoked && !isIsolated;
     }
 
     /** Returns whether the lease will outlast the start of a statement. */
     public boolean isUsable() {
-        return getRemainingNanos() > Timeouts.LEASE_MARGIN_NANOS && !isRevoked;
+        return getRemainingNanos() > Timeouts.LEASE_MARGIN_NANOS && !isRevoked && !isIsolated;
     }
 
     private long getRemainingNanos() {
@@ -139,7 +141,10 @@ public final class LeaseKeeper {
 
     /** Runs on the scheduler. */
     public void tick(long nowNanos) {
-        if (nowNanos - nextRenewalNanos >= 0 && !isRevoked) {
+        isIsolated = cluster.isIsolated();
+
+        // The renewals of a site that sends but receives nothing would make its former clients' commits wait.
+        if (nowNanos - nextRenewalNanos >= 0 && !isRevoked && !isIsolated) {
             nextRenewalNanos = nowNanos + Timeouts.LEASE_RENEWAL_NANOS;
             Message.Lease message = new Message.Lease(
                     Math.max(0, scheduler.getWallClockMicros() / 1000),
@@ -206,7 +211,8 @@ public final class LeaseKeeper {
     private boolean isGracePeriodOver(long nowNanos) {
         return nowNanos - graceStartNanos
                         >= (isConnected ? timeouts.connectedLeaseGraceNanos() : timeouts.leaseGraceNanos())
-                || isRevoked;
+                || isRevoked
+                || isIsolated;
     }
 
     private void signalChange() {

@@ -333,6 +333,12 @@ public final class SessionContext implements ClientContext {
         lastReportedValues = settings.getValues();
         wasReady = isReady;
         activity.applicationName = lastReportedValues.get(Setting.APPLICATION_NAME);
+        if (settings.hasSetKeepalive()) {
+            activity.control.setKeepalive(
+                    Long.parseLong(lastReportedValues.get(Setting.TCP_KEEPALIVES_IDLE)),
+                    Long.parseLong(lastReportedValues.get(Setting.TCP_KEEPALIVES_INTERVAL)),
+                    Long.parseLong(lastReportedValues.get(Setting.TCP_KEEPALIVES_COUNT)));
+        }
         for (Setting setting : Setting.REPORTED) {
             String value = setting == Setting.IN_HOT_STANDBY ? formatBoolean(!isReady) : getValue(setting);
             if (!value.equals(reportedValues.put(setting, value))) {

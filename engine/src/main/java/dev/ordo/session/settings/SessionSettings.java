@@ -25,6 +25,7 @@ public final class SessionSettings {
 
     private SettingValues currentValues;
     private boolean hasSetSynchronizeSeqscans;
+    private boolean hasSetKeepalive;
 
     public SessionSettings(String userName) {
         resetValues = SettingValues.DEFAULTS.with(Setting.SESSION_AUTHORIZATION, userName);
@@ -60,6 +61,17 @@ public final class SessionSettings {
         return hasSetSynchronizeSeqscans && isTransactionReadOnly();
     }
 
+    /** Returns whether the session has ever changed a setting of its TCP keepalive. */
+    public boolean hasSetKeepalive() {
+        return hasSetKeepalive;
+    }
+
+    private void noteKeepaliveSetting(@Nullable Setting setting) {
+        hasSetKeepalive |= setting == Setting.TCP_KEEPALIVES_IDLE
+                || setting == Setting.TCP_KEEPALIVES_INTERVAL
+                || setting == Setting.TCP_KEEPALIVES_COUNT;
+    }
+
     public void setTransactionReadOnly(boolean isReadOnly) {
         set(Setting.TRANSACTION_READ_ONLY.getDisplayName(), Boolean.toString(isReadOnly), true);
     }
@@ -78,6 +90,7 @@ public final class SessionSettings {
         if (setting != null) {
             String canonicalValue = value == null ? resetValues.get(setting) : setting.parseValue(value);
             hasSetSynchronizeSeqscans |= setting == Setting.SYNCHRONIZE_SEQSCANS;
+            noteKeepaliveSetting(setting);
             if (setting == Setting.DATE_STYLE && value != null && canonicalValue.equals(DateOrder.UNSPECIFIED.name())) {
                 return; // A style without an order keeps the current order.
             }
@@ -124,6 +137,7 @@ public final class SessionSettings {
         String newValue = setting == null
                 ? Objects.requireNonNullElse(value, "")
                 : value == null ? setting.getDefaultValue() : setting.parseValue(value);
+        noteKeepaliveSetting(setting);
         Function<SettingValues, String> getter = values ->
                 setting != null ? values.get(setting) : Objects.requireNonNullElse(values.findCustom(name), "");
         String oldValue = getter.apply(resetValues);

@@ -43,6 +43,9 @@ public enum Setting {
     SEARCH_PATH("search_path", "\"$user\", public", UnaryOperator.identity()),
     SESSION_AUTHORIZATION("session_authorization", "", UnaryOperator.identity()),
     STATEMENT_TIMEOUT("statement_timeout", "0", SettingParsers::parseDuration),
+    TCP_KEEPALIVES_COUNT("tcp_keepalives_count", "0", SettingParsers::parseNonNegativeLong),
+    TCP_KEEPALIVES_IDLE("tcp_keepalives_idle", "0", SettingParsers::parseSeconds),
+    TCP_KEEPALIVES_INTERVAL("tcp_keepalives_interval", "0", SettingParsers::parseSeconds),
     TIME_ZONE("TimeZone", "UTC", value -> SqlTimeZone.parse(value).name()),
     TRANSACTION_READ_ONLY("transaction_read_only", "", SettingParsers::parseBoolean),
 

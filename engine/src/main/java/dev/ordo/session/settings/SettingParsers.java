@@ -122,6 +122,13 @@ final class SettingParsers {
         return millis == 0 ? "0" : millis / DURATION_UNIT_MILLIS[unit] + DURATION_UNITS.get(unit);
     }
 
+    /** Returns a duration in whole seconds, which is also the default unit. */
+    static String parseSeconds(String value) {
+        return Longs.tryParse(value.strip()) != null
+                ? parseNonNegativeLong(value)
+                : Long.toString((parseMillis(value) + 500) / 1000);
+    }
+
     /** Returns a duration in milliseconds, which is also the default unit. */
     static long parseMillis(String value) {
         Matcher fields = DURATION.matcher(value);

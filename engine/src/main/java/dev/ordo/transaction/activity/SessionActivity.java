@@ -14,6 +14,9 @@ public final class SessionActivity {
 
         /** Ends the session with error. A commit that was submitted is not undone. */
         void terminate(SqlException error);
+
+        /** Sets the TCP keepalive of the connection. A value of 0 selects the default. */
+        void setKeepalive(long idleSeconds, long intervalSeconds, long probeCount);
     }
 
     /** What an active session waits for, as {@code pg_stat_activity} names it. */

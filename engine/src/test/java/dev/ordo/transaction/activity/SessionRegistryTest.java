@@ -18,6 +18,9 @@ class SessionRegistryTest {
         SessionActivity session = new SessionActivity(
                 new SessionActivity.Identity(processId, 10, "ordo", "::1", 1), new SessionActivity.Control() {
                     @Override
+                    public void setKeepalive(long idleSeconds, long intervalSeconds, long probeCount) {}
+
+                    @Override
                     public void cancelStatement() {}
 
                     @Override

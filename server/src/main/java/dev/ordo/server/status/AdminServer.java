@@ -147,9 +147,10 @@ public final class AdminServer implements AutoCloseable {
             }
             case "/health/ready" -> {
                 String stall = stallFinder.apply(READINESS_TIMEOUT);
-                SiteState state = status.get().state();
+                SiteStatus site = status.get();
                 yield stall == null
-                        ? Response.createText(state == SiteState.ACTIVE ? 200 : 503, state.getLabel())
+                        ? Response.createText(
+                                site.isReady() ? 200 : 503, site.state().getLabel())
                         : Response.createText(503, stall);
             }
             case "/status" -> new Response(200, "application/json", StatusJson.encode(status.get()));

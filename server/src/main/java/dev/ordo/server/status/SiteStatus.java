@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer to {@code /status}: one site, and the cluster as that site sees it.
  *
+ * @param isReady whether a load balancer should use the site. It stays true while all sites lack their leases
  * @param sequencerId 0 if no working sequencer is known
  * @param inFlightCount this site's submitted transactions without an outcome
  * @param recentViews oldest first
@@ -21,6 +22,7 @@ public record SiteStatus(
         int id,
         String name,
         SiteState state,
+        @JsonProperty("is_ready") boolean isReady,
         @JsonProperty("is_sequencer") boolean isSequencer,
         int sequencerId,
         long view,
@@ -61,7 +63,8 @@ public record SiteStatus(
 
     /** Returns the status of a site that has not opened its files yet. */
     public static SiteStatus createStarting(int id, String name) {
-        return new SiteStatus(id, name, SiteState.STARTING, false, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
+        return new SiteStatus(
+                id, name, SiteState.STARTING, false, false, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
     }
 
     /** Returns each warning of this site and of the others, with the ids of the sites that report it. */

@@ -44,6 +44,7 @@ class StatusPageTest {
                 "north",
                 SiteState.ACTIVE,
                 true,
+                true,
                 1,
                 7,
                 90,

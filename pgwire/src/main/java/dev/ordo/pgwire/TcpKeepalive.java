@@ -1,0 +1,36 @@
+package dev.ordo.pgwire;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.socket.nio.NioChannelOption;
+import jdk.net.ExtendedSocketOptions;
+
+/** Probes an idle client. By default a client whose machine has failed loses its session, and so its locks, after 30 s. */
+final class TcpKeepalive {
+    private static final int DEFAULT_IDLE_SECONDS = 15;
+    private static final int DEFAULT_INTERVAL_SECONDS = 5;
+    private static final int DEFAULT_PROBE_COUNT = 3;
+    // The limits of Linux.
+    private static final int MAX_SECONDS = 32767;
+    private static final int MAX_PROBE_COUNT = 127;
+
+    private TcpKeepalive() {}
+
+    /** A value of 0 selects the default. */
+    static void configureProbes(Channel channel, long idleSeconds, long intervalSeconds, long probeCount) {
+        ChannelConfig config = channel.config();
+        config.setOption(
+                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
+                resolveValue(idleSeconds, DEFAULT_IDLE_SECONDS, MAX_SECONDS));
+        config.setOption(
+                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+                resolveValue(intervalSeconds, DEFAULT_INTERVAL_SECONDS, MAX_SECONDS));
+        config.setOption(
+                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
+                resolveValue(probeCount, DEFAULT_PROBE_COUNT, MAX_PROBE_COUNT));
+    }
+
+    private static int resolveValue(long value, int defaultValue, int maxValue) {
+        return value == 0 ? defaultValue : Math.clamp(value, 1, maxValue);
+    }
+}
