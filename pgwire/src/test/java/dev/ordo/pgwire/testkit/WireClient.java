@@ -68,7 +68,11 @@ public final class WireClient implements AutoCloseable {
         String clientFirst = "n=,r=clientnonce";
         add('p', "SCRAM-SHA-256", clientFirst.length() + 3, ("n,," + clientFirst).getBytes(UTF_8))
                 .send();
-        String serverFirst = readMessage().substring("R:11:".length());
+        String challenge = readMessage();
+        if (!challenge.startsWith("R:11:")) {
+            throw new IOException("expected AuthenticationSASLContinue, but received " + challenge);
+        }
+        String serverFirst = challenge.substring("R:11:".length());
         Map<String, String> attributes = new HashMap<>();
         Splitter.on(',').split(serverFirst).forEach(item -> attributes.put(item.substring(0, 1), item.substring(2)));
         byte[] clientKey = ScramFunctions.clientKey(

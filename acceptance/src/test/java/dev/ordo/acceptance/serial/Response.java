@@ -1,0 +1,27 @@
+package dev.ordo.acceptance.serial;
+
+import java.util.List;
+import java.util.Set;
+
+/** The rows, command tags and notices of one request. After an error, {@code messages} holds only its SQLSTATE. */
+record Response(List<String> messages, String errorMessage) {
+    /** Conflicts and faults, which no serial execution has. */
+    private static final Set<String> TRANSIENT_STATES =
+            Set.of("40001", "40003", "40P01", "55P03", "55006", "53000", "25006", "57P01", "57P03");
+
+    boolean isError() {
+        return !errorMessage.isEmpty();
+    }
+
+    String getSqlState() {
+        return isError() ? messages.getFirst() : "00000";
+    }
+
+    boolean isTransientError() {
+        return TRANSIENT_STATES.contains(getSqlState()) || isResultTypeChanged();
+    }
+
+    boolean isResultTypeChanged() {
+        return errorMessage.contains("cached plan must not change result type");
+    }
+}
