@@ -16,6 +16,11 @@ public interface Store extends AutoCloseable {
     /** Returns the one writer. */
     StoreWriter getWriter();
 
+    /** Returns an empty load for {@link StoreWriter#ingest}. The caller closes it. */
+    default BulkLoad createBulkLoad() {
+        return new HeapBulkLoad();
+    }
+
     /** Loads {@code key}, or its absence, into memory so that the writer's next get is fast. May read the disk. */
     void prefetch(byte[] key);
 

@@ -23,6 +23,11 @@ public interface StoreWriter extends StoreReader {
     /** Returns an empty set of writes. Applying a large one takes far less time than its single writes would. */
     StagedWrites createStagedWrites();
 
+    /** Performs the writes of a load of this store in the current entry. It can then only be closed. */
+    default void ingest(BulkLoad load) {
+        ((HeapBulkLoad) load).applyTo(this);
+    }
+
     /** Announces single writes of byteCount. If they are large, it waits until the heap is free of an earlier large entry. */
     default void awaitCapacity(long byteCount) {}
 
