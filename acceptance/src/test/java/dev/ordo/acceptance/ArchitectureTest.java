@@ -74,7 +74,7 @@ class ArchitectureTest {
     @CsvSource({
         "transaction, activity+retry client+participant snapshot record readset+sequence+request escrow+lock statement+commit",
         "session, output+settings copy portal tracking context block command",
-        "statemachine, keyspace+version certification message cluster lock+request chunk+evaluation",
+        "statemachine, keyspace+version certification message cluster+catalog lock+request chunk+evaluation",
         "broadcast, wire entry+timing site message link+log election+payload rejoin+repair order membership timestamp",
         "recovery, api files+evidence backup+transfer startup+verification+bulkimport",
         "sql.planner, optimizer",

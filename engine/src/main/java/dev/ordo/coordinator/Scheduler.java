@@ -1,5 +1,7 @@
 package dev.ordo.coordinator;
 
+import java.util.concurrent.CompletableFuture;
+
 /** The clocks and the timer of an {@link Engine}. All methods are thread-safe. */
 public interface Scheduler {
     /** Returns the monotonic time, as {@link System#nanoTime()} does. */
@@ -33,5 +35,10 @@ public interface Scheduler {
      */
     default void scheduleBatch(Runnable task, long previousNanos, long intervalNanos) {
         schedule(task, Math.max(0, previousNanos + intervalNanos - getNanoTime()));
+    }
+
+    /** Blocks a worker until future is complete. A scheduler in virtual time runs its tasks meanwhile. */
+    default void awaitCompletion(CompletableFuture<?> future) {
+        future.join();
     }
 }

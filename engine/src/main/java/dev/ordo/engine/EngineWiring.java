@@ -7,6 +7,7 @@ import dev.ordo.coordinator.RowIds;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.admission.AdmissionControl;
+import dev.ordo.coordinator.commit.CatalogIdBlocks;
 import dev.ordo.coordinator.commit.SequenceBlocks;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.Attachments;
@@ -168,6 +169,7 @@ final class EngineWiring {
                 scheduler,
                 random,
                 rowIds,
+                new CatalogIdBlocks(siteId, scheduler, submitter),
                 new SiteSequences(database, sequences, submitter, scheduler),
                 locks,
                 memory,

@@ -12,6 +12,7 @@ import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.statemachine.catalog.CatalogCertifier;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.chunk.ChunkTable;
@@ -65,6 +66,7 @@ public final class StateMachine {
     private final LockTable locks;
     private final ChunkTable chunks;
     private final TableWatches watches;
+    private final CatalogCertifier catalog;
     private final ChangeCapture changes;
     private final HeapShortageDetector heapShortages;
     private final TransactionProcessor transactions;
@@ -97,6 +99,7 @@ public final class StateMachine {
 
         this.chunks = new ChunkTable(writer);
         this.watches = new TableWatches(writer);
+        this.catalog = new CatalogCertifier(writer, catalogStore);
         this.changes = new ChangeCapture(writer, record, catalogStore);
         this.heapShortages = new HeapShortageDetector(writer, chunks, changes);
         this.prefetcher = new Prefetcher(store, changes);
@@ -112,6 +115,7 @@ public final class StateMachine {
                         writer, locks, () -> catalogStore.load(new BufferedTransaction(writer, BlockingMode.BLOCKING))),
                 chunks,
                 watches,
+                catalog,
                 changes,
                 evaluators,
                 isOracleEnabled);
@@ -169,6 +173,10 @@ public final class StateMachine {
 
     public StatementDictionary getDictionary() {
         return dictionary;
+    }
+
+    public CatalogCertifier getCatalogCertifier() {
+        return catalog;
     }
 
     public LockTable getLocks() {
@@ -250,6 +258,7 @@ public final class StateMachine {
         getOrderState().apply(entry.getEntry());
         writer.beginEntry(entry.getSeqno());
         watches.beginEntry(entry.getSeqno());
+        catalog.beginEntry(entry.getSeqno());
         changes.beginEntry(entry.getSeqno());
         hasUnpublishedEntries = true;
         record.digest = Hashes.chain(Hashes.chain(record.digest, entry.getSeqno()), entry.getPayloadHash());
@@ -367,6 +376,9 @@ public final class StateMachine {
             case Message.ReserveSequence reserve -> {
                 return sequences.reserveValues(reserve);
             }
+            case Message.ReserveCatalogIds reserve -> {
+                return catalog.reserveIds(reserve);
+            }
             case Message.SkipSequenceValues skip -> sequences.skipValues(skip);
             case Message.ReturnSequenceValues unused -> sequences.returnValues(unused);
             case Message.ChangeLock change -> {
@@ -429,6 +441,10 @@ public final class StateMachine {
         boolean isFinalized = record.finalizeUpgrade(version, getOrderState().getConfiguration());
         evaluators.handleFinalization(record.getClusterVersion());
         Migrations.runMigrations(writer, record, previousVersion, sqlEngine);
+        if (previousVersion < record.getClusterVersion()
+                && record.getClusterVersion() >= ClusterVersion.CATALOG_CERTIFICATION) {
+            catalog.invalidateAll();
+        }
         if (!wasCorrected
                 && changes.isCorrectedVersion()
                 && Entry.getGeneration(getOrderState().getView()) > 0) {

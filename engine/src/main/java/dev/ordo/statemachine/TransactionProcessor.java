@@ -4,6 +4,7 @@ import dev.ordo.changestream.capture.ChangeCapture;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.catalog.CatalogCertifier;
 import dev.ordo.statemachine.certification.Certifier;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.TableWatches;
@@ -39,6 +40,7 @@ final class TransactionProcessor {
     private final RowLockCertifier rowLocks;
     private final ChunkTable chunks;
     private final TableWatches watches;
+    private final CatalogCertifier catalog;
     private final ChangeCapture changes;
     private final Certifier certifier;
     private final SqlEvaluators evaluators;
@@ -46,6 +48,8 @@ final class TransactionProcessor {
 
     /** Whether the current transaction, as sent or as replayed, writes. */
     private boolean hasWrites;
+
+    private long snapshotSeqno;
 
     /** Null unless the current transaction builds indexes. */
     private SqlEvaluator.@Nullable IndexCompletion indexCatchUp;
@@ -58,6 +62,7 @@ final class TransactionProcessor {
             RowLockCertifier rowLocks,
             ChunkTable chunks,
             TableWatches watches,
+            CatalogCertifier catalog,
             ChangeCapture changes,
             SqlEvaluators evaluators,
             boolean isOracleEnabled) {
@@ -68,6 +73,7 @@ final class TransactionProcessor {
         this.rowLocks = rowLocks;
         this.chunks = chunks;
         this.watches = watches;
+        this.catalog = catalog;
         this.changes = changes;
         this.certifier = new Certifier(writer);
         this.evaluators = evaluators;
@@ -82,7 +88,8 @@ final class TransactionProcessor {
     /** Unless earlierRefusal is null, the transaction fails with it. */
     Outcome process(int originSiteId, Message.Commit commit, @Nullable SqlException earlierRefusal) {
         hasWrites = false;
-        certifier.beginTransaction();
+        snapshotSeqno = commit.snapshotSeqno();
+        certifier.beginTransaction(catalog.hasOnlyUnrelatedChanges(commit));
         changes.beginTransaction(commit.timestamp());
 
         SqlException refusal =
@@ -123,6 +130,7 @@ final class TransactionProcessor {
                 indexCatchUp = null;
                 applyComputedWrites(entries);
             }
+            catalog.endTransaction(commit);
             changes.endTransaction();
         }
         record.digest = Hashes.chain(record.digest, isCommitted ? 1 : 0);
@@ -131,7 +139,8 @@ final class TransactionProcessor {
 
     /** Returns null, or the outcome of commit if a changed row matches its predicates or violates its new constraints. */
     private @Nullable Outcome examineChangedRows(int originSiteId, Message.Commit commit) {
-        if (!Read.isCatalogUnchanged(writer, commit.snapshotSeqno(), BlockingMode.BLOCKING)) {
+        if (!Read.isCatalogUnchanged(writer, commit.snapshotSeqno(), BlockingMode.BLOCKING)
+                && !catalog.hasOnlyUnrelatedChanges(commit)) {
             return new Outcome.Conflict(CatalogKeys.getVersionKey(), Outcome.Conflict.NOT_REPLAYABLE);
         }
         SqlEvaluator evaluator = evaluators.getEvaluator();
@@ -252,7 +261,7 @@ final class TransactionProcessor {
                 && staged.hasStagedAllWrites()
                 && indexCatchUp == null
                 && changes.canCaptureStaged(staged.capture)) {
-            return processStagedChunks(staged, commit.snapshotSeqno());
+            return processStagedChunks(staged);
         }
         writer.awaitCapacity(chunks.estimateBytes(originSiteId, commit));
         // All reads precede the first write, so nothing is applied before the last read has been certified.
@@ -267,7 +276,7 @@ final class TransactionProcessor {
         return Outcome.Applied.INSTANCE;
     }
 
-    private Outcome processStagedChunks(StagedChunks staged, long snapshotSeqno) {
+    private Outcome processStagedChunks(StagedChunks staged) {
         for (Step step : staged.steps) {
             Read changedRead = certifier.findChangedSortedRead(step.reads(), snapshotSeqno);
             if (changedRead != null) {
@@ -294,9 +303,10 @@ final class TransactionProcessor {
         hasWrites |= !writes.isEmpty();
         watches.recordWrites(writes);
         chunks.recordWrites(writes);
+        boolean certifiesObjects = record.getClusterVersion() >= ClusterVersion.CATALOG_CERTIFICATION;
         for (int i = 0; i < writes.size(); i++) {
             if (changes.captureWrite(writes.get(i), certifiedReads)) {
-                writes.get(i).applyTo(writer);
+                (certifiesObjects ? catalog.adaptWrite(writes.get(i), snapshotSeqno) : writes.get(i)).applyTo(writer);
             }
         }
     }

@@ -251,9 +251,11 @@ public final class Transaction {
 
     /** Makes the commit depend on the result of lookup in catalog, which is the one that the next statement would see. */
     public void recordLookup(NameLookups.Lookup lookup, Catalog catalog) {
-        // A transaction with DDL conflicts with every other schema change anyway.
+
         if (state.recording == null || !state.recording.hasStructuralWrites()) {
             NameLookups.of(state.context.participants).recordLookup(lookup, catalog);
+        } else {
+            NameLookups.trackLookup(lookup, catalog, state.recording);
         }
     }
 

@@ -13,6 +13,7 @@ import dev.ordo.transaction.client.TransactionOptions;
 import dev.ordo.transaction.lock.LockParticipant;
 import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.participant.CommitResult;
+import dev.ordo.transaction.readset.CatalogUse;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.request.RequestIdParticipant;
 import dev.ordo.transaction.sequence.SequenceParticipant;
@@ -252,7 +253,7 @@ final class TransactionState {
     /** Moves the snapshot to the latest state if the reads so far are few and unchanged. Call it between two attempts. */
     void advanceSnapshot(RecordingTransaction current, BlockingMode mode) {
         if (canAdvanceSnapshot(current)) {
-            hasChangedRead = !current.tryMoveSnapshot(mode);
+            hasChangedRead = !CatalogUse.tryMoveSnapshot(current, mode);
             lastAdvanceNanos = services.getNanoTime();
             if (!hasChangedRead) {
                 checkRequestUnused(current, mode);

@@ -47,6 +47,7 @@ public final class TestClient extends SystemClient {
 
     public RowLockPolicy rowLockPolicy;
     public long lockTimeoutNanos;
+    public List<String> searchPath = List.of("public");
 
     private final VirtualCluster cluster;
     private final Engine engine;
@@ -97,6 +98,11 @@ public final class TestClient extends SystemClient {
     @Override
     public RowLockPolicy getRowLockPolicy() {
         return rowLockPolicy;
+    }
+
+    @Override
+    public List<String> getSearchPath() {
+        return searchPath;
     }
 
     @Override

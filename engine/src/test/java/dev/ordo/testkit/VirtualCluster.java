@@ -59,6 +59,7 @@ public final class VirtualCluster {
     private final SplittableRandom random = new SplittableRandom(1);
     private long nowNanos;
     private long eventCount;
+    private volatile Thread eventThread;
     private long orderedByteCount;
 
     private long view;
@@ -209,6 +210,7 @@ public final class VirtualCluster {
     }
 
     private void runNextEvent() {
+        eventThread = Thread.currentThread();
         Event event = events.remove();
         nowNanos = event.timeNanos();
         event.task().run();
@@ -411,6 +413,15 @@ public final class VirtualCluster {
         @Override
         public long getNanoTime() {
             return nowNanos;
+        }
+
+        @Override
+        public void awaitCompletion(CompletableFuture<?> future) {
+            if (Thread.currentThread().equals(eventThread)) {
+                runUntil(future::isDone);
+            } else {
+                future.join();
+            }
         }
 
         @Override

@@ -9,6 +9,7 @@ import dev.ordo.broadcast.message.Channel;
 import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.engine.Engine;
 import dev.ordo.engine.EngineConfig;
 import dev.ordo.sql.auth.ScramVerifier;
@@ -18,6 +19,7 @@ import dev.ordo.storage.MemoryStore;
 import dev.ordo.storage.Snapshot;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The production {@link Engine} in one run of a site, on an in-memory store. */
@@ -150,6 +152,13 @@ final class EngineReplica implements Application.Replica, Cluster, Scheduler {
     @Override
     public long getNanoTime() {
         return process.getClockNanos();
+    }
+
+    @Override
+    public void awaitCompletion(CompletableFuture<?> future) {
+        if (!cluster.loop.runUntil(future::isDone, 10 * EventLoop.SECOND)) {
+            throw Futures.createUnreachableError();
+        }
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.broadcast.site.BroadcastSettings;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.engine.Engine;
 import dev.ordo.engine.EngineConfig;
 import dev.ordo.statemachine.message.DecodedEntry;
@@ -14,6 +15,7 @@ import dev.ordo.storage.MemoryStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** One run of a non-voting replica: the production {@link Engine}, behind a model of its link to a changing upstream. */
 final class ReplicaProcess implements SqlServer, Cluster, Scheduler {
@@ -136,6 +138,13 @@ final class ReplicaProcess implements SqlServer, Cluster, Scheduler {
     @Override
     public long getNanoTime() {
         return loop.getNowNanos();
+    }
+
+    @Override
+    public void awaitCompletion(CompletableFuture<?> future) {
+        if (!loop.runUntil(future::isDone, 10 * EventLoop.SECOND)) {
+            throw Futures.createUnreachableError();
+        }
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.ordo.sql;
 
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ExportView;
+import dev.ordo.sql.catalog.IdAllocator;
 import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
@@ -122,6 +123,19 @@ public interface ExecutionContext extends FunctionContext {
 
     /** Reports that the result depends on the definitions of the objects with these distinct oids, even if it reads none of their keys. */
     default void reportObjectUse(List<Integer> oids) {}
+
+    /** Reports that the names of used objects may have been resolved with searchPath, as roleName. */
+    default void reportSearchPath(List<String> searchPath, String roleName) {}
+
+    /** Returns the view of catalog in which DDL makes its lookups, so that the result depends on those alone. */
+    default Catalog trackLookups(Catalog catalog) {
+        reportCatalogRead();
+        return catalog;
+    }
+
+    default IdAllocator getIdAllocator() {
+        return IdAllocator.SEQUENTIAL;
+    }
 
     /** Reports the start of an INSERT, UPDATE or DELETE. With isOutermost, it is in the first plan of the client's statement. */
     default void reportModification(boolean isOutermost) {}

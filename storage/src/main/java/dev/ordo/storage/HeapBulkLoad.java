@@ -1,5 +1,19 @@
 package dev.ordo.storage;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** The load of a store without files. Its rows get the seqno of the entry that ingests them. */
 final class HeapBulkLoad implements BulkLoad {
     /** A null value is a deletion. */

@@ -1,6 +1,7 @@
 package dev.ordo.coordinator.contention;
 
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.certification.Read;
@@ -57,9 +58,10 @@ public final class ConflictPredictor {
             ExpectedState state = new ExpectedState(latest);
             @Nullable Read[] changedReads = new Read[steps.size()];
             boolean isAtRisk = false;
+            boolean ignoresCatalog = stateMachine.getCatalogCertifier().hasOnlyUnrelatedChanges(commit);
             for (int index = 0; index < steps.size(); index++) {
                 Invocation invocation = steps.get(index).invocation();
-                changedReads[index] = findChangedRead(steps.get(index), state, commit.snapshotSeqno());
+                changedReads[index] = findChangedRead(steps.get(index), state, commit.snapshotSeqno(), ignoresCatalog);
                 isAtRisk |= changedReads[index] != null && (invocation == null || invocation.resultDigest() != null);
             }
             if (!isAtRisk) {
@@ -77,9 +79,12 @@ public final class ConflictPredictor {
         }
     }
 
-    private static @Nullable Read findChangedRead(Step step, StoreReader state, long snapshotSeqno) {
+    private static @Nullable Read findChangedRead(
+            Step step, StoreReader state, long snapshotSeqno, boolean ignoresCatalog) {
         for (Read read : step.reads()) {
-            if (read.isPointRead() && !read.isUnchanged(state, snapshotSeqno, BlockingMode.NON_BLOCKING)) {
+            if (read.isPointRead()
+                    && !(ignoresCatalog && CatalogKeys.isVersionKey(read.key()))
+                    && !read.isUnchanged(state, snapshotSeqno, BlockingMode.NON_BLOCKING)) {
                 return read;
             }
         }

@@ -1,5 +1,6 @@
 package dev.ordo.statemachine.certification;
 
+import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.StoreWriter;
@@ -14,13 +15,15 @@ import org.jspecify.annotations.Nullable;
 public final class Certifier {
     private final StoreWriter state;
     private @Nullable ChangedKeys changedKeys;
+    private boolean ignoresCatalog;
 
     public Certifier(StoreWriter state) {
         this.state = state;
     }
 
-    /** Forgets the change logs that the previous transaction has read. */
-    public void beginTransaction() {
+    /** Forgets the change logs that the previous transaction has read. With ignoresCatalog, the catalog's version counts as unchanged. */
+    public void beginTransaction(boolean ignoresCatalog) {
+        this.ignoresCatalog = ignoresCatalog;
         changedKeys = null;
     }
 
@@ -28,6 +31,9 @@ public final class Certifier {
     public @Nullable Read findChangedRead(List<Read> reads, long snapshotSeqno) {
         for (int i = 0; i < reads.size(); i++) {
             Read read = reads.get(i);
+            if (ignoresCatalog && CatalogKeys.isVersionKey(read.key())) {
+                continue;
+            }
             if (read.kind() == Read.Kind.WATCHED_RANGE) {
                 changedKeys = changedKeys != null ? changedKeys : new ChangedKeys(state, BlockingMode.BLOCKING);
                 if (!changedKeys.isUnchanged(read)) {

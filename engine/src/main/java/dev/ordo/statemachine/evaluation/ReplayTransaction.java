@@ -3,6 +3,7 @@ package dev.ordo.statemachine.evaluation;
 import com.google.common.base.Suppliers;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.RowFilter;
+import dev.ordo.statemachine.catalog.CatalogLog;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.ChangedKeys;
 import dev.ordo.statemachine.certification.Read;
@@ -126,7 +127,7 @@ final class ReplayTransaction extends BufferedTransaction {
         if (range == null
                 || !Arrays.equals(range.key(), start)
                 || !Arrays.equals(range.end(), end)
-                || !Read.isCatalogUnchanged(state, commit.snapshotSeqno(), getReadMode())) {
+                || !CatalogLog.areDependenciesUnchanged(state, commit, getReadMode())) {
             return filter.isRecorded() ? scan(start, end, reverse) : scanUnrecorded(start, end, reverse);
         }
         ChangedKeys log = new ChangedKeys(state, getReadMode());

@@ -23,6 +23,7 @@ public final class SystemKeys {
     public static final char REPLICA = 'P';
     public static final char REQUEST = 'R';
     public static final char REWRITE_MARKER = 'T';
+    public static final char CATALOG_LOG = 'U';
     public static final char TABLE_WATCH = 'W';
     public static final char CHANGE_LOG = 'X';
 

@@ -1,6 +1,7 @@
 package dev.ordo.statemachine.message;
 
 import dev.ordo.changestream.log.SlotTable;
+import dev.ordo.sql.catalog.IdAllocator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -147,6 +148,9 @@ public sealed interface Message {
 
     /** Starts or renews the change log of a table or index. See {@link dev.ordo.statemachine.certification.TableWatches}. */
     record WatchTable(int storageId) implements Message {}
+
+    /** Reserves idCount oids or storage ids for the new objects of the origin. */
+    record ReserveCatalogIds(IdAllocator.Kind kind, int idCount) implements Message {}
 
     /** Records the heap size of the origin. */
     record DeclareHeap(long heapBytes) implements Message {}

@@ -1,5 +1,6 @@
 package dev.ordo.statemachine.message;
 
+import dev.ordo.sql.catalog.IdAllocator;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.version.FormatVersions;
@@ -63,6 +64,7 @@ public final class MessageCodec {
     // From cluster version 5.
     private static final int BAR_GENERATED_REQUEST = 80;
     private static final int IDENTIFIED_CHANGE = 81;
+    private static final int RESERVE_CATALOG_IDS = 115;
 
     private static final int ACQUIRE_ROW_LOCKS = 70;
 
@@ -128,6 +130,10 @@ public final class MessageCodec {
             case Message.Lease lease -> encodeLease(lease, out.writeByte(LEASE));
             case Message.RequestTurn request -> out.writeByte(REQUEST_TURN).writeSizedBytes(request.key());
             case Message.RequestProgress _ -> out.writeByte(REQUEST_PROGRESS);
+            case Message.ReserveCatalogIds reserve ->
+                out.writeByte(RESERVE_CATALOG_IDS)
+                        .writeString(reserve.kind().name())
+                        .writeVarInt(reserve.idCount());
             case Message.WatchTable watch -> out.writeByte(WATCH_TABLE).writeVarInt(watch.storageId());
             case Message.FinalizeUpgrade upgrade ->
                 out.writeByte(FINALIZE_UPGRADE).writeVarInt(upgrade.clusterVersion());
@@ -216,6 +222,8 @@ public final class MessageCodec {
             case LEASE -> decodeLease(in);
             case REQUEST_TURN -> new Message.RequestTurn(in.readSizedBytes());
             case REQUEST_PROGRESS -> new Message.RequestProgress();
+            case RESERVE_CATALOG_IDS ->
+                new Message.ReserveCatalogIds(IdAllocator.Kind.valueOf(in.readString()), in.readVarInt());
             case WATCH_TABLE -> new Message.WatchTable(in.readVarInt());
             case FINALIZE_UPGRADE -> new Message.FinalizeUpgrade(in.readVarInt());
             case DECLARE_HEAP -> new Message.DeclareHeap(in.readVarLong());

@@ -56,5 +56,8 @@ public final class ClusterVersion {
     /** Locking clauses reserve their rows, and commits are checked against those locks. */
     public static final int ROW_LOCKS = 5;
 
+    /** The catalog is certified by object, and sites reserve the ids of new objects. */
+    public static final int CATALOG_CERTIFICATION = 5;
+
     private ClusterVersion() {}
 }

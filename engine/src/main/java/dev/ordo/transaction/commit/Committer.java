@@ -11,6 +11,7 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.participant.CommitBuilder;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.readset.CatalogReads;
+import dev.ordo.transaction.readset.CatalogUse;
 import dev.ordo.transaction.readset.RangeValidation;
 import dev.ordo.transaction.readset.ReadSetCheck;
 import dev.ordo.transaction.record.RecordingTransaction;
@@ -106,6 +107,9 @@ public final class Committer {
                         : List.of(CommitEncoder.createPlainStep(transaction)));
         steps = ranges != null ? ranges.validateSteps(steps) : steps;
         readSetCheck.checkSteps(steps, catalogReads);
+        if (CatalogUse.isSupported(transaction)) {
+            CatalogUse.addSection(transaction, steps, commit);
+        }
         return steps;
     }
 }

@@ -9,6 +9,7 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.readset.CatalogReads;
+import dev.ordo.transaction.readset.CatalogUse;
 import dev.ordo.transaction.readset.UsedObjects;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.retry.StatementRestart;
@@ -101,10 +102,11 @@ public final class LockVisibility {
 
     /** No plan is running, so a change of objects that the transaction has not used is no obstacle. */
     private static boolean tryMoveSnapshot(RecordingTransaction transaction) {
-        if (transaction.tryMoveSnapshot(BlockingMode.BLOCKING)) {
+        if (CatalogUse.tryMoveSnapshot(transaction, BlockingMode.BLOCKING)) {
             return true;
         }
         if (!transaction.canMoveSnapshot()
+                || transaction.hasCatalogLookups()
                 || transaction.hasStreamingResults()
                 || transaction.dependsOnWholeCatalog()) {
             return false;

@@ -17,7 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** What a transaction has used of the catalog. With it, a step that cannot be replayed survives unrelated DDL. */
+/** What takes the place of {@link CatalogUse} until an upgrade is finalized. With it, a step that cannot be replayed survives unrelated DDL. */
 public final class CatalogReads {
 
     private final RecordingTransaction transaction;
@@ -39,6 +39,10 @@ public final class CatalogReads {
         transaction.setWriteForbidden(false);
         FormerRoleNames.recordChanges(
                 transaction.loadCommittedCatalog(), transaction.database.loadCatalog(transaction), transaction);
+        if (CatalogUse.isSupported(transaction)) {
+            CatalogDependencies.invalidateAll(transaction);
+            return;
+        }
         CatalogDependencies.invalidateDependents(
                 transaction.loadCommittedCatalog(),
                 transaction.database.loadCatalog(transaction),
@@ -49,7 +53,9 @@ public final class CatalogReads {
     /** Returns steps, in which those that cannot be replayed read the used objects instead of the catalog's version. */
     public List<Step> narrowSteps(List<Step> steps) {
         isNarrowed = false;
-        if (transaction.dependsOnWholeCatalog()
+        if (CatalogUse.isSupported(transaction)
+                || transaction.hasCatalogLookups()
+                || transaction.dependsOnWholeCatalog()
                 || transaction.hasStructuralWrites()
                 || transaction.database.getClusterVersion() < ClusterVersion.CATALOG_READS
                 || steps.stream().allMatch(step -> step.invocation() != null)) {

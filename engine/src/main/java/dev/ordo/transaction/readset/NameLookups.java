@@ -89,6 +89,11 @@ public final class NameLookups implements TransactionParticipant {
         return lookups != null ? lookups : participants.add(new NameLookups());
     }
 
+    /** Makes transaction, whose own changes catalog has, depend on the result of lookup in it. */
+    public static void trackLookup(Lookup lookup, Catalog catalog, RecordingTransaction transaction) {
+        var _ = Result.compute(lookup, transaction.getCatalogLookups().trackCatalog(catalog));
+    }
+
     /** Records the result of lookup in catalog, a committed one. */
     public void recordLookup(Lookup lookup, Catalog catalog) {
         boolean isTooLarge = results.size() >= MAX_LOOKUP_COUNT
@@ -117,7 +122,9 @@ public final class NameLookups implements TransactionParticipant {
         checkResults(transaction);
         Catalog catalog = transaction.database.loadCatalog(transaction);
         for (Result result : results) {
-            if (result.value instanceof Long oid) {
+            if (CatalogUse.isSupported(transaction) && !(result.lookup instanceof VersionLookup)) {
+                trackLookup(result.lookup, catalog, transaction);
+            } else if (result.value instanceof Long oid) {
                 TableIndex index = catalog.findIndex(oid.intValue());
                 transaction.recordObjectUse(
                         List.of(index != null ? index.table().oid() : oid.intValue()));

@@ -4,6 +4,7 @@ import dev.ordo.memory.MemoryOwner;
 import dev.ordo.memory.SiteMemory;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.sql.catalog.CatalogLookups;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -96,6 +98,13 @@ public class RecordingTransaction extends BufferedTransaction {
     private boolean hasStructuralWrites;
     private boolean dependsOnWholeCatalog;
     private Collection<Integer> usedObjectOids = List.of();
+    private @Nullable CatalogLookups catalogLookups;
+
+    // The last search path with its role, and the schemas of the earlier ones.
+    private List<String> searchPath = List.of();
+    private String searchRoleName = "";
+    private Set<String> earlierSchemaNames = Set.of();
+
     private boolean isDiscarded;
     private boolean hasReadRows;
     private boolean hasFoundRows;
@@ -261,6 +270,37 @@ public class RecordingTransaction extends BufferedTransaction {
             usedObjectOids = usedObjectOids instanceof Set ? usedObjectOids : new LinkedHashSet<>(usedObjectOids);
             usedObjectOids.addAll(oids);
         }
+    }
+
+    /** Notes that the names of used objects may have been resolved with path, as roleName. */
+    public void recordSearchPath(List<String> path, String roleName) {
+        if (!path.equals(searchPath) || !roleName.equals(searchRoleName)) {
+            earlierSchemaNames = searchPath.isEmpty() ? earlierSchemaNames : listSearchedSchemaNames();
+            searchPath = path;
+            searchRoleName = roleName;
+        }
+    }
+
+    public Set<String> listSearchedSchemaNames() {
+        Set<String> names = new HashSet<>(earlierSchemaNames);
+        names.addAll(Catalog.expandSearchPath(searchPath, searchRoleName));
+        return names;
+    }
+
+    /** Returns what its DDL has looked up. */
+    public CatalogLookups getCatalogLookups() {
+        catalogLookups = catalogLookups != null ? catalogLookups : new CatalogLookups();
+        return catalogLookups;
+    }
+
+    /** Returns whether it has run DDL, even without an effect. */
+    public boolean hasCatalogLookups() {
+        return catalogLookups != null;
+    }
+
+    /** Returns a view that is valid until the next statement. */
+    public Collection<Integer> getUsedObjectOids() {
+        return usedObjectOids;
     }
 
     public int getUsedObjectCount() {
@@ -560,11 +600,16 @@ public class RecordingTransaction extends BufferedTransaction {
         footprint.reserveValue(byteCount);
     }
 
-    @Override
-    protected void checkWrite(Write write) {
+    /** Throws 25006 in read-only mode. */
+    public void checkWriteAllowed() {
         if (isWriteForbidden) {
             throw new SqlException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
         }
+    }
+
+    @Override
+    protected void checkWrite(Write write) {
+        checkWriteAllowed();
         readSet.checkComplete();
         if (getWriteCount() >= MAX_WRITE_COUNT) {
             throw ReadSet.createLimitError("its writes exceed maxWriteCount=" + MAX_WRITE_COUNT);

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.evaluation.Replayer;
@@ -193,6 +195,12 @@ public final class StatementAttempt {
         }
     }
 
+    /** Returns the view of catalog in which DDL makes its lookups. */
+    public Catalog trackLookups(Catalog catalog) {
+        hasQueriedCatalog = true;
+        return recording == null ? catalog : recording.getCatalogLookups().trackCatalog(catalog);
+    }
+
     /** Forgets the catalog objects that only this attempt has used, after it has been undone to run again. */
     public void forgetUsedObjects() {
         if (recording != null && statement != null) {
@@ -318,8 +326,10 @@ public final class StatementAttempt {
     }
 
     /** Ends it as a step without writes. Its reads stay, because the client learns of its error. */
-    public void recordFailure() {
-        getRecording().recordWholeCatalogRead(); // The error may be that an object does not exist.
+    public void recordFailure(Throwable failure) {
+        if (!(failure instanceof SqlException error) || error.mayDependOnAnyObject()) {
+            getRecording().recordWholeCatalogRead();
+        }
         undoWrites();
         getRecording().endStep(null, "it has failed");
     }

@@ -10,6 +10,7 @@ import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ExportView;
+import dev.ordo.sql.catalog.IdAllocator;
 import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
@@ -473,6 +474,30 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
         if (recording != null) {
             recording.recordObjectUse(oids);
         }
+    }
+
+    @Override
+    public void reportSearchPath(List<String> searchPath, String roleName) {
+        RecordingTransaction recording = getAttempt().findRecording();
+        if (recording != null) {
+            recording.recordSearchPath(searchPath, roleName);
+        }
+    }
+
+    @Override
+    public Catalog trackLookups(Catalog catalog) {
+        return getAttempt().trackLookups(catalog);
+    }
+
+    @Override
+    public IdAllocator getIdAllocator() {
+        return getClusterVersion() < ClusterVersion.CATALOG_CERTIFICATION
+                ? IdAllocator.SEQUENTIAL
+                : (kind, minId, idCount) -> {
+                    getAttempt().requireWorker();
+                    getAttempt().getRecording().checkWriteAllowed();
+                    return environment.catalogIds().allocateIds(kind, minId, idCount);
+                };
     }
 
     @Override

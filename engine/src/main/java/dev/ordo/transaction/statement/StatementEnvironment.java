@@ -2,6 +2,7 @@ package dev.ordo.transaction.statement;
 
 import dev.ordo.coordinator.RowIds;
 import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.commit.CatalogIdBlocks;
 import dev.ordo.memory.SiteMemory;
 import dev.ordo.sql.SpillSpace;
 import dev.ordo.transaction.lock.LockManager;
@@ -21,6 +22,7 @@ public record StatementEnvironment(
         Scheduler scheduler,
         RandomGenerator random,
         RowIds rowIds,
+        CatalogIdBlocks catalogIds,
         SiteSequences sequences,
         LockManager locks,
         SiteMemory memory,

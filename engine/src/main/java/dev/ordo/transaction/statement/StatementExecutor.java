@@ -72,7 +72,7 @@ public final class StatementExecutor {
                 staleWarning = null;
                 throw e;
             }
-            attempt.recordFailure();
+            attempt.recordFailure(e);
             start.restoreState(
                     context,
                     current,

@@ -3,6 +3,7 @@ package dev.ordo.statemachine.message;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ordo.sql.catalog.IdAllocator;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.sql.lock.RowLockMode;
@@ -47,6 +48,7 @@ class MessageCodecTest {
                 new Message.SetStreamRetention(1L << 33),
                 new Message.Barrier(),
                 new Message.WatchTable(300),
+                new Message.ReserveCatalogIds(IdAllocator.Kind.OID, 256),
                 new Message.SetReplicaMembership(254, true),
                 new Message.EndReplicaRun(200, 1L << 40),
                 new Message.RequestProgress(),

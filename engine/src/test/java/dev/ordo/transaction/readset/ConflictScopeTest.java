@@ -48,6 +48,7 @@ class ConflictScopeTest {
             false | CREATE OR REPLACE VIEW public.first_trip AS SELECT 2 AS id
             """)
     void ddlAbortsOnlyTheTransactionsThatItAffects(boolean commits, String ddl) {
+        client.searchPath = List.of("$user", "public");
         client.execute("DELETE FROM trips WHERE id = (SELECT id FROM first_trip) AND pg_backend_pid() IS NOT NULL");
         other.run(ddl);
 

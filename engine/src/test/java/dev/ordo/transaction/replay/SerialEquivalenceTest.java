@@ -3,8 +3,11 @@ package dev.ordo.transaction.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.ddl.SchemaChangeDriver;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.SlotAction;
@@ -17,11 +20,15 @@ import dev.ordo.transaction.statement.TransactionSavepoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +41,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SerialEquivalenceTest {
     private static final int SITE_COUNT = 4;
     private static final int ACTION_COUNT = 1500;
+    private static final Pattern CHANGE_OID = Pattern.compile("(?<=^SCHEMA CHANGE (STEP|FINISH|CANCEL) )\\d+");
 
     /** A statement with its first result, or with the SQLSTATE of its error. */
     private record Executed(String text, QueryResult result, String errorCode, boolean isRolledBack) {
@@ -42,7 +50,8 @@ class SerialEquivalenceTest {
                 return errorCode;
             }
             QueryResult received = Objects.requireNonNullElse(result.getReplayedResult(), result);
-            return TestClient.readRows(received) + " " + received.getCommandTag();
+            return TestClient.readRows(received) + " "
+                    + received.getCommandTag().replaceFirst("PENDING \\d+", "PENDING");
         }
     }
 
@@ -53,6 +62,9 @@ class SerialEquivalenceTest {
     private final VirtualCluster serialCluster = new VirtualCluster(1);
     private final TestClient serialClient = serialCluster.connect(1);
     private final List<Committed> history = new ArrayList<>();
+
+    /** The oids of the online changes in the serial cluster, by those in the other. Ids depend on the allocating site. */
+    private final Map<String, String> serialChangeOids = new HashMap<>();
 
     static IntStream listSeeds() {
         int firstSeed = Integer.getInteger("serial.firstSeed", 0);
@@ -114,15 +126,21 @@ class SerialEquivalenceTest {
         List<String> texts =
                 transaction.statements().stream().map(Executed::text).toList();
         for (Executed statement : transaction.statements()) {
+            String text = CHANGE_OID.matcher(statement.text()).replaceFirst(oid -> serialChangeOids.get(oid.group()));
             // A step that only checks rows has no read set, so the rows that it covers depend on its snapshot.
             if (statement.text().startsWith("SCHEMA CHANGE FINISH") && statement.result() != null) {
-                serialClient.execute(statement.text().replace("FINISH", "STEP") + " ROWS 1000");
+                serialClient.execute(text.replace("FINISH", "STEP") + " ROWS 1000");
             }
-            Executed expected = execute(serialClient, statement.text(), statement.isRolledBack());
+            Executed expected = execute(serialClient, text, statement.isRolledBack());
             if (!statement.text().startsWith("SCHEMA CHANGE STEP")) {
                 assertThat(statement.describeOutcome())
                         .as("seed %d, seqno %d: %s in %s", seed, transaction.seqno(), statement.text(), texts)
                         .isEqualTo(expected.describeOutcome());
+            }
+            if (text.startsWith("SCHEMA CHANGE START") && statement.result() != null) {
+                serialChangeOids.put(
+                        statement.result().getCommandTag().replaceAll("\\D", ""),
+                        expected.result().getCommandTag().replaceAll("\\D", ""));
             }
         }
         serialClient.commit();
@@ -141,12 +159,21 @@ class SerialEquivalenceTest {
         }
     }
 
-    /** Returns the keys and values of all tables and indexes. */
+    /** Returns the keys and values of all tables and indexes, with their names in place of their storage ids. */
     private static Set<String> dumpTables(VirtualCluster source) {
         VirtualCluster.VirtualSite site = source.getSite(1);
+        Map<Integer, String> namesByStorageId = new HashMap<>();
+        for (Table table : site.engine.getCatalog().getObjects(Table.class)) {
+            table.indexes().forEach(index -> namesByStorageId.put(index.storageId(), index.name()));
+            namesByStorageId.put(table.storageId(), table.name());
+        }
         return site.dumpRows(site.store.getPublishedSeqno()).stream()
                 .filter(row -> row.compareTo("02") > 0)
-                .map(row -> row.substring(0, row.indexOf('@')))
+                .map(row -> {
+                    ByteReader key = new ByteReader(HexFormat.of().parseHex(row, 0, row.indexOf('=')));
+                    String name = Objects.requireNonNull(namesByStorageId.get(TableLayout.readStorageId(key)), row);
+                    return name + ":" + row.substring(2 * key.position(), row.indexOf('@'));
+                })
                 .collect(Collectors.toSet());
     }
 

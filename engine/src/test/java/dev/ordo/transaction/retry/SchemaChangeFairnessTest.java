@@ -124,7 +124,7 @@ class SchemaChangeFairnessTest {
     /** Transaction blocks do not queue, so those at site 1 win against every attempt of query. */
     private CompletableFuture<List<SqlState>> startStarvedQuery(String query) {
         cluster.getSite(3).submitDelayNanos = Duration.ofMillis(100).toNanos();
-        startQueryLoop(1, "BEGIN; " + COMMENT + "; COMMIT");
+        startQueryLoop(1, "BEGIN; " + COMMENT + "; SELECT setval('tickets', 1); COMMIT");
         cluster.connect(2, "starved").run("SELECT 1");
         return new VirtualSession(cluster, 3, "starved").startQuery(query.formatted(-1));
     }

@@ -115,7 +115,7 @@ class SetvalRollbackTest {
         client.run("CREATE SEQUENCE tickets");
         client.run(NEXTVAL_QUERY);
         client.queryOnWorker("SELECT setval('tickets', nextval('tickets') + 9)");
-        remoteClient.run("CREATE TABLE conflicting (id int)");
+        remoteClient.run("GRANT USAGE ON SEQUENCE tickets TO PUBLIC");
         cluster.runFor(Duration.ofSeconds(3));
 
         assertThat(client.commitWithRetries(true).isConflict()).isTrue();

@@ -76,6 +76,19 @@ public final class Catalog {
                         .toList();
     }
 
+    /**
+     * As {@link #getObjects}, for DDL that searches for the users of an object which it changes or drops. Only a concurrent change
+     * that has looked up that object conflicts with the search.
+     */
+    public <T> List<T> getPossibleUsers(Class<T> kind) {
+        return new Catalog(version, objects.withLookups(null)).getObjects(kind);
+    }
+
+    /** Returns the unfinished changes of a table. */
+    public List<SchemaChange> getSchemaChanges(int tableOid) {
+        return objects.findAll(new ReferenceKey(SchemaChange.class, tableOid, 0), SchemaChange.class);
+    }
+
     /** Returns the objects whose definitions are still stored as text. */
     public List<SchemaObject> listUnmigratedObjects() {
         return objects.findAll(new ObjectIndex.UnmigratedKey(), SchemaObject.class);
@@ -249,7 +262,8 @@ public final class Catalog {
 
     private Catalog removePendingMembers() {
         Catalog result = this;
-        for (SchemaChange change : getObjects(SchemaChange.class)) {
+        // The end of a change also changes its table.
+        for (SchemaChange change : getPossibleUsers(SchemaChange.class)) {
             for (int memberOid : change.addsMembers() ? change.memberOids() : List.<Integer>of()) {
                 Table table = result.getTable(change.tableOid());
                 if (table.findMember(memberOid) != null) {

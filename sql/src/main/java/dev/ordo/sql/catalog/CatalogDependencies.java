@@ -11,7 +11,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Narrows the conflict between a transaction and a concurrent schema change. A transaction that only uses the catalog to
+ * What the previous release has in place of {@link CertificationKeys}. A transaction that only uses the catalog to
  * run its statements depends on the definitions of its tables and sequences, and on one key for all shared objects:
  * roles, schemas, views, routines, enums, triggers and the resolution of names.
  */
@@ -72,8 +72,13 @@ public final class CatalogDependencies {
         referencedOids.forEach(
                 oid -> transaction.put(CatalogKeys.encodeObjectKey(oid), CatalogCodec.encode(after.getTable(oid))));
         if (isShared) {
-            transaction.put(CatalogKeys.SHARED_OBJECTS, new byte[0]);
+            invalidateAll(transaction);
         }
+    }
+
+    /** Adds the write that makes a schema change conflict with every transaction that has used {@link #listKeys}. */
+    public static void invalidateAll(KeyValueTransaction transaction) {
+        transaction.put(CatalogKeys.SHARED_OBJECTS, new byte[0]);
     }
 
     private static boolean isShared(@Nullable CatalogObject object) {

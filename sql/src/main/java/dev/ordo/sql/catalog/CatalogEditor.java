@@ -19,6 +19,7 @@ public final class CatalogEditor {
     private static final int MAX_UNCHECKED_GROWTH_BYTES = 1024;
 
     private final KeyValueTransaction transaction;
+    private final IdAllocator ids;
     private final CatalogVersion parentVersion;
     private final CatalogSizes parentSizes;
     private final Set<Integer> changedOids = new TreeSet<>();
@@ -30,6 +31,11 @@ public final class CatalogEditor {
 
     /** Starts from {@code catalog}, which is the current one of {@code transaction}. */
     public CatalogEditor(KeyValueTransaction transaction, Catalog catalog) {
+        this(transaction, catalog, IdAllocator.SEQUENTIAL);
+    }
+
+    public CatalogEditor(KeyValueTransaction transaction, Catalog catalog, IdAllocator ids) {
+        this.ids = ids;
         this.transaction = transaction;
         this.parentVersion = catalog.getVersion();
         this.parentSizes = catalog.sizes;
@@ -49,14 +55,25 @@ public final class CatalogEditor {
 
     /** Returns an unused oid. The next change stores the allocation. */
     public int allocateOid() {
-        version = new CatalogVersion(version.digest(), Math.incrementExact(version.nextOid()), version.nextStorageId());
-        return version.nextOid() - 1;
+        return allocateOids(1);
+    }
+
+    /** Returns the first of oidCount consecutive unused oids. */
+    public int allocateOids(int oidCount) {
+        int firstOid = ids.allocateIds(IdAllocator.Kind.OID, version.nextOid(), oidCount);
+        version = new CatalogVersion(version.digest(), Math.addExact(firstOid, oidCount), version.nextStorageId());
+        for (int oid = firstOid; oid < version.nextOid(); oid++) {
+            catalog.objects.recordKey(CertificationKeys.ofObject(oid));
+        }
+        return firstOid;
     }
 
     /** Returns an unused storage id. The next change stores the allocation. */
     public int allocateStorageId() {
-        version = new CatalogVersion(version.digest(), version.nextOid(), Math.incrementExact(version.nextStorageId()));
-        return version.nextStorageId() - 1;
+        int storageId = ids.allocateIds(IdAllocator.Kind.STORAGE_ID, version.nextStorageId(), 1);
+        version = new CatalogVersion(version.digest(), version.nextOid(), Math.incrementExact(storageId));
+        catalog.objects.recordKey(CertificationKeys.ofStorage(storageId));
+        return storageId;
     }
 
     /** Adds {@code object}, or replaces the object with its oid. */

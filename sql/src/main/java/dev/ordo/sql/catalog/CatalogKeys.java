@@ -39,7 +39,11 @@ public final class CatalogKeys {
         return encodeKey(OBJECT, oid);
     }
 
-    static int decodeOid(byte[] objectKey) {
+    public static boolean isObjectKey(byte[] key) {
+        return key[0] == PREFIX && key.length > 1 && key[1] == OBJECT;
+    }
+
+    public static int decodeOid(byte[] objectKey) {
         return ByteBuffer.wrap(objectKey).getInt(2);
     }
 

@@ -58,6 +58,17 @@ public final class CatalogStore {
         editor.put(new Schema(Schema.INFORMATION_SCHEMA_OID, "information_schema", Role.BOOTSTRAP_OID, publicUsage));
     }
 
+    /** Returns the value of the version key after the change that has written changeValue is applied to a catalog with currentValue. */
+    public static byte[] mergeVersions(byte[] currentValue, byte[] changeValue) {
+        CatalogVersion current = VersionEntry.decode(currentValue).version();
+        CatalogVersion change = VersionEntry.decode(changeValue).version();
+        CatalogVersion merged = new CatalogVersion(
+                current.withChange(CatalogKeys.VERSION, changeValue).digest(),
+                Math.max(current.nextOid(), change.nextOid()),
+                Math.max(current.nextStorageId(), change.nextStorageId()));
+        return new VersionEntry(merged, null, List.of()).encode();
+    }
+
     /**
      * Returns the catalog of {@code transaction}. Its read set gains the version key, which stands for
      * all objects, and nothing that depends on the cache.

@@ -16,7 +16,8 @@ import org.pcollections.TreePSet;
  * original, so a DDL statement's cost does not grow with the catalog.
  */
 final class ObjectIndex {
-    static final ObjectIndex EMPTY = new ObjectIndex(TreePMap.empty(), HashTreePMap.empty());
+    private static final PSortedSet<Integer> NO_OIDS = TreePSet.empty();
+    static final ObjectIndex EMPTY = new ObjectIndex(TreePMap.empty(), HashTreePMap.empty(), null);
 
     /** What an object can be found by. */
     sealed interface Key {}
@@ -39,12 +40,41 @@ final class ObjectIndex {
     private final PSortedMap<Integer, CatalogObject> objectsByOid;
     private final PMap<Key, PSortedSet<Integer>> oidsByKey;
 
-    private ObjectIndex(PSortedMap<Integer, CatalogObject> objectsByOid, PMap<Key, PSortedSet<Integer>> oidsByKey) {
+    /** Null, or where each lookup is recorded. */
+    private final @Nullable CatalogLookups lookups;
+
+    private ObjectIndex(
+            PSortedMap<Integer, CatalogObject> objectsByOid,
+            PMap<Key, PSortedSet<Integer>> oidsByKey,
+            @Nullable CatalogLookups lookups) {
         this.objectsByOid = objectsByOid;
         this.oidsByKey = oidsByKey;
+        this.lookups = lookups;
     }
 
-    private static List<Key> listKeys(CatalogObject object) {
+    ObjectIndex withLookups(@Nullable CatalogLookups newLookups) {
+        return new ObjectIndex(objectsByOid, oidsByKey, newLookups);
+    }
+
+    void recordKey(long certificationKey) {
+        if (lookups != null) {
+            lookups.addKey(certificationKey);
+        }
+    }
+
+    private PSortedSet<Integer> findOids(Key key) {
+        PSortedSet<Integer> oids = oidsByKey.get(key);
+        oids = oids != null ? oids : NO_OIDS;
+        if (lookups != null) {
+            lookups.addKey(CertificationKeys.ofLookup(key, this));
+            if (!(key instanceof ClassKey)) {
+                oids.forEach(lookups::addObject);
+            }
+        }
+        return oids;
+    }
+
+    static List<Key> listKeys(CatalogObject object) {
         List<Key> keys = new ArrayList<>(List.of(new ClassKey(object.getClass())));
         switch (object) {
             case Schema schema -> keys.add(new NameKey(Schema.class, 0, schema.name()));
@@ -53,7 +83,7 @@ final class ObjectIndex {
             case SchemaObject named -> keys.add(new NameKey(named.getClass(), named.schemaOid(), named.name()));
             case Comment comment -> keys.add(new ReferenceKey(Comment.class, comment.objectOid(), comment.columnId()));
             case Publication publication -> keys.add(new NameKey(Publication.class, 0, publication.name()));
-            case SchemaChange _ -> {}
+            case SchemaChange change -> keys.add(new ReferenceKey(SchemaChange.class, change.tableOid(), 0));
         }
         if (object instanceof SchemaObject owner && awaitsMigration(owner)) {
             keys.add(new UnmigratedKey());
@@ -81,12 +111,15 @@ final class ObjectIndex {
 
     /** Returns a copy that has {@code object}, in place of any with its oid. */
     ObjectIndex withObject(CatalogObject object) {
+        if (lookups != null && object instanceof SchemaObject named) {
+            lookups.addGivenName(named.name());
+        }
         PMap<Key, PSortedSet<Integer>> newOidsByKey = withoutObject(object.oid()).oidsByKey;
         for (Key key : listKeys(object)) {
             newOidsByKey = newOidsByKey.plus(
                     key, newOidsByKey.getOrDefault(key, TreePSet.empty()).plus(object.oid()));
         }
-        return new ObjectIndex(objectsByOid.plus(object.oid(), object), newOidsByKey);
+        return new ObjectIndex(objectsByOid.plus(object.oid(), object), newOidsByKey, lookups);
     }
 
     ObjectIndex withoutObject(int oid) {
@@ -100,30 +133,31 @@ final class ObjectIndex {
                     newOidsByKey.getOrDefault(key, TreePSet.empty()).minus(oid);
             newOidsByKey = oids.isEmpty() ? newOidsByKey.minus(key) : newOidsByKey.plus(key, oids);
         }
-        return new ObjectIndex(objectsByOid.minus(oid), newOidsByKey);
+        return new ObjectIndex(objectsByOid.minus(oid), newOidsByKey, lookups);
     }
 
     /** Returns all objects in oid order. */
     Collection<CatalogObject> getAll() {
+        recordKey(CertificationKeys.ANY_OBJECT);
         return objectsByOid.values();
     }
 
     @Nullable
     CatalogObject find(int oid) {
+        if (lookups != null) {
+            lookups.addObject(oid);
+        }
         return objectsByOid.get(oid);
     }
 
     /** Returns the object with {@code key}, which is unique, or null. */
     <T> @Nullable T find(Key key, Class<T> kind) {
-        PSortedSet<Integer> oids = oidsByKey.get(key);
-        return oids == null ? null : kind.cast(find(oids.first()));
+        PSortedSet<Integer> oids = findOids(key);
+        return oids.isEmpty() ? null : kind.cast(find(oids.first()));
     }
 
     /** Returns the objects with {@code key}, in oid order. */
     <T> List<T> findAll(Key key, Class<T> kind) {
-        return oidsByKey.getOrDefault(key, TreePSet.empty()).stream()
-                .map(objectsByOid::get)
-                .map(kind::cast)
-                .toList();
+        return findOids(key).stream().map(objectsByOid::get).map(kind::cast).toList();
     }
 }

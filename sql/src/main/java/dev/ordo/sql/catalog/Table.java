@@ -51,6 +51,16 @@ public record Table(
         return index.storageId() == storageId;
     }
 
+    /** Returns whether the rows or an index are stored under id. */
+    public boolean hasStorage(int id) {
+        for (Index index : indexes) {
+            if (index.storageId() == id) {
+                return true;
+            }
+        }
+        return id == storageId;
+    }
+
     /** Returns the primary key, or null. */
     public @Nullable Index findPrimaryKey() {
         for (Index index : indexes) {

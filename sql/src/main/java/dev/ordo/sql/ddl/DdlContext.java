@@ -39,11 +39,12 @@ final class DdlContext {
     final AccessControl access;
     final List<String> searchPath;
 
-    DdlContext(Catalog catalog, KeyValueTransaction transaction, ExecutionContext execution, DdlSupport support) {
+    DdlContext(Catalog current, KeyValueTransaction transaction, ExecutionContext execution, DdlSupport support) {
+        Catalog catalog = execution.trackLookups(current);
         this.transaction = transaction;
         this.execution = execution;
         this.support = support;
-        this.editor = new CatalogEditor(transaction, catalog);
+        this.editor = new CatalogEditor(transaction, catalog, execution.getIdAllocator());
         this.access = new AccessControl(catalog, catalog.getRole(execution.getRoleName()));
         this.searchPath = Catalog.expandSearchPath(execution.getSearchPath(), execution.getRoleName()).stream()
                 .filter(access::maySearchSchema)

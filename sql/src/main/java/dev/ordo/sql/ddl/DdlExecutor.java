@@ -99,7 +99,7 @@ public final class DdlExecutor {
             new EnumCommands(context).rebuildLabelIndexes(rename);
         }
         if (statement instanceof DdlStatement.Drop drop && drop.cascade()) {
-            context.getCatalog().getObjects(Table.class).forEach(EscrowCommands::checkColumns);
+            context.getCatalog().getPossibleUsers(Table.class).forEach(EscrowCommands::checkColumns);
         }
 
         return commandTag;

@@ -54,7 +54,8 @@ final class DependencyFinder {
                 || (object instanceof Table table
                         && table.indexes().stream().anyMatch(index -> tree.dependsOn(index.oid())));
         List<Dependent> dependents = new ArrayList<>();
-        for (SchemaObject other : Iterables.concat(catalog.getObjects(View.class), catalog.getObjects(Routine.class))) {
+        for (SchemaObject other :
+                Iterables.concat(catalog.getPossibleUsers(View.class), catalog.getPossibleUsers(Routine.class))) {
             if (other.oid() != object.oid()
                     && (hasInSignature(other, object)
                             || other.listTrees().stream().anyMatch(isDependent))) {
@@ -66,7 +67,7 @@ final class DependencyFinder {
                 dependents.add(new DependentMember(catalog.getTable(key.tableOid()), key));
             }
         }
-        for (Table table : catalog.getObjects(Table.class)) {
+        for (Table table : catalog.getPossibleUsers(Table.class)) {
             if (table.oid() != object.oid()) {
                 addTableParts(table, object.oid(), isDependent, dependents);
             }
@@ -118,7 +119,7 @@ final class DependencyFinder {
     private List<Dependent> findTreeDependents(Dependency dependency) {
         Predicate<StoredTree> isDependent = tree -> tree.getDependencies().contains(dependency);
         List<Dependent> dependents = new ArrayList<>();
-        for (SchemaObject object : catalog.getObjects(SchemaObject.class)) {
+        for (SchemaObject object : catalog.getPossibleUsers(SchemaObject.class)) {
             if (object instanceof Table table) {
                 addTableParts(table, dependency.oid(), isDependent, dependents);
             } else if (object.listTrees().stream().anyMatch(isDependent)) {

@@ -96,7 +96,7 @@ final class DropCommands {
     private void dropSchema(Schema schema) {
         dropDependents(
                 "schema " + schema.name(),
-                context.getCatalog().getObjects(SchemaObject.class).stream()
+                context.getCatalog().getPossibleUsers(SchemaObject.class).stream()
                         .filter(object -> object.schemaOid() == schema.oid()
                                 && !(object instanceof Sequence sequence && sequence.ownerTableOid() != 0))
                         .<Dependent>map(DependentObject::new)
@@ -130,7 +130,7 @@ final class DropCommands {
 
     private void removeObject(int oid) {
         context.editor.remove(oid);
-        for (Comment comment : context.getCatalog().getObjects(Comment.class)) {
+        for (Comment comment : context.getCatalog().getPossibleUsers(Comment.class)) {
             if (comment.objectOid() == oid) {
                 context.editor.remove(comment.oid());
             }

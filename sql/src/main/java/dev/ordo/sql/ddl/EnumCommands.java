@@ -48,8 +48,13 @@ final class EnumCommands {
             checkNewLabel(labels, label, false);
             labels.add(new EnumLabel(label, labels.size() * SORT_KEY_GAP));
         }
-        ObjectHeader header = context.createHeader(schema, statement.name().name());
-        context.editor.put(new EnumDefinition(header, context.editor.allocateOid(), List.copyOf(labels)));
+        ObjectHeader header = new ObjectHeader(
+                context.editor.allocateOids(2),
+                schema.oid(),
+                statement.name().name(),
+                context.access.getRole().oid(),
+                List.of());
+        context.editor.put(new EnumDefinition(header, header.oid() + 1, List.copyOf(labels)));
     }
 
     void checkTypeName(Schema schema, String name) {

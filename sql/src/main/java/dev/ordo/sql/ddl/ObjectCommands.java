@@ -79,7 +79,7 @@ final class ObjectCommands {
 
     private List<SchemaObject> getWithOwnedSequences(SchemaObject object) {
         List<SchemaObject> objects = new ArrayList<>(List.of(object));
-        context.getCatalog().getObjects(Sequence.class).stream()
+        context.getCatalog().getPossibleUsers(Sequence.class).stream()
                 .filter(sequence -> sequence.ownerTableOid() == object.oid())
                 .forEach(objects::add);
         return objects;

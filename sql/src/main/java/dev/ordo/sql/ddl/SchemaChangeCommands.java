@@ -306,9 +306,7 @@ final class SchemaChangeCommands {
     }
 
     List<SchemaChange> getChangesOn(int tableOid) {
-        return context.getCatalog().getObjects(SchemaChange.class).stream()
-                .filter(change -> change.tableOid() == tableOid)
-                .toList();
+        return context.getCatalog().getSchemaChanges(tableOid);
     }
 
     private boolean isExpired(SchemaChange change) {

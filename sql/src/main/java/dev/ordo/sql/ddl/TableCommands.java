@@ -13,7 +13,6 @@ import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Schema;
-import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
@@ -244,9 +243,11 @@ final class TableCommands {
                                 .toList(),
                         statement);
         if (statement.restartIdentity()) {
-            for (Sequence sequence : context.getCatalog().getObjects(Sequence.class)) {
-                if (tableOids.contains(sequence.ownerTableOid())) {
-                    new SequenceCommands(context).restart(sequence);
+            for (int oid : tableOids) {
+                for (Column column : context.getTable(oid).columns()) {
+                    context.getCatalog()
+                            .getOwnedSequences(oid, column.id())
+                            .forEach(new SequenceCommands(context)::restart);
                 }
             }
         }

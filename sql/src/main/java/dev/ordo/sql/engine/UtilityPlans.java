@@ -60,10 +60,6 @@ final class UtilityPlans {
                 execution.denyReplay("DDL");
             }
             execution.checkWriteAllowed("DDL");
-            if (!(statement instanceof DdlStatement.AdvanceSchemaChange
-                    || statement instanceof DdlStatement.Truncate)) {
-                execution.reportCatalogRead(); // With IF EXISTS, it may change nothing and read no row.
-            }
             String tag = DdlExecutor.execute(
                     statement,
                     text,

@@ -156,4 +156,9 @@ public class SqlException extends RuntimeException {
     public boolean isTransient() {
         return Set.of("40", "53", "57", "58", "XX").contains(code().substring(0, 2));
     }
+
+    /** Returns false for an error that only a running plan raises. Another may be that an object does not exist. */
+    public boolean mayDependOnAnyObject() {
+        return !code().startsWith("23") && !code().startsWith("P0");
+    }
 }

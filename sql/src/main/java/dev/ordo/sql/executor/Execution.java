@@ -10,6 +10,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogContext;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.ExportView;
+import dev.ordo.sql.catalog.IdAllocator;
 import dev.ordo.sql.catalog.ObjectNames;
 import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.SchemaObject;
@@ -621,7 +622,23 @@ public final class Execution implements CatalogContext, ExecutionContext {
     public void reportObjectUse(List<Integer> oids) {
         if (!oids.isEmpty()) {
             context.reportObjectUse(oids);
+            context.reportSearchPath(getSearchPath(), getRoleName());
         }
+    }
+
+    @Override
+    public void reportSearchPath(List<String> searchPath, String roleName) {
+        context.reportSearchPath(searchPath, roleName);
+    }
+
+    @Override
+    public Catalog trackLookups(Catalog current) {
+        return context.trackLookups(current);
+    }
+
+    @Override
+    public IdAllocator getIdAllocator() {
+        return context.getIdAllocator();
     }
 
     @Override

@@ -41,7 +41,7 @@ public record AmbiguousBodies(FunctionRegistry functions, SiteObjects siteObject
 
     /** Raises 0A000 if the role of access has created or renamed a routine that captures a call in another role's body. */
     public void checkCalls(Catalog oldCatalog, Catalog catalog, AccessControl access) {
-        for (Routine routine : oldCatalog.getObjects(Routine.class)) {
+        for (Routine routine : oldCatalog.getPossibleUsers(Routine.class)) {
             if (routine.hasAmbiguousBody()
                     && !access.canActAs(routine.header().ownerOid())
                     && Parser.parseScript(routine.body()).stream()

@@ -82,7 +82,9 @@ final class ErrorStatements {
                         * (handlers.size() + execution.getTransaction().createSavepoint()));
                 execution.getTransaction().rollbackToSavepoint(savepoint);
                 execution.reloadCatalog();
-                execution.reportCatalogRead(); // The error may be that an object does not exist.
+                if (e.mayDependOnAnyObject()) {
+                    execution.reportCatalogRead();
+                }
 
                 settingsRestoration.run();
                 activation.releaseRows(heldCount);

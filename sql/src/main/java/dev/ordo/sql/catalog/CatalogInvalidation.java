@@ -1,0 +1,143 @@
+package dev.ordo.sql.catalog;
+
+import com.google.common.collect.Sets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the {@link CertificationKeys} that a schema change invalidates from the catalogs before and after it. */
+public final class CatalogInvalidation {
+    private static final List<Class<?>> SEARCHED_KINDS = List.of(Relation.class, Routine.class, EnumDefinition.class);
+
+    private final Catalog before;
+    private final Catalog after;
+    private final Set<Long> keys = new HashSet<>(Set.of(CertificationKeys.ANY_OBJECT));
+
+    private CatalogInvalidation(Catalog before, Catalog after) {
+        this.before = before;
+        this.after = after;
+    }
+
+    /** The catalogs differ in no other objects than those with writtenOids. */
+    public static Set<Long> listKeys(Catalog before, Catalog after, Collection<Integer> writtenOids) {
+        CatalogInvalidation invalidation = new CatalogInvalidation(before, after);
+        for (int oid : writtenOids) {
+            invalidation.addChange(oid, before.findObject(oid), after.findObject(oid));
+        }
+        return invalidation.keys;
+    }
+
+    private void addChange(int oid, @Nullable CatalogObject oldObject, @Nullable CatalogObject newObject) {
+        keys.add(CertificationKeys.ofObject(oid));
+        Set<ObjectIndex.Key> oldLookups = listLookups(oldObject);
+        Set<ObjectIndex.Key> newLookups = listLookups(newObject);
+        addLookups(oldLookups, newLookups, before);
+        addLookups(newLookups, oldLookups, after);
+        for (ForeignKey key : Sets.symmetricDifference(listForeignKeys(oldObject), listForeignKeys(newObject))) {
+            addStorage(before.findObject(key.referencedTableOid()), CertificationKeys::ofWriteRules);
+        }
+        addStorage(oldObject, CertificationKeys::ofStorage);
+        addStorage(newObject, CertificationKeys::ofStorage);
+        if (newObject instanceof SchemaObject named
+                && !(oldObject instanceof SchemaObject old
+                        && old.schemaOid() == named.schemaOid()
+                        && old.name().equals(named.name()))) {
+            addHiddenObjects(named.name());
+        }
+        switch (oldObject != null ? oldObject : newObject) {
+            case Publication _ -> addPublicationChange((Publication) oldObject, (Publication) newObject);
+            case Role role
+            when oldObject != null && !hasSamePrivileges(role, newObject) -> keys.add(CertificationKeys.GLOBAL);
+            case EnumDefinition _
+            when oldObject != null -> keys.add(CertificationKeys.GLOBAL); // Types embed its labels.
+            case Schema schema
+            when oldObject != null && newObject != null -> {
+                keys.add(CertificationKeys.SHARED_OBJECTS);
+                keys.add(CertificationKeys.ofName(
+                        "", schema.name())); // USAGE decides whether a search path includes it.
+            }
+            case SchemaObject object when oldObject != null -> addImpliedUsers(object);
+            case null, default -> {}
+        }
+    }
+
+    private static Set<ObjectIndex.Key> listLookups(@Nullable CatalogObject object) {
+        return object == null ? Set.of() : Set.copyOf(ObjectIndex.listKeys(object));
+    }
+
+    private static Set<ForeignKey> listForeignKeys(@Nullable CatalogObject object) {
+        return object instanceof Table table ? Set.copyOf(table.foreignKeys()) : Set.of();
+    }
+
+    /** Adds those of lookups, which find an object in catalog, whose results change. otherLookups find its other version. */
+    private void addLookups(Set<ObjectIndex.Key> lookups, Set<ObjectIndex.Key> otherLookups, Catalog catalog) {
+        for (ObjectIndex.Key lookup : lookups) {
+            if (lookup instanceof ObjectIndex.ClassKey || !otherLookups.contains(lookup)) {
+                keys.add(CertificationKeys.ofLookup(lookup, catalog.objects));
+            }
+        }
+    }
+
+    private void addStorage(@Nullable CatalogObject object, IntToLongFunction keyFunction) {
+        if (object instanceof Table table) {
+            keys.add(keyFunction.applyAsLong(table.storageId()));
+            table.indexes().forEach(index -> keys.add(keyFunction.applyAsLong(index.storageId())));
+        }
+    }
+
+    private void addHiddenObjects(String name) {
+        for (Schema schema : before.getObjects(Schema.class)) {
+            for (Class<?> kind : SEARCHED_KINDS) {
+                before.objects
+                        .findAll(new ObjectIndex.NameKey(kind, schema.oid(), name), SchemaObject.class)
+                        .forEach(this::addImpliedUsers);
+            }
+        }
+    }
+
+    /** Adds the key that stands for object in a transaction that lists no dependencies. */
+    private void addImpliedUsers(SchemaObject object) {
+        Table table = findImplyingTable(object, before);
+        if (table != null) {
+            addStorage(table, CertificationKeys::ofImpliedObjects);
+        } else {
+            keys.add(CertificationKeys.SHARED_OBJECTS);
+        }
+    }
+
+    /** Returns the table whose keys in a read or write set imply a dependency on object, or null if every transaction has one. */
+    public static @Nullable Table findImplyingTable(@Nullable CatalogObject object, Catalog catalog) {
+        CatalogObject owner =
+                object instanceof Sequence sequence ? catalog.findObject(sequence.ownerTableOid()) : object;
+        return owner instanceof Table table ? table : null;
+    }
+
+    private void addPublicationChange(@Nullable Publication oldVersion, @Nullable Publication newVersion) {
+        for (Publication publication : Arrays.asList(oldVersion, newVersion)) {
+            if (publication != null && publication.hasAllTables()) {
+                keys.add(CertificationKeys.GLOBAL);
+            }
+        }
+        Set<Integer> oldOids = oldVersion == null ? Set.of() : Set.copyOf(oldVersion.tableOids());
+        Set<Integer> newOids = newVersion == null ? Set.of() : Set.copyOf(newVersion.tableOids());
+        boolean hasSameOperations = oldVersion != null
+                && newVersion != null
+                && oldVersion.operations().equals(newVersion.operations());
+        for (int oid : hasSameOperations ? Sets.symmetricDifference(oldOids, newOids) : Sets.union(oldOids, newOids)) {
+            addStorage(before.findObject(oid), CertificationKeys::ofWriteRules);
+        }
+    }
+
+    private static boolean hasSamePrivileges(Role role, @Nullable CatalogObject newObject) {
+        return newObject instanceof Role other
+                && role.name().equals(other.name())
+                && role.isSuperuser() == other.isSuperuser()
+                && role.canCreateSchemas() == other.canCreateSchemas()
+                && role.canReplicate() == other.canReplicate()
+                && role.memberOf().equals(other.memberOf());
+    }
+}
