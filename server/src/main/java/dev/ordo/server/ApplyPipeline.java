@@ -347,6 +347,9 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         if (engine.getClusterVersion() >= ClusterVersion.VALUE_COMPRESSION) {
             store.enableValueCompression();
         }
+        if (engine.getClusterVersion() >= ClusterVersion.DIRECT_FLUSH) {
+            store.enableDirectFlush();
+        }
         store.advanceDurableLogSeqno(entries.getLast().seqno());
         publicationListener.handlePublished(entries);
         entries.clear();

@@ -56,7 +56,9 @@ final class HeapBulkLoad implements BulkLoad {
 
     @Override
     public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode) {
-        NavigableMap<byte[], Row> range = to == null ? rows.tailMap(from, true) : rows.subMap(from, true, to, false);
+        NavigableMap<byte[], Row> range = to == null
+                ? rows.tailMap(from, true)
+                : rows.subMap(from, true, Keys.isBelow(from, to) ? to : from, false);
         Iterator<byte[]> keys = (reverse ? range.descendingKeySet() : range.keySet()).iterator();
         return new Cursor() {
             private byte[] key = from;

@@ -1,6 +1,7 @@
 package dev.ordo.storage;
 
 import com.google.common.base.Throwables;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Predicate;
 import org.rocksdb.RocksDBException;
@@ -42,7 +43,9 @@ public final class StorageException extends RuntimeException {
     }
 
     public boolean isDiskFull() {
-        return hasCause(status -> status.getSubCode() == Status.SubCode.NoSpace);
+        return hasCause(status -> status.getSubCode() == Status.SubCode.NoSpace)
+                || (getCause() instanceof IOException failure
+                        && String.valueOf(failure.getMessage()).endsWith("No space left on device"));
     }
 
     private boolean hasCause(Predicate<Status> condition) {

@@ -8,13 +8,13 @@ import java.time.Duration;
  * @param blockCacheBytes the native cache of uncompressed blocks
  * @param rangeCacheBytes the native cache of whole key ranges
  * @param rowCacheBytes the heap cache of single rows
- * @param overlayBytes the heap for rows not yet in RocksDB. The write pressure reaches 1 at this size, and the writer
+ * @param overlayBytes the heap for rows not yet in a memtable. The write pressure reaches 1 at this size, and the writer
  *     blocks at twice this size. Old snapshots may pin as much again before they expire
- * @param writeBufferBytes the native memory of the rows of one flush, which RocksDB and the readers each hold. Each
+ * @param writeBufferBytes the native memory of one memtable. Each
  *     compaction of level 0 rewrites most of the next level, so large buffers divide that work
  * @param backgroundBytesPerSecond the limit on flush and compaction writes, which keeps log fsyncs fast. Without a
  *     backlog, a fifth of it applies
- * @param generationInterval how long the overlay collects rows for one RocksDB write
+ * @param generationInterval how long the overlay collects rows for one copy to the memtable
  * @param flushInterval the longest time between flushes, which bounds the log that a restart applies again. Under heavy writes a quarter of it applies
  */
 public record StoreOptions(

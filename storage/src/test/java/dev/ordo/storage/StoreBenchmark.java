@@ -3,16 +3,12 @@ package dev.ordo.storage;
 import dev.ordo.storage.persistent.RocksStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 
 /**
  * Times the writer at full speed, and then reads beside a paced writer, on data shaped like the rail workload at scale
@@ -52,6 +48,7 @@ final class StoreBenchmark {
     private RocksStore openStore(Path directory, StoreOptions options) {
         store = RocksStore.open(directory, options);
         store.advanceDurableLogSeqno(Long.MAX_VALUE);
+        store.enableDirectFlush();
         return store;
     }
 
@@ -73,10 +70,10 @@ final class StoreBenchmark {
                             entriesPerSecond * (WARM_UP_SECONDS + READ_SECONDS + 1),
                             1_000_000_000L / entriesPerSecond));
             benchmark.runReads(WARM_UP_SECONDS, false);
-            Map<String, Long> startNanos = readThreadCpuNanos();
+            ThreadCpuTimes startTimes = ThreadCpuTimes.read();
             benchmark.runReads(READ_SECONDS, true);
-            readThreadCpuNanos().forEach((name, nanos) -> {
-                double cores = (nanos - startNanos.getOrDefault(name, 0L)) / 1e9 / READ_SECONDS;
+            startTimes.readElapsedNanos().forEach((name, nanos) -> {
+                double cores = nanos / 1e9 / READ_SECONDS;
                 if (cores >= 0.002) {
                     System.out.printf("%s: %.3f cores%n", name, cores);
                 }
@@ -84,25 +81,6 @@ final class StoreBenchmark {
             System.out.printf("native memory: %d MiB%n", store.getStatistics().nativeMemoryBytes() >> 20);
             writer.join();
         }
-    }
-
-    /** Returns the CPU time of this process's threads, by their names without digits. */
-    private static Map<String, Long> readThreadCpuNanos() throws IOException {
-        Map<String, Long> nanos = new TreeMap<>();
-        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-            for (Path thread : threads.toList()) {
-                try {
-                    String statistics = Files.readString(thread.resolve("schedstat"));
-                    nanos.merge(
-                            Files.readString(thread.resolve("comm")).replaceAll("[#0-9\n]", ""),
-                            Long.parseLong(statistics.substring(0, statistics.indexOf(' '))),
-                            Long::sum);
-                } catch (IOException _) {
-                    // The thread has ended since it was listed.
-                }
-            }
-        }
-        return nanos;
     }
 
     private void loadSeats() {

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import dev.ordo.storage.Keys;
+import dev.ordo.storage.RowBuffer;
 import dev.ordo.storage.VersionedValue;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -117,6 +118,19 @@ public final class Page implements PageDirectory.Entry {
         return changeSeqno;
     }
 
+    boolean isRetired() {
+        return (version & 1) != 0;
+    }
+
+    /** Loads the slots, and the space for a new record, into the CPU caches. The caller uses the result, so that the loads are not removed. */
+    int prefetchSlots() {
+        int sum = memory.get(JAVA_BYTE, getFrameAddress() + Math.max(0, recordsOffset - HEADER_BYTES));
+        for (int index = 0; index < rowCount; index += SLOTS_PER_CACHE_LINE) {
+            sum += (int) readSlot(index);
+        }
+        return sum;
+    }
+
     int getRowCount() {
         return rowCount;
     }
@@ -171,7 +185,7 @@ public final class Page implements PageDirectory.Entry {
         return index < 0 ? -index - 1 : index;
     }
 
-    public byte[] readKey(int index) {
+    private byte[] readKey(int index) {
         long address = getRecordAddress(readSlot(index));
         int header = memory.get(HEADER, address);
         return readBytes(getKeyAddress(address, header), getKeyLength(header));
@@ -181,9 +195,24 @@ public final class Page implements PageDirectory.Entry {
         long address = getRecordAddress(readSlot(index));
         int header = memory.get(HEADER, address);
         long keyAddress = getKeyAddress(address, header);
+        return new VersionedValue(
+                readBytes(keyAddress + getKeyLength(header), getValueLength(header)), readSeqno(address, keyAddress));
+    }
+
+    public void readRow(int index, RowBuffer target) {
+        long address = getRecordAddress(readSlot(index));
+        int header = memory.get(HEADER, address);
+        long keyAddress = getKeyAddress(address, header);
+        int keyLength = getKeyLength(header);
+        int valueLength = getValueLength(header);
+        MemorySegment.copy(memory, JAVA_BYTE, keyAddress, target.resizeKey(keyLength), 0, keyLength);
+        MemorySegment.copy(memory, JAVA_BYTE, keyAddress + keyLength, target.resizeValue(valueLength), 0, valueLength);
+        target.seqno = readSeqno(address, keyAddress);
+    }
+
+    private long readSeqno(long address, long keyAddress) {
         int seqnoBits = (int) (keyAddress - address - HEADER_BYTES) * Byte.SIZE;
-        long seqno = memory.get(SEQNO, address + HEADER_BYTES) & (-1L >>> (Long.SIZE - seqnoBits));
-        return new VersionedValue(readBytes(keyAddress + getKeyLength(header), getValueLength(header)), seqno);
+        return memory.get(SEQNO, address + HEADER_BYTES) & (-1L >>> (Long.SIZE - seqnoBits));
     }
 
     List<Row> readRows() {

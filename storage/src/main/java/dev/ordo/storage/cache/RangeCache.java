@@ -35,6 +35,12 @@ public final class RangeCache {
     private final Queue<LoadRequest> urgentRequests = new MpscArrayQueue<>(MAX_URGENT_REQUEST_COUNT);
 
     private volatile PageDirectory directory = PageDirectory.EMPTY;
+    private volatile long lastLoadSeqno;
+
+    /** Called before a page has a row of the bulk load at {@code seqno}, since such a row may carry an earlier seqno. */
+    public void recordLoad(long seqno) {
+        lastLoadSeqno = seqno;
+    }
 
     /** Returns the row of {@code key}, null or {@link #MISS}, for a reader whose generations do not hold the key. */
     public @Nullable VersionedValue get(byte[] key, long seqno) {
@@ -47,7 +53,7 @@ public final class RangeCache {
             if (version != Page.LOCKED) {
                 int index = page.search(key);
                 VersionedValue row = index < 0 ? null : page.readValue(index);
-                long changeSeqno = row == null ? page.getChangeSeqno() : row.seqno();
+                long changeSeqno = row == null || seqno < lastLoadSeqno ? page.getChangeSeqno() : row.seqno();
                 if (page.isUnchanged(version)) {
                     return changeSeqno <= seqno ? row : MISS;
                 }

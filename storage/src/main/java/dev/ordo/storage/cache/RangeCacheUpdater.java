@@ -1,7 +1,7 @@
 package dev.ordo.storage.cache;
 
-import dev.ordo.storage.RangeDeletion;
 import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.versionmap.WriteGroup;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +22,7 @@ public final class RangeCacheUpdater implements AutoCloseable {
     private final RangeCache cache;
     private final PageArena arena;
     private final long maxPageCount;
+    private final @Nullable Page[] groupPages = new Page[WriteGroup.CAPACITY];
 
     public RangeCacheUpdater(RangeCache cache, long maxBytes) {
         this.cache = cache;
@@ -39,21 +40,53 @@ public final class RangeCacheUpdater implements AutoCloseable {
         return arena.getPageCount() < maxPageCount / 2;
     }
 
-    /** Evicts the pages that overlap {@code deletion}. */
-    public void applyRangeDeletion(RangeDeletion deletion) {
-        for (Page page;
-                (page = cache.getDirectory().findPrevious(deletion.to(), false)) != null
-                        && page.endsAbove(deletion.from()); ) {
+    /** Evicts the pages that overlap {@code [from, to)}. */
+    public void evictRange(byte[] from, byte[] to) {
+        for (Page page; (page = cache.getDirectory().findPrevious(to, false)) != null && page.endsAbove(from); ) {
             replacePages(List.of(page), List.of());
         }
     }
 
-    /** Applies the write at {@code seqno}, where a null value deletes, and returns whether a page covered the key. */
-    public boolean applyWrite(byte[] key, @Nullable VersionedValue value, long seqno) {
-        Page page = cache.getDirectory().findCovering(key, false);
-        if (page == null) {
+    /** Applies those of the writes, which are in key order, that a page covers. */
+    @SuppressWarnings("ReferenceEquality")
+    public void applyWrites(WriteGroup group) {
+        if (!findPages(group)) {
+            return;
+        }
+        int sum = 0;
+        for (int index = 0; index < group.getCount(); index++) {
+            Page page = groupPages[index];
+            sum += page == null || (index > 0 && page == groupPages[index - 1]) ? 0 : page.prefetchSlots();
+        }
+        group.consumePrefetched(sum);
+        for (int index = 0; index < group.getCount(); index++) {
+            Page page = groupPages[index];
+            page = page != null && page.isRetired()
+                    ? cache.getDirectory().findCovering(group.getKey(index), false)
+                    : page;
+            if (page != null) {
+                applyWrite(page, group.getKey(index), group.getRow(index), group.getSeqno(index));
+            }
+        }
+    }
+
+    /** Finds the page of each write, or returns false if the whole group lies in one gap. */
+    private boolean findPages(WriteGroup group) {
+        PageDirectory directory = cache.getDirectory();
+        Page lastPage = group.getCount() == 0 ? null : directory.findPrevious(group.getKey(group.getCount() - 1), true);
+        if (lastPage == null || !lastPage.endsAbove(group.getKey(0))) {
             return false;
         }
+        Page page = null;
+        for (int index = 0; index < group.getCount(); index++) {
+            byte[] key = group.getKey(index);
+            groupPages[index] = page = page != null && page.endsAbove(key) ? page : directory.findCovering(key, false);
+        }
+        return true;
+    }
+
+    /** A null value deletes. */
+    private void applyWrite(Page page, byte[] key, @Nullable VersionedValue value, long seqno) {
         int searchResult = page.search(key);
         if (value != null) {
             Page.Row row = new Page.Row(key, value);
@@ -64,7 +97,6 @@ public final class RangeCacheUpdater implements AutoCloseable {
             page.remove(searchResult, seqno);
             mergeIfUnderflowing(page);
         }
-        return true;
     }
 
     /** Replaces {@code page} with pages that also reflect {@code row}, for which it has no room. */

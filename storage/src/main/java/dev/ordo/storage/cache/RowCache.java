@@ -2,6 +2,7 @@ package dev.ordo.storage.cache;
 
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.overlay.RecentWrites;
+import dev.ordo.storage.versionmap.WriteGroup;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -28,6 +29,9 @@ public final class RowCache {
     /** A tag of the key that last missed in each slot. Races only change what is admitted. */
     private final byte[] missTags;
 
+    /** A tag of each slot's entry, which spares most misses the entry's cache lines. Races only hide an entry. */
+    private final byte[] entryTags;
+
     private final RecentWrites recentWrites;
     private final long maxBytes;
     private final AtomicLong sizeBytes = new AtomicLong();
@@ -36,6 +40,7 @@ public final class RowCache {
         int slotCount = Integer.highestOneBit(Math.clamp(maxBytes / BYTES_PER_SLOT, 1, 1 << 26));
         this.slots = new AtomicReferenceArray<>(slotCount);
         this.missTags = new byte[slotCount];
+        this.entryTags = new byte[slotCount];
         this.recentWrites = recentWrites;
         this.maxBytes = maxBytes;
     }
@@ -49,19 +54,26 @@ public final class RowCache {
         return seqno <= entry.lastSeqno() || !recentWrites.mayHaveChanged(key, hash, entry.lastSeqno()) ? entry : null;
     }
 
-    /** Records a write in the base snapshot at {@code seqno}, before that snapshot is published. */
-    public void recordWrite(long hash, long seqno) {
-        recentWrites.recordWrite(hash, seqno);
-    }
-
-    public boolean containsAnyVersion(byte[] key, long hash) {
-        return findAnyVersion(key, hash) != null;
+    /** Records writes in the base snapshot at {@code seqno}, before that snapshot is published, and updates their entries. */
+    public void applyWrites(WriteGroup group, long seqno) {
+        int sum = 0;
+        for (int index = 0; index < group.getCount(); index++) {
+            sum += entryTags[getSlot(group.getHash(index))] + recentWrites.prefetchBucket(group.getHash(index));
+        }
+        group.consumePrefetched(sum);
+        for (int index = 0; index < group.getCount(); index++) {
+            long hash = group.getHash(index);
+            recentWrites.recordWrite(hash, seqno);
+            if (findAnyVersion(group.getKey(index), hash) != null) {
+                put(group.getKey(index), hash, group.getRow(index), seqno);
+            }
+        }
     }
 
     /** Records a miss, and returns whether the key also caused the slot's previous one and so deserves the slot. */
     public boolean recordMiss(long hash) {
         int slot = getSlot(hash);
-        byte tag = (byte) (hash | 1);
+        byte tag = getTag(hash);
         boolean repeated = missTags[slot] == tag;
         missTags[slot] = tag;
         return repeated;
@@ -74,10 +86,16 @@ public final class RowCache {
         if (previous != null && previous.hash() == hash && previous.lastSeqno() > seqno) {
             return;
         }
-        Entry entry = new Entry(key, hash, row, row == null ? seqno : row.seqno(), seqno);
+        Entry entry = new Entry(
+                key,
+                hash,
+                row,
+                row == null ? seqno : Math.max(row.seqno(), Math.min(seqno, recentWrites.getLastLoadSeqno())),
+                seqno);
         int growthBytes = entry.getSizeBytes() - (previous == null ? 0 : previous.getSizeBytes());
         boolean fits = growthBytes <= 0 || sizeBytes.get() + growthBytes <= maxBytes;
         if (fits && entry.getSizeBytes() <= MAX_ENTRY_BYTES && slots.compareAndSet(slot, previous, entry)) {
+            entryTags[slot] = getTag(hash);
             sizeBytes.addAndGet(growthBytes);
         }
     }
@@ -95,11 +113,16 @@ public final class RowCache {
     }
 
     private @Nullable Entry findAnyVersion(byte[] key, long hash) {
-        Entry entry = slots.getAcquire(getSlot(hash));
+        int slot = getSlot(hash);
+        Entry entry = entryTags[slot] == getTag(hash) ? slots.getAcquire(slot) : null;
         return entry != null && entry.hash() == hash && Arrays.equals(entry.key(), key) ? entry : null;
     }
 
     private int getSlot(long hash) {
         return (int) (hash >>> 24) & (missTags.length - 1);
+    }
+
+    private static byte getTag(long hash) {
+        return (byte) (hash | 1);
     }
 }

@@ -78,12 +78,12 @@ public final class ValueDecoder {
     }
 
     /**
-     * Returns the value whose code begins at {@code offset}.
+     * Decodes the value whose code begins at {@code offset} into {@code buffer}, and returns its length.
      *
      * @param input extends at least 7 bytes beyond the code
-     * @param buffer scratch space of {@link ValueModel#MAX_VALUE_BYTES}
+     * @param buffer has {@link ValueModel#MAX_VALUE_BYTES}
      */
-    public byte[] decode(byte[] input, int offset, byte[] buffer) {
+    public int decode(byte[] input, int offset, byte[] buffer) {
         int[] table = entries;
         int inputOffset = offset;
         int usedBits = 0;
@@ -109,7 +109,7 @@ public final class ValueDecoder {
                 if (symbol < END) {
                     buffer[length++] = (byte) symbol;
                 } else if (symbol == END) {
-                    return Arrays.copyOf(buffer, length);
+                    return length;
                 } else {
                     byte[] phrase = phrases[symbol - FIRST_PHRASE];
                     System.arraycopy(phrase, 0, buffer, length, phrase.length);

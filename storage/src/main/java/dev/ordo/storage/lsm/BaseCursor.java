@@ -2,7 +2,7 @@ package dev.ordo.storage.lsm;
 
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Keys;
-import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.RowBuffer;
 import dev.ordo.storage.cache.Page;
 import dev.ordo.storage.cache.RangeCache;
 import java.util.Objects;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over the rows below a reader's generations: in the range cache up to the first gap or page that is too new
- * for the reader, and from there in RocksDB.
+ * for the reader, and from there in the tree.
  */
 public final class BaseCursor implements AutoCloseable {
     private final BaseSnapshot base;
@@ -18,7 +18,7 @@ public final class BaseCursor implements AutoCloseable {
     private final long seqno;
     private final BlockingMode mode;
 
-    /** With {@code to}, the range that remained when the current page or RocksDB was entered. */
+    /** With {@code to}, the range that remained when the current page or the tree was entered. */
     private byte[] from;
 
     private byte @Nullable [] to;
@@ -29,10 +29,13 @@ public final class BaseCursor implements AutoCloseable {
     private int startIndex;
 
     private int endIndex;
-    /** The last row that was returned from the current page. */
-    private byte @Nullable [] key;
+    /** The last row that was read from a page. */
+    private @Nullable RowBuffer row;
 
-    private @Nullable VersionedValue row;
+    /** The next row is read here, because a read of a changing page must leave the last key intact. */
+    private @Nullable RowBuffer spareRow;
+
+    private boolean hasRowOfCurrentPage;
     private @Nullable TreeCursor treeCursor;
     private boolean isExhausted;
 
@@ -47,8 +50,8 @@ public final class BaseCursor implements AutoCloseable {
         this.mode = mode;
     }
 
-    /** Advances, and returns the next row's key, or null at the end. */
-    public byte @Nullable [] readNextKey() {
+    /** Advances, and returns the next row, which is valid until the next step, or null at the end. */
+    public @Nullable RowBuffer readNextRow() {
         while (treeCursor == null && !isExhausted) {
             Page current = page;
             if (current == null) {
@@ -56,34 +59,30 @@ public final class BaseCursor implements AutoCloseable {
             } else if (startIndex >= endIndex) {
                 leavePage(current);
             } else if (readRow(current)) {
-                return key;
+                return row;
             } else {
                 resumeAfterLastRow();
             }
         }
-        return treeCursor != null && treeCursor.next() ? treeCursor.getKey() : null;
-    }
-
-    /** Returns the current row. */
-    public VersionedValue getRow() {
-        return treeCursor == null ? Objects.requireNonNull(row) : treeCursor.getRow();
+        return treeCursor != null && treeCursor.next() ? treeCursor.getRowBuffer() : null;
     }
 
     private boolean readRow(Page current) {
         int index = reverse ? --endIndex : startIndex++;
-        byte[] nextKey = current.readKey(index);
-        VersionedValue nextRow = current.readValue(index);
+        RowBuffer next = spareRow == null ? new RowBuffer() : spareRow;
+        current.readRow(index, next);
         if (!current.isUnchanged(pageVersion)) {
             return false;
         }
-        key = nextKey;
-        row = nextRow;
+        spareRow = row;
+        row = next;
+        hasRowOfCurrentPage = true;
         return true;
     }
 
-    /** Enters the page at the start of the remaining range, or RocksDB if no page serves this reader. */
+    /** Enters the page at the start of the remaining range, or the tree if no page serves this reader. */
     private void enterPage() {
-        key = null;
+        hasRowOfCurrentPage = false;
         byte[] end = to;
         for (int attempt = 0; end != null && attempt < RangeCache.MAX_READ_ATTEMPT_COUNT; attempt++) {
             Page found = base.getRangeCache().findPage(reverse ? end : from, reverse);
@@ -123,6 +122,7 @@ public final class BaseCursor implements AutoCloseable {
 
     private void resumeAfterLastRow() {
         page = null;
+        byte[] key = hasRowOfCurrentPage && row != null ? row.getKey() : null;
         if (key != null && reverse) {
             to = key;
         } else if (key != null) {

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** The state in RocksDB at one seqno, read through the caches. It lies under the overlay's generations. */
+/** The state of the memtables and table files at one seqno, read through the caches. It lies under the overlay's generations. */
 public final class BaseSnapshot {
     /** What all base snapshots of a store share. */
     public record Context(
@@ -29,27 +29,23 @@ public final class BaseSnapshot {
 
     public final long seqno;
     private final Context context;
-    /** Makes compactions keep the entries that a reader at {@code sequenceNumber} sees. */
-    private final org.rocksdb.Snapshot snapshot;
-
-    private final long sequenceNumber;
+    private final TreeSnapshot snapshot;
     private final EmptyRanges emptyRanges = new EmptyRanges();
 
-    /** Captures RocksDB's current state, which is the state at {@code seqno}. */
+    /** Captures the tree's current state, which is the state at {@code seqno}. */
     public BaseSnapshot(Context context, long seqno) {
         this.context = context;
         this.seqno = seqno;
-        this.snapshot = context.database().db.getSnapshot();
-        this.sequenceNumber = snapshot.getSequenceNumber();
+        this.snapshot = context.tree().flusher.createSnapshot(seqno);
     }
 
     /**
      * Returns the row of {@code key} for a reader at {@code readerSeqno} whose generations do not hold the key. A miss
      * enters the row cache if {@code alwaysCache} is set, or if it repeats.
      */
-    @SuppressWarnings("ReferenceEquality")
-    public // MISS is a sentinel.
-    @Nullable VersionedValue get(byte[] key, long hash, long readerSeqno, BlockingMode mode, boolean alwaysCache) {
+    @SuppressWarnings("ReferenceEquality") // MISS is a sentinel.
+    public @Nullable VersionedValue get(
+            byte[] key, long hash, long readerSeqno, BlockingMode mode, boolean alwaysCache) {
         VersionedValue row = context.rangeCache().get(key, readerSeqno);
         return row != RangeCache.MISS ? row : getOutsideRangeCache(key, hash, mode, alwaysCache);
     }
@@ -64,7 +60,7 @@ public final class BaseSnapshot {
         context.getCount().increment();
         VersionedValue row;
         try {
-            row = context.tree().get(key, sequenceNumber, mode);
+            row = context.tree().get(key, hash, snapshot, mode);
         } catch (WouldBlockException e) {
             context.wouldBlockCount().increment();
             throw e;
@@ -88,20 +84,28 @@ public final class BaseSnapshot {
             byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode, boolean fillsCache) {
         return new TreeCursor(
                 context,
+                context.tree(),
+                snapshot,
                 List.of(),
-                new TreeCursor.Scan(from, to, reverse, sequenceNumber, mode, fillsCache),
+                new TreeCursor.Scan(from, to, reverse, mode, fillsCache),
                 emptyRanges);
     }
 
     /** Opens a blocking cursor over {@code upperRuns} and this snapshot, behind {@code lastKey} unless that is null. */
     public TreeCursor resumeScan(
             List<SortedRun> upperRuns, byte[] from, byte @Nullable [] to, boolean reverse, byte @Nullable [] lastKey) {
-        var scan = new TreeCursor.Scan(from, to, reverse, sequenceNumber, BlockingMode.BLOCKING, true);
-        return new TreeCursor(context, upperRuns, lastKey == null ? scan : scan.resumeAfter(lastKey));
+        var scan = new TreeCursor.Scan(from, to, reverse, BlockingMode.BLOCKING, true);
+        return new TreeCursor(
+                context,
+                context.tree(),
+                snapshot,
+                upperRuns,
+                lastKey == null ? scan : scan.resumeAfter(lastKey),
+                new EmptyRanges());
     }
 
     /** Frees the native resources. No reader may use this snapshot any longer. */
     public void release() {
-        context.database().db.releaseSnapshot(snapshot);
+        context.tree().flusher.releaseSnapshot(snapshot);
     }
 }

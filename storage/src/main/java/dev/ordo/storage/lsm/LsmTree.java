@@ -1,42 +1,57 @@
 package dev.ordo.storage.lsm;
 
+import com.google.common.collect.Iterables;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.storage.overlay.Generation;
+import dev.ordo.storage.platform.NativeFunctions;
 import dev.ordo.storage.rocksdb.RocksDatabase;
 import dev.ordo.storage.rocksdb.RocksResources;
 import dev.ordo.storage.table.BlockCache;
 import dev.ordo.storage.table.RangeTombstones;
 import dev.ordo.storage.table.TableFile;
+import dev.ordo.storage.versionmap.WriteGroup;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.LiveFileMetaData;
 
 /**
- * Reads RocksDB's rows without RocksDB, which only writes, flushes and compacts them. See journal/decisions/table-reader.md.
+ * The memtables and RocksDB's table files. It reads the files without RocksDB, which only writes and compacts them. See
+ * journal/decisions/table-reader.md.
  *
- * <p>A reader names the sequence number of a RocksDB snapshot. Compaction keeps what a snapshot sees, so every later
+ * <p>A reader names a {@link TreeSnapshot}. Flushes and compactions keep what a snapshot sees, so every later
  * {@link TreeVersion} serves that reader too, and it holds a version only for one step. Thread-safe.
  */
-public final class LsmTree implements AutoCloseable {
+public final class LsmTree implements VersionSource, AutoCloseable {
     private static final int MAX_FILTER_LOADS_PER_CALL = 4;
 
+    private static final int MAX_MEMTABLE_COUNT = 4;
+
+    public final TreeFlusher flusher;
     private final RocksDatabase database;
-    private final BlockCache cache;
+    final BlockCache cache;
+    final Set<TableLoad> openLoads = ConcurrentHashMap.newKeySet();
+
+    /** The flushed bulk loads. A snapshot before the seqno may still read one through its generations. */
+    private final Map<TableLoad, Long> seqnosByFlushedLoad = new HashMap<>();
     /** Newest first. They hold all generations from some seqno on, which is not after the last one in the files. */
     private final Deque<Memtable> memtables = new ArrayDeque<>();
 
@@ -44,14 +59,20 @@ public final class LsmTree implements AutoCloseable {
     /** Oldest first. */
     private final Deque<TreeVersion> retiredVersions = new ArrayDeque<>();
 
-    private @Nullable Memtable activeMemtable;
+    /** The last seqno of each sealed memtable, oldest first. */
+    private final Queue<Long> sealedSeqnos = new ConcurrentLinkedQueue<>();
+
+    private volatile @Nullable Memtable activeMemtable;
+    private int previousKeyCount;
     private List<List<TableFile>> filesByRun = List.of();
     private long fileSetNumber = -1;
     private volatile long memoryBytes;
+    private volatile int level0RunCount;
     private volatile TreeVersion currentVersion = new TreeVersion(List.of(), new RangeTombstones(List.of()));
 
     public LsmTree(RocksDatabase database, long blockCacheBytes) {
         this.database = database;
+        this.flusher = new TreeFlusher(database);
         this.cache = new BlockCache(blockCacheBytes);
         try {
             refreshFiles();
@@ -61,9 +82,9 @@ public final class LsmTree implements AutoCloseable {
         }
     }
 
-    /** Returns the current version. The calling thread removes itself as its reader. */
+    @Override
     @SuppressWarnings("ReferenceEquality")
-    TreeVersion acquireVersion() {
+    public TreeVersion acquireVersion() {
         while (true) {
             TreeVersion version = currentVersion;
             version.addReader();
@@ -75,11 +96,12 @@ public final class LsmTree implements AutoCloseable {
     }
 
     @Nullable
-    VersionedValue get(byte[] key, long sequenceNumber, BlockingMode mode) {
+    VersionedValue get(byte[] key, long hash, TreeSnapshot snapshot, BlockingMode mode) {
+        long filterHash = NativeFunctions.computeFilterHash(key);
         while (true) {
             TreeVersion version = acquireVersion();
             try {
-                return version.get(key, sequenceNumber, mode);
+                return version.get(new SortedRun.Lookup(key, hash, filterHash, snapshot.getVisibility(), mode));
             } catch (StorageException e) {
                 prepareRetry(version, e, mode);
             } finally {
@@ -92,8 +114,9 @@ public final class LsmTree implements AutoCloseable {
      * Throws {@code failure} unless {@code version} is outdated. RocksDB truncates a file soon after a compaction has
      * replaced it, so a failed read proves damage only if the file is still live afterwards.
      */
+    @Override
     @SuppressWarnings("ReferenceEquality")
-    void prepareRetry(TreeVersion version, StorageException failure, BlockingMode mode) {
+    public void prepareRetry(TreeVersion version, StorageException failure, BlockingMode mode) {
         if (mode == BlockingMode.NON_BLOCKING) {
             throw WouldBlockException.INSTANCE;
         }
@@ -103,71 +126,96 @@ public final class LsmTree implements AutoCloseable {
         }
     }
 
-    /** Returns false if {@link #startFlush()} must precede {@link #write}. */
+    /** Returns false if {@link #sealMemtable()} must precede {@link #write}. */
     public synchronized boolean hasRoomFor(Generation generation) {
-        return activeMemtable == null || activeMemtable.hasRoomFor(generation);
-    }
-
-    /** Writes the sealed {@code generation} to RocksDB, and makes it readable. Called by one thread. */
-    public void write(Generation generation, Executor executor) {
-        if (!generation.getRangeDeletions().isEmpty()) {
-            // The rows must not be numbered below the tombstones, whose numbers RocksDB assigns.
-            addToMemtable(generation, database.write(generation));
-            return;
-        }
-        // No snapshot has this number until the write has succeeded, so a failed write exposes nothing.
-        long sequenceNumber = database.db.getLatestSequenceNumber() + 1;
-        CompletableFuture<Void> insertion =
-                CompletableFuture.runAsync(() -> addToMemtable(generation, sequenceNumber), executor);
-        try {
-            database.write(generation);
-        } finally {
-            insertion.join();
-        }
-    }
-
-    private synchronized void addToMemtable(Generation generation, long sequenceNumber) {
-        if (!memtables.isEmpty() && memtables.getFirst().getLastSeqno() == generation.getLastSeqno()) {
-            return; // The write is being repeated after a full disk.
-        }
         Memtable memtable = activeMemtable;
-        boolean needsVersion =
-                memtable == null || !generation.getRangeDeletions().isEmpty();
+        return memtable == null
+                || (memtable.hasRoomFor(generation)
+                        && generation.getIngestions().isEmpty());
+    }
+
+    /** Copies the sealed {@code generation} to the active memtable, or to a new one, and passes its writes to {@code listener}. */
+    public synchronized void write(Generation generation, Consumer<WriteGroup> listener) {
+        Memtable memtable = activeMemtable;
+        boolean needsMemtable = memtable == null;
         if (memtable == null) {
-            activeMemtable =
-                    memtable = new Memtable(Math.max(database.getWriteBufferBytes(), generation.getSizeBytes()));
+            memtable = new Memtable(generation, database.getWriteBufferBytes(), previousKeyCount);
+            activeMemtable = memtable;
             memtables.addFirst(memtable);
         }
-        memtable.addGeneration(generation, sequenceNumber);
-        if (needsVersion) {
+        flusher.addBatch(memtable.addGeneration(generation, listener));
+        generation.getRangeDeletions().forEach(database.deletedRanges::addDeletion);
+        if (needsMemtable || !generation.getRangeDeletions().isEmpty()) {
             publishVersion();
         }
     }
 
-    /** Starts a flush and a new memtable, so that the present one can be freed afterwards. */
-    public void startFlush() {
-        database.startFlush();
-        synchronized (this) {
+    /** Ends the active memtable, so that it is freed after its flush. */
+    public synchronized void sealMemtable() {
+        Memtable memtable = activeMemtable;
+        if (memtable != null) {
+            previousKeyCount = memtable.versions.getKeyCount();
+            sealedSeqnos.add(memtable.getLastSeqno());
             activeMemtable = null;
         }
+    }
+
+    public boolean hasActiveMemtable() {
+        return activeMemtable != null;
+    }
+
+    /** Returns whether a write must wait for a flush, and for {@link #maintain()} after it. */
+    public boolean isFull() {
+        return sealedSeqnos.size() >= MAX_MEMTABLE_COUNT;
+    }
+
+    /** Returns the last seqno of each sealed memtable that is not flushed, oldest first. */
+    public List<Long> listUnflushedSeqnos() {
+        return sealedSeqnos.stream()
+                .filter(seqno -> seqno > flusher.getFlushedSeqno())
+                .toList();
+    }
+
+    /** Returns 0 without a pending flush, and 1 once the memtable after it is half full. */
+    public double computeFlushBacklog() {
+        Memtable memtable = activeMemtable;
+        int sealedCount = listUnflushedSeqnos().size();
+        return sealedCount != 1
+                ? Math.min(sealedCount, 1)
+                : RocksDatabase.interpolate(
+                        memtable == null ? 0 : memtable.getResidentBytes(), 0, database.getWriteBufferBytes() / 2);
     }
 
     /** Follows flushes and compactions, loads filters, and frees what no reader uses. Called periodically. */
     public synchronized void maintain() {
         cache.prefaultMemory();
         long number = database.readFileSetNumber();
-        if (number != fileSetNumber || filesByName.values().stream().anyMatch(TableFile::needsFilter)) {
+        Long sealedSeqno = sealedSeqnos.peek();
+        if (number != fileSetNumber
+                || (sealedSeqno != null && sealedSeqno <= flusher.getFlushedSeqno())
+                || filesByName.values().stream().anyMatch(TableFile::needsFilter)) {
             refreshFiles();
             fileSetNumber = number;
         }
         while (!retiredVersions.isEmpty() && !retiredVersions.getFirst().hasReaders()) {
             retiredVersions.removeFirst().releaseActions.forEach(Runnable::run);
         }
+        seqnosByFlushedLoad.forEach((load, seqno) -> {
+            if (!flusher.hasSnapshotBefore(seqno)) {
+                load.deleteFiles();
+            }
+        });
+        seqnosByFlushedLoad.keySet().retainAll(openLoads);
         memoryBytes = cache.getResidentBytes()
                 + memtables.stream().mapToLong(Memtable::getResidentBytes).sum()
                 + filesByName.values().stream()
                         .mapToLong(TableFile::getMemoryBytes)
                         .sum();
+    }
+
+    /** Returns whether a bulk load is neither ingested nor closed. */
+    public boolean hasPendingLoad() {
+        return openLoads.stream().anyMatch(load -> !load.isIngested());
     }
 
     public long getMemoryBytes() {
@@ -178,7 +226,7 @@ public final class LsmTree implements AutoCloseable {
     private synchronized void refreshFiles() {
         while (true) {
             // Read first, so that the files hold at least this seqno.
-            long flushedSeqno = database.readFlushedSeqno();
+            long flushedSeqno = flusher.getFlushedSeqno();
             List<LiveFileMetaData> liveFiles = database.listTableFiles();
             List<StorageException> failures = openFiles(liveFiles);
             if (failures.isEmpty()) {
@@ -222,7 +270,13 @@ public final class LsmTree implements AutoCloseable {
         while (!memtables.isEmpty()
                 && memtables.getLast() != activeMemtable
                 && memtables.getLast().getLastSeqno() <= flushedSeqno) {
-            releaseActions.add(memtables.removeLast()::close);
+            Memtable memtable = memtables.removeLast();
+            releaseActions.add(() -> {
+                memtable.close();
+                memtable.ingestions.forEach(
+                        ingestion -> seqnosByFlushedLoad.put(ingestion.load(), memtable.getLastSeqno()));
+            });
+            sealedSeqnos.remove();
         }
         Set<String> liveNames = getNames(liveFiles);
         filesByName.forEach((name, file) -> {
@@ -231,25 +285,48 @@ public final class LsmTree implements AutoCloseable {
                 filesByName.remove(name);
             }
         });
-        List<List<TableFile>> runs = new ArrayList<>();
-        int level = 0;
-        for (LiveFileMetaData metadata : liveFiles) {
-            if (level == 0 || metadata.level() != level) {
-                runs.add(new ArrayList<>());
-            }
-            level = metadata.level();
-            runs.getLast().add(Objects.requireNonNull(filesByName.get(metadata.fileName())));
-        }
+        List<List<TableFile>> runs = groupFiles(liveFiles);
         if (!releaseActions.isEmpty() || !runs.equals(filesByRun)) {
             filesByRun = runs;
             publishVersion();
         }
     }
 
+    /** Returns the runs, newest first. Files of level 0 share a run unless they overlap, as most of a bulk load's do not. */
+    private List<List<TableFile>> groupFiles(List<LiveFileMetaData> liveFiles) {
+        NavigableMap<Integer, List<TableFile>> filesByLevel = new TreeMap<>();
+        for (LiveFileMetaData metadata : liveFiles) {
+            filesByLevel
+                    .computeIfAbsent(metadata.level(), _ -> new ArrayList<>())
+                    .add(Objects.requireNonNull(filesByName.get(metadata.fileName())));
+        }
+        List<List<TableFile>> runs = new ArrayList<>();
+        for (TableFile file : filesByLevel.getOrDefault(0, List.of()).reversed()) {
+            int index = Iterables.indexOf(runs, run -> run.stream().anyMatch(file::overlaps));
+            if (runs.isEmpty() || index == 0) {
+                runs.addFirst(new ArrayList<>(List.of(file)));
+            } else {
+                runs.get((index < 0 ? runs.size() : index) - 1).add(file);
+            }
+        }
+        runs.forEach(run -> run.sort(TableFile.KEY_ORDER));
+        level0RunCount = runs.size();
+        runs.addAll(filesByLevel.tailMap(0, false).values());
+        return runs;
+    }
+
+    public int getLevel0RunCount() {
+        return level0RunCount;
+    }
+
     private void publishVersion() {
-        List<SortedRun> runs = new ArrayList<>(memtables);
+        List<SortedRun> runs = new ArrayList<>();
         List<RangeTombstones.Tombstone> tombstones = new ArrayList<>();
-        memtables.forEach(memtable -> tombstones.addAll(memtable.getTombstones()));
+        for (Memtable memtable : memtables) {
+            runs.add(memtable);
+            runs.addAll(memtable.loadedRuns);
+            tombstones.addAll(memtable.getTombstones());
+        }
         for (List<TableFile> files : filesByRun) {
             runs.add(new TableRun(files, database.models));
             files.forEach(file -> tombstones.addAll(file.tombstones));
@@ -264,6 +341,7 @@ public final class LsmTree implements AutoCloseable {
         retiredVersions.forEach(version -> version.releaseActions.forEach(Runnable::run));
         filesByName.values().forEach(TableFile::close);
         memtables.forEach(Memtable::close);
+        openLoads.forEach(TableLoad::deleteFiles);
         cache.close();
     }
 }

@@ -1,57 +1,89 @@
 package dev.ordo.storage.lsm;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
-import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.RangeDeletion;
+import dev.ordo.storage.RowWrite;
 import dev.ordo.storage.overlay.Generation;
 import dev.ordo.storage.platform.NativeFunctions;
 import dev.ordo.storage.platform.NativeMemory;
 import dev.ordo.storage.table.RangeTombstones;
+import dev.ordo.storage.table.Visibility;
+import dev.ordo.storage.versionmap.EntryLog;
+import dev.ordo.storage.versionmap.NativeEntryLog;
+import dev.ordo.storage.versionmap.TreeIndex;
+import dev.ordo.storage.versionmap.VersionMap;
+import dev.ordo.storage.versionmap.WriteGroup;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The readable copy of the generations that RocksDB has not yet flushed: their entries and a Bloom filter in native
- * memory, and an index on the heap. One thread appends; readers take no lock.
+ * The last write of each key in each of consecutive generations, until they are flushed. The entries are in native memory,
+ * and their indexes on the heap. One thread appends; readers take no lock.
  */
 final class Memtable implements SortedRun, AutoCloseable {
-    private static final int BYTES_PER_FILTER_WORD = 512;
-    /** The index of so many entries takes up to a 32nd of the heap. */
-    private static final long MAX_ENTRY_COUNT =
-            Runtime.getRuntime().maxMemory() / 32 / (MemtableIndex.SLOT_LENGTH * Long.BYTES);
 
+    /** The indexes of so many keys take up to a 32nd of the heap. */
+    private static final long MAX_KEY_COUNT = Runtime.getRuntime().maxMemory() / 32 / VersionMap.INDEX_BYTES_PER_KEY;
+
+    /** The copy of the generation after {@code previousSeqno} and up to {@code seqno}: the entries {@code [startEntry, endEntry)}. */
+    record Batch(
+            Memtable memtable,
+            long previousSeqno,
+            long seqno,
+            int startEntry,
+            int endEntry,
+            List<RangeDeletion> rangeDeletions,
+            List<Generation.Ingestion> ingestions) {
+        Iterable<RowWrite> iterateWrites() {
+            NativeEntryLog log = memtable.log;
+            return () -> IntStream.iterate(startEntry, entry -> entry < endEntry, log::findNextAppended)
+                    .mapToObj(log::readWrite)
+                    .iterator();
+        }
+
+        /** The tombstones hide only earlier batches, since the generation has deleted its own rows singly. */
+        List<RangeTombstones.Tombstone> createTombstones() {
+            long sequenceNumber = Visibility.toSequenceNumber(previousSeqno + 1);
+            return rangeDeletions.stream()
+                    .map(deletion -> new RangeTombstones.Tombstone(deletion.from(), deletion.to(), sequenceNumber))
+                    .toList();
+        }
+    }
+
+    final VersionMap versions;
+
+    /** They lie directly below this memtable. */
+    final List<LoadedRun> loadedRuns;
+
+    final List<Generation.Ingestion> ingestions;
     private final MemorySegment memory;
     private final long capacity;
-    private final MemorySegment filter;
-    private final long filterWordCount;
-    private final EntryLog log;
-    private volatile MemtableIndex index;
+    private final NativeEntryLog log;
     private volatile long residentBytes;
 
     // The remaining fields belong to the writer.
     private final List<RangeTombstones.Tombstone> tombstones = new ArrayList<>();
-    private long entryCount;
     private long lastSeqno;
 
-    Memtable(long minBytes) {
-        filterWordCount = Math.ceilDiv(minBytes, BYTES_PER_FILTER_WORD) + 1;
-        capacity = filterWordCount * BYTES_PER_FILTER_WORD;
-        memory = NativeMemory.allocateHugePages(capacity + filterWordCount * Long.BYTES);
-        filter = memory.asSlice(capacity, filterWordCount * Long.BYTES);
-        NativeFunctions.clearMemory(filter);
-        log = new EntryLog(memory);
-        index = new MemtableIndex(log);
+    /** Only {@code firstGeneration} may have bulk loads. */
+    Memtable(Generation firstGeneration, long minBytes, int expectedKeyCount) {
+        loadedRuns = firstGeneration.listLoadedRuns(Long.MAX_VALUE);
+        ingestions = firstGeneration.getIngestions();
+        capacity = Math.max(minBytes, firstGeneration.getSizeBytes()) + 2 * Long.BYTES;
+        memory = NativeMemory.allocateHugePages(capacity);
+        log = new NativeEntryLog(memory);
+        versions = new VersionMap(new TreeIndex(log), Math.max(expectedKeyCount, firstGeneration.getKeyCount()));
     }
 
     boolean hasRoomFor(Generation generation) {
-        return log.getSizeBytes() + generation.getSizeBytes() <= capacity && entryCount < MAX_ENTRY_COUNT;
+        return log.getSizeBytes() + generation.getSizeBytes() <= capacity && versions.getKeyCount() < MAX_KEY_COUNT;
     }
 
     long getResidentBytes() {
-        return residentBytes + filter.byteSize();
+        return residentBytes;
     }
 
     long getLastSeqno() {
@@ -62,30 +94,22 @@ final class Memtable implements SortedRun, AutoCloseable {
         return tombstones;
     }
 
-    /** Adds {@code generation} at a {@code sequenceNumber} that only snapshots after its RocksDB write reach. */
-    void addGeneration(Generation generation, long sequenceNumber) {
+    /** Adds the sealed {@code generation}, which no snapshot of the tree reaches yet, and passes its writes to {@code listener}. */
+    Batch addGeneration(Generation generation, Consumer<WriteGroup> listener) {
         prefaultMemory(generation.getSizeBytes());
+        int startEntry = log.getEndEntry();
+        generation.forEachGroup(listener.andThen(versions::putAll));
         lastSeqno = generation.getLastSeqno();
-        entryCount += generation.getNodeCount();
-        for (RangeDeletion deletion : generation.getRangeDeletions()) {
-            tombstones.add(new RangeTombstones.Tombstone(deletion.from(), deletion.to(), sequenceNumber));
-        }
-        long[] slots = new long[generation.getNodeCount() * MemtableIndex.SLOT_LENGTH];
-        long[] hashes = new long[generation.getNodeCount()];
-        int count = 0;
-        for (Generation.Node node : generation.getSealedNodes()) {
-            int entry =
-                    log.appendEntry(node.key, sequenceNumber, node.getNewest().row());
-            MemtableIndex.writeSlot(slots, count * MemtableIndex.SLOT_LENGTH, node, entry);
-            hashes[count++] = NativeFunctions.computeFilterHash(node.key);
-        }
-        // In a loop of their own, the filter's cache misses overlap.
-        for (long hash : hashes) {
-            long filterIndex = Math.unsignedMultiplyHigh(hash, filterWordCount);
-            filter.setAtIndex(JAVA_LONG, filterIndex, filter.getAtIndex(JAVA_LONG, filterIndex) | getFilterBits(hash));
-        }
-        MemtableIndex previous = index;
-        index = previous.addSlots(slots);
+        Batch batch = new Batch(
+                this,
+                generation.previousSeqno,
+                lastSeqno,
+                startEntry,
+                log.getEndEntry(),
+                generation.getRangeDeletions(),
+                generation.getIngestions());
+        tombstones.addAll(batch.createTombstones());
+        return batch;
     }
 
     private void prefaultMemory(long sizeBytes) {
@@ -97,23 +121,22 @@ final class Memtable implements SortedRun, AutoCloseable {
         }
     }
 
-    private static long getFilterBits(long hash) {
-        return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12);
+    @Override
+    public @Nullable Entry findEntry(Lookup lookup) {
+        int entry = versions.findVersion(
+                lookup.key(), lookup.hash(), lookup.visibility().seqno());
+        return entry == EntryLog.NO_ENTRY
+                ? null
+                : new Entry(Visibility.toSequenceNumber(log.readSeqno(entry)), log.readRow(entry));
     }
 
     @Override
-    public @Nullable Entry findEntry(byte[] key, long filterHash, long sequenceNumber, BlockingMode mode) {
-        long bits = getFilterBits(filterHash);
-        if ((filter.getAtIndex(JAVA_LONG, Math.unsignedMultiplyHigh(filterHash, filterWordCount)) & bits) != bits) {
-            return null;
-        }
-        return log.readVersion(index.iterateEntries(key, false).getAsInt(), key, sequenceNumber);
-    }
-
-    @Override
-    public EntryCursor openCursor(TreeCursor.Scan scan) {
-        return log.openCursor(
-                index.iterateEntries(scan.reverse() ? scan.to() : scan.from(), scan.reverse()), scan.sequenceNumber());
+    public @Nullable EntryCursor openCursor(TreeCursor.Scan scan, Visibility visibility) {
+        return LogCursor.open(
+                log,
+                versions.openCursor(scan.from(), scan.to(), scan.reverse()),
+                visibility.seqno(),
+                visibility.seqno());
     }
 
     /** No reader may use the memtable any longer. */

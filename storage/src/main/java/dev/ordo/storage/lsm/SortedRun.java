@@ -1,24 +1,34 @@
 package dev.ordo.storage.lsm;
 
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.RowBuffer;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.table.RangeTombstones;
+import dev.ordo.storage.table.Visibility;
 import org.jspecify.annotations.Nullable;
 
 /** Entries in key order: a memtable, or table files with disjoint ranges. A key may have several entries. */
 public interface SortedRun {
-    /** A row, or null for a deletion marker, and its RocksDB sequence number. */
+    /** A row, or null for a deletion marker, and its {@linkplain Visibility sequence number}. */
     record Entry(long sequenceNumber, @Nullable VersionedValue row) {}
+
+    /** A get of {@code key}, with its hashes for memtables and for the filters of table files. */
+    record Lookup(byte[] key, long hash, long filterHash, Visibility visibility, BlockingMode mode) {}
 
     /** Iterates in one direction. Forwards, a key's newest entry comes first. Entries may be too new for the reader. */
     interface EntryCursor extends AutoCloseable {
-        /** Advances, and returns the entry's key. After null, which is the end, the cursor can only be closed. */
-        byte @Nullable [] readNextKey();
+        /** Advances. After false, which is the end, the cursor can only be closed. */
+        boolean next();
+
+        /** Returns an array that begins with the entry's key, until the next step. */
+        byte[] getKeyBuffer();
+
+        int getKeyLength();
 
         long readSequenceNumber();
 
-        @Nullable
-        VersionedValue readRow();
+        /** Reads the entry's value and seqno, or returns false for a deletion marker. */
+        boolean readValue(RowBuffer target);
 
         /** Returns a bound in the scan's direction up to which {@code tombstone} hides all entries from the current one on, or null. */
         default byte @Nullable [] findHiddenBound(RangeTombstones.Tombstone tombstone) {
@@ -29,10 +39,11 @@ public interface SortedRun {
         default void close() {}
     }
 
-    /** Returns the newest entry of {@code key} up to {@code sequenceNumber}, inclusive. */
+    /** Returns the key's newest visible entry. */
     @Nullable
-    Entry findEntry(byte[] key, long filterHash, long sequenceNumber, BlockingMode mode);
+    Entry findEntry(Lookup lookup);
 
-    /** Opens a cursor at one end of the scan's range. It may continue beyond the other end. */
-    EntryCursor openCursor(TreeCursor.Scan scan);
+    /** Opens a cursor at one end of the scan's range, or returns null if the range is empty. It may continue beyond the other end. */
+    @Nullable
+    EntryCursor openCursor(TreeCursor.Scan scan, Visibility visibility);
 }

@@ -5,14 +5,18 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.ordo.storage.BlockingMode;
-import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.RowWrite;
 import dev.ordo.storage.overlay.Generation;
+import dev.ordo.storage.table.Visibility;
+import dev.ordo.storage.versionmap.EntryLog;
+import dev.ordo.storage.versionmap.NativeEntryLog;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,56 +24,59 @@ import org.jspecify.annotations.Nullable;
  * A generation without range deletions that only old snapshots need, moved from the heap to a mapped file. The file is
  * unlinked as it is opened. One thread creates and closes it, and any thread reads it.
  */
-@SuppressWarnings("restricted")
-public // The launcher enables native access.
-final class SpilledGeneration implements AutoCloseable {
+@SuppressWarnings("restricted") // The launcher enables native access.
+public final class SpilledGeneration implements AutoCloseable {
     /** A generation can exceed the 2 GiB of a byte buffer. */
     private static final int MAX_WRITE_BYTES = 1 << 20;
 
     public final long sizeBytes;
     private final Arena arena = Arena.ofConfined();
-    /** Its sequence numbers are seqnos. */
+
     private final EntryLog log;
-    /** The newest entry of each key, in key order. */
-    private final int[] newestEntries;
+    /** The node of each key, in key order. */
+    private final int[] nodes;
 
     public SpilledGeneration(Generation generation, Path directory) throws IOException {
-        newestEntries = new int[generation.getNodeCount()];
+        nodes = new int[generation.getKeyCount()];
         try (Arena buffer = Arena.ofConfined();
                 FileChannel file = FileChannel.open(directory.resolve("spill"), CREATE, READ, WRITE, DELETE_ON_CLOSE)) {
             MemorySegment memory = buffer.allocate(generation.getSizeBytes() + 2 * Long.BYTES, Long.BYTES);
-            sizeBytes = appendVersions(generation, new EntryLog(memory));
+            sizeBytes = appendVersions(generation, new NativeEntryLog(memory));
             for (long offset = 0; offset < sizeBytes; ) {
                 offset += file.write(memory.asSlice(offset, Math.min(MAX_WRITE_BYTES, sizeBytes - offset))
                         .asByteBuffer());
             }
             MemorySegment mapping = file.map(FileChannel.MapMode.READ_ONLY, 0, sizeBytes, arena);
-            log = new EntryLog(MemorySegment.ofAddress(mapping.address()).reinterpret(sizeBytes));
+            log = new NativeEntryLog(MemorySegment.ofAddress(mapping.address()).reinterpret(sizeBytes));
         }
     }
 
-    /** Returns the size of {@code target}. Only a key's newest entry holds the key. */
-    private long appendVersions(Generation generation, EntryLog target) {
-        int count = 0;
-        for (Generation.Node node : generation.getSealedNodes()) {
-            Generation.Version version = node.getNewest();
-            int entry = target.appendEntry(node.key, version.seqno(), version.row());
-            newestEntries[count++] = entry;
-            while ((version = version.older()) != null) {
-                int olderEntry = target.appendEntry(new byte[0], version.seqno(), version.row());
-                target.linkOlderEntry(entry, olderEntry);
-                entry = olderEntry;
+    /** Returns the size of {@code target}. */
+    private long appendVersions(Generation generation, NativeEntryLog target) {
+        EntryLog source = generation.log;
+        IntSupplier sourceNodes = generation.versions.openCursor(new byte[0], null, false);
+        Deque<RowWrite> writes = new ArrayDeque<>();
+        for (int index = 0; index < nodes.length; index++) {
+            for (int entry = source.findNewest(sourceNodes.getAsInt());
+                    entry != EntryLog.NO_ENTRY;
+                    entry = source.findOlder(entry)) {
+                writes.push(source.readWrite(entry));
+            }
+            RowWrite oldest = writes.pop();
+            nodes[index] = target.appendEntry(oldest.key(), oldest.seqno(), oldest.value(), EntryLog.NO_ENTRY);
+            for (RowWrite write; (write = writes.poll()) != null; ) {
+                target.appendVersion(nodes[index], write.key(), write.seqno(), write.value());
             }
         }
         return target.getSizeBytes();
     }
 
-    /** As {@link MemtableIndex#iterateEntries}. */
-    private IntSupplier iterateEntries(byte @Nullable [] key, boolean reverse) {
+    /** Supplies the nodes from {@code key} on or, in reverse, those below it, where null is above all keys. */
+    private IntSupplier iterateNodes(byte @Nullable [] key, boolean reverse) {
         int low = 0;
-        for (int high = newestEntries.length; low < high; ) {
+        for (int high = nodes.length; low < high; ) {
             int middle = (low + high) >>> 1;
-            if (key == null || log.compareKey(newestEntries[middle], key) < 0) {
+            if (key == null || log.compareKey(nodes[middle], key) < 0) {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -82,12 +89,12 @@ final class SpilledGeneration implements AutoCloseable {
             @Override
             public int getAsInt() {
                 int index = reverse ? --position : position++;
-                return index < 0 || index >= newestEntries.length ? EntryLog.NO_ENTRY : newestEntries[index];
+                return index < 0 || index >= nodes.length ? EntryLog.NO_ENTRY : nodes[index];
             }
         };
     }
 
-    /** Returns the rows at {@code seqno}, as if they were the last entries of a reader's RocksDB snapshot. */
+    /** Returns the rows at {@code seqno}, as if they were the last entries of a reader's base snapshot. */
     public SortedRun getView(long seqno) {
         return new View(this, seqno);
     }
@@ -99,32 +106,24 @@ final class SpilledGeneration implements AutoCloseable {
 
     private record View(SpilledGeneration spilled, long seqno) implements SortedRun {
         @Override
-        public @Nullable Entry findEntry(byte[] key, long filterHash, long sequenceNumber, BlockingMode mode) {
-            Entry entry =
-                    spilled.log.readVersion(spilled.iterateEntries(key, false).getAsInt(), key, seqno);
-            return entry == null ? null : new Entry(sequenceNumber, entry.row());
+        public @Nullable Entry findEntry(Lookup lookup) {
+            EntryLog log = spilled.log;
+            int node = spilled.iterateNodes(lookup.key(), false).getAsInt();
+            int entry = node == EntryLog.NO_ENTRY || log.compareKey(node, lookup.key()) != 0
+                    ? EntryLog.NO_ENTRY
+                    : log.findVersion(node, seqno);
+            return entry == EntryLog.NO_ENTRY
+                    ? null
+                    : new Entry(Visibility.toSequenceNumber(lookup.visibility().seqno()), log.readRow(entry));
         }
 
         @Override
-        public EntryCursor openCursor(TreeCursor.Scan scan) {
-            EntryCursor cursor = spilled.log.openCursor(
-                    spilled.iterateEntries(scan.reverse() ? scan.to() : scan.from(), scan.reverse()), seqno);
-            return new EntryCursor() {
-                @Override
-                public byte @Nullable [] readNextKey() {
-                    return cursor.readNextKey();
-                }
-
-                @Override
-                public long readSequenceNumber() {
-                    return cursor.readSequenceNumber() <= seqno ? scan.sequenceNumber() : Long.MAX_VALUE;
-                }
-
-                @Override
-                public @Nullable VersionedValue readRow() {
-                    return cursor.readRow();
-                }
-            };
+        public @Nullable EntryCursor openCursor(TreeCursor.Scan scan, Visibility visibility) {
+            return LogCursor.open(
+                    spilled.log,
+                    spilled.iterateNodes(scan.reverse() ? scan.to() : scan.from(), scan.reverse()),
+                    seqno,
+                    visibility.seqno());
         }
     }
 }

@@ -2,12 +2,13 @@ package dev.ordo.storage.lsm;
 
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Keys;
-import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.RowBuffer;
 import dev.ordo.storage.compression.StoredModels;
 import dev.ordo.storage.table.BlockCursor;
 import dev.ordo.storage.table.RangeTombstones;
 import dev.ordo.storage.table.ReadBuffers;
 import dev.ordo.storage.table.TableFile;
+import dev.ordo.storage.table.Visibility;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,11 +68,12 @@ final class TableRun implements SortedRun {
     }
 
     @Override
-    public @Nullable Entry findEntry(byte[] key, long filterHash, long sequenceNumber, BlockingMode mode) {
+    public @Nullable Entry findEntry(Lookup lookup) {
+        byte[] key = lookup.key();
         for (int index = findFile(key); index < files.length; index++) {
             TableFile file = files[index];
-            if (compareSmallestKey(index, key) <= 0 && file.mayContain(filterHash)) {
-                Entry entry = readEntry(key, sequenceNumber, mode);
+            if (compareSmallestKey(index, key) <= 0 && file.mayContain(lookup.filterHash())) {
+                Entry entry = readEntry(lookup);
                 if (entry == null) {
                     file.recordAbsentKey();
                 }
@@ -85,12 +87,15 @@ final class TableRun implements SortedRun {
         return null;
     }
 
-    private @Nullable Entry readEntry(byte[] key, long sequenceNumber, BlockingMode mode) {
+    private @Nullable Entry readEntry(Lookup lookup) {
+        byte[] key = lookup.key();
         try (FileCursor cursor =
-                new FileCursor(new TreeCursor.Scan(key, Keys.getSuccessor(key), false, sequenceNumber, mode, true))) {
-            while (Arrays.equals(cursor.readNextKey(), key)) {
-                if (cursor.readSequenceNumber() <= sequenceNumber) {
-                    return new Entry(cursor.readSequenceNumber(), cursor.readRow());
+                new FileCursor(new TreeCursor.Scan(key, Keys.getSuccessor(key), false, lookup.mode(), true))) {
+            while (cursor.next()
+                    && Arrays.equals(cursor.getKeyBuffer(), 0, cursor.getKeyLength(), key, 0, key.length)) {
+                if (lookup.visibility().includes(cursor.readSequenceNumber())) {
+                    RowBuffer row = new RowBuffer();
+                    return new Entry(cursor.readSequenceNumber(), cursor.readValue(row) ? row.toRow() : null);
                 }
             }
             return null;
@@ -98,7 +103,7 @@ final class TableRun implements SortedRun {
     }
 
     @Override
-    public EntryCursor openCursor(TreeCursor.Scan scan) {
+    public EntryCursor openCursor(TreeCursor.Scan scan, Visibility visibility) {
         return new FileCursor(scan);
     }
 
@@ -115,15 +120,21 @@ final class TableRun implements SortedRun {
         }
 
         @Override
-        public byte @Nullable [] readNextKey() {
-            boolean hasEntry;
+        public boolean next() {
             if (scan.reverse()) {
-                hasEntry =
-                        loadedBlockCount == 0 ? seekBelow(scan.to()) : block.moveToPrevious() || enterPreviousBlock();
-            } else {
-                hasEntry = loadedBlockCount == 0 ? seek(scan.from()) : block.moveToNext() || enterNextBlock();
+                return loadedBlockCount == 0 ? seekBelow(scan.to()) : block.moveToPrevious() || enterPreviousBlock();
             }
-            return hasEntry ? block.readKey() : null;
+            return loadedBlockCount == 0 ? seek(scan.from()) : block.moveToNext() || enterNextBlock();
+        }
+
+        @Override
+        public byte[] getKeyBuffer() {
+            return block.getKeyBuffer();
+        }
+
+        @Override
+        public int getKeyLength() {
+            return block.getKeyLength();
         }
 
         private boolean seek(byte[] key) {
@@ -184,8 +195,8 @@ final class TableRun implements SortedRun {
         }
 
         @Override
-        public @Nullable VersionedValue readRow() {
-            return block.readRow(models);
+        public boolean readValue(RowBuffer target) {
+            return block.readValue(models, target);
         }
 
         @Override

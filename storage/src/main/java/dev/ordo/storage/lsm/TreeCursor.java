@@ -1,41 +1,37 @@
 package dev.ordo.storage.lsm;
 
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.BufferedCursor;
 import dev.ordo.storage.Keys;
+import dev.ordo.storage.RowBuffer;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.storage.cache.EmptyRanges;
 import dev.ordo.storage.cache.RangeCache;
 import dev.ordo.storage.table.RangeTombstones;
+import dev.ordo.storage.table.Visibility;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the runs of an {@link LsmTree} into the rows of one snapshot. Between two steps it pins no file or memtable. */
-public final class TreeCursor implements AutoCloseable {
+public final class TreeCursor extends BufferedCursor {
     /** Skipping more deleted or outdated entries in one step would hold up an event loop like a disk read. */
     private static final int MAX_NON_BLOCKING_SKIP_COUNT = 1000;
 
     /** After each so many skipped entries, a blocking step checks whether it can seek past the next ones. */
     private static final int SEEK_INTERVAL = 32;
 
-    /** A scan of {@code [from, to)} in the RocksDB snapshot at {@code sequenceNumber}. */
-    record Scan(
-            byte[] from,
-            byte @Nullable [] to,
-            boolean reverse,
-            long sequenceNumber,
-            BlockingMode mode,
-            boolean fillsCache) {
+    /** A scan of {@code [from, to)}. */
+    record Scan(byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode, boolean fillsCache) {
         Scan resumeAfter(byte[] key) {
             return resumeAt(reverse ? key : Keys.getSuccessor(key));
         }
 
         /** Replaces the bound at which the scan starts. */
         Scan resumeAt(byte[] bound) {
-            return new Scan(reverse ? from : bound, reverse ? bound : to, reverse, sequenceNumber, mode, fillsCache);
+            return new Scan(reverse ? from : bound, reverse ? bound : to, reverse, mode, fillsCache);
         }
     }
 
@@ -43,7 +39,12 @@ public final class TreeCursor implements AutoCloseable {
     private static final class Source {
         final int runIndex;
         final SortedRun.EntryCursor cursor;
+
+        /** Begins with the cursor's key, of {@code keyLength} bytes. */
         byte[] key;
+
+        int keyLength;
+
         /** The next source by key in the scan's direction, and then by run. */
         @Nullable
         Source next;
@@ -54,36 +55,70 @@ public final class TreeCursor implements AutoCloseable {
             this.key = key;
             this.next = next;
         }
+
+        int compareKey(byte[] other, int length) {
+            return Arrays.compareUnsigned(key, 0, keyLength, other, 0, length);
+        }
+
+        boolean isBelow(byte @Nullable [] bound) {
+            return bound == null || compareKey(bound, bound.length) < 0;
+        }
+
+        boolean hasKeyOf(RowBuffer row) {
+            return Arrays.equals(key, 0, keyLength, row.getKeyBuffer(), 0, row.getKeyLength());
+        }
+
+        byte[] copyKey() {
+            return Arrays.copyOf(key, keyLength);
+        }
     }
 
     private final BaseSnapshot.Context context;
+    private final VersionSource versions;
     /** Runs that override those of the tree, newest first. */
     private final List<SortedRun> upperRuns;
 
     private final EmptyRanges emptyRanges;
+    private final TreeSnapshot snapshot;
     private Scan scan;
+    private Visibility visibility;
     /** The version that the sources belong to. */
     private @Nullable TreeVersion version;
 
     private @Nullable Source firstSource;
     private boolean checksTombstones;
     private long skipCount;
-    private byte @Nullable [] key;
-    private @Nullable VersionedValue row;
 
-    TreeCursor(BaseSnapshot.Context context, List<SortedRun> upperRuns, Scan scan) {
-        this(context, upperRuns, scan, new EmptyRanges());
-    }
+    /** The last key that was examined, if {@code hasKey}, and after a successful step its row. */
+    private RowBuffer row = new RowBuffer();
 
-    /** {@code emptyRanges} is shared by cursors with the same {@code upperRuns} and sequence number. */
-    TreeCursor(BaseSnapshot.Context context, List<SortedRun> upperRuns, Scan scan, EmptyRanges emptyRanges) {
+    private boolean hasKey;
+
+    /** A reverse scan reads the next row here, because a failed step must leave the last key intact. */
+    private @Nullable RowBuffer spareRow;
+
+    /** What remained of the scan when the current step had skipped its first entries. */
+    private @Nullable Scan skippedScan;
+
+    /** {@code emptyRanges} is shared by cursors with the same {@code upperRuns} and {@code snapshot}. */
+    TreeCursor(
+            BaseSnapshot.Context context,
+            VersionSource versions,
+            TreeSnapshot snapshot,
+            List<SortedRun> upperRuns,
+            Scan scan,
+            EmptyRanges emptyRanges) {
         this.emptyRanges = emptyRanges;
         this.upperRuns = upperRuns;
         this.context = context;
+        this.versions = versions;
+        this.snapshot = snapshot;
+        this.visibility = snapshot.getVisibility();
         this.scan = scan;
     }
 
     /** Advances to the next row. It must not be called again after it has returned false or thrown. */
+    @Override
     public boolean next() {
         try {
             return advanceInCurrentVersion();
@@ -96,21 +131,18 @@ public final class TreeCursor implements AutoCloseable {
     @SuppressWarnings("ReferenceEquality")
     private boolean advanceInCurrentVersion() {
         while (true) {
-            TreeVersion current = context.tree().acquireVersion();
+            TreeVersion current = versions.acquireVersion();
             try {
                 if (current != version) {
                     openSources(current);
                 }
-                byte[] previousKey = key;
-                Scan previousScan = scan;
                 boolean hasRow = findRow(current);
-                if (skipCount > MAX_NON_BLOCKING_SKIP_COUNT) {
-                    recordEmptyRange(
-                            previousKey == null ? previousScan : previousScan.resumeAfter(previousKey), hasRow);
+                if (skippedScan != null && skipCount > MAX_NON_BLOCKING_SKIP_COUNT) {
+                    recordEmptyRange(skippedScan, hasRow);
                 }
                 return hasRow;
             } catch (StorageException e) {
-                context.tree().prepareRetry(current, e, scan.mode());
+                versions.prepareRetry(current, e, scan.mode());
             } finally {
                 current.removeReader();
             }
@@ -120,19 +152,25 @@ public final class TreeCursor implements AutoCloseable {
     private void openSources(TreeVersion current) {
         close();
         version = current;
-        if (key != null) {
-            scan = scan.resumeAfter(key);
-        }
+        visibility = snapshot.getVisibility();
+        scan = getRemainingScan();
         checksTombstones = current.tombstones.mayOverlap(scan.from(), scan.to());
         for (int index = 0; index < upperRuns.size() + current.runs.length; index++) {
             openSource(current, index, scan);
         }
     }
 
+    private Scan getRemainingScan() {
+        return hasKey ? scan.resumeAfter(row.getKey()) : scan;
+    }
+
     private void openSource(TreeVersion current, int index, Scan sourceScan) {
         SortedRun run = index < upperRuns.size() ? upperRuns.get(index) : current.runs[index - upperRuns.size()];
-        firstSource = new Source(index, run.openCursor(sourceScan), sourceScan.from(), firstSource);
-        advanceFirstSource(firstSource);
+        SortedRun.EntryCursor cursor = run.openCursor(sourceScan, visibility);
+        if (cursor != null) {
+            firstSource = new Source(index, cursor, sourceScan.from(), firstSource);
+            advanceFirstSource(firstSource);
+        }
     }
 
     /** Records that {@code step} has no row before the current one, or none at all. */
@@ -143,13 +181,13 @@ public final class TreeCursor implements AutoCloseable {
     }
 
     private void seekPastDeletedEntries(TreeVersion current, Source source) {
-        EmptyRanges.Range range = emptyRanges.findRange(source.key);
+        EmptyRanges.Range range = emptyRanges.findRange(source.copyKey());
         if (range != null) {
             byte[] bound = scan.reverse() ? range.from() : range.to();
             close();
             if (bound != null && isInsideScan(bound)) {
                 scan = scan.resumeAt(bound);
-                key = null;
+                hasKey = false;
                 openSources(current);
             }
         } else if (checksTombstones) {
@@ -159,9 +197,9 @@ public final class TreeCursor implements AutoCloseable {
 
     /** Skips the rest of the source's file within a range tombstone that is newer than all of that file. */
     private void seekPastTombstone(TreeVersion current, Source source) {
-        RangeTombstones.Tombstone tombstone = current.tombstones.findNewestFragment(source.key, scan.sequenceNumber());
+        RangeTombstones.Tombstone tombstone = current.tombstones.findNewestFragment(source.copyKey(), visibility);
         byte[] bound = tombstone == null ? null : source.cursor.findHiddenBound(tombstone);
-        if (bound != null && Keys.isBelow(source.key, bound) != scan.reverse()) {
+        if (bound != null && source.isBelow(bound) != scan.reverse()) {
             firstSource = source.next;
             source.cursor.close();
             if (isInsideScan(bound)) {
@@ -176,37 +214,47 @@ public final class TreeCursor implements AutoCloseable {
 
     private boolean findRow(TreeVersion current) {
         skipCount = 0;
+        skippedScan = null;
         long nextSeekCount = SEEK_INTERVAL;
         for (Source source; (source = firstSource) != null; ) {
             if (skipCount >= nextSeekCount && scan.mode() == BlockingMode.BLOCKING) {
                 nextSeekCount = skipCount + SEEK_INTERVAL;
+                skippedScan = skippedScan == null ? getRemainingScan() : skippedScan;
                 seekPastDeletedEntries(current, source);
                 continue;
             }
-            long sequenceNumber;
-            if (Arrays.equals(source.key, key)
-                    || (sequenceNumber = source.cursor.readSequenceNumber()) > scan.sequenceNumber()) {
+            long sequenceNumber = source.cursor.readSequenceNumber();
+            if ((hasKey && source.hasKeyOf(row)) || !visibility.includes(sequenceNumber)) {
                 skipEntry(source);
                 continue;
             }
-            byte[] nextKey = source.key;
-            row = source.cursor.readRow();
-            // In reverse, a run returns the entries of a key from the oldest to the newest.
-            while (scan.reverse()
-                    && skipEntry(source)
-                    && Arrays.equals(source.key, nextKey)
-                    && source.cursor.readSequenceNumber() <= scan.sequenceNumber()) {
-                sequenceNumber = source.cursor.readSequenceNumber();
-                row = source.cursor.readRow();
-            }
-            key = nextKey;
-            if (row != null
-                    && !(checksTombstones
-                            && current.tombstones.hidesEntry(nextKey, sequenceNumber, scan.sequenceNumber()))) {
+            boolean isLive =
+                    scan.reverse() ? readRowInReverse(current, source) : readRow(current, source, sequenceNumber, row);
+            hasKey = true;
+            if (isLive) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Reads the source's entry into {@code target}, and returns whether it is a live row. */
+    private boolean readRow(TreeVersion current, Source source, long sequenceNumber, RowBuffer target) {
+        target.setKey(source.key, source.keyLength);
+        return !(checksTombstones && current.tombstones.hidesEntry(target.getKey(), sequenceNumber, visibility))
+                && source.cursor.readValue(target);
+    }
+
+    /** In reverse, a run returns the entries of a key from the oldest to the newest. */
+    private boolean readRowInReverse(TreeVersion current, Source source) {
+        RowBuffer next = spareRow == null ? new RowBuffer() : spareRow;
+        boolean isLive;
+        do {
+            isLive = readRow(current, source, source.cursor.readSequenceNumber(), next);
+        } while (skipEntry(source) && source.hasKeyOf(next) && visibility.includes(source.cursor.readSequenceNumber()));
+        spareRow = row;
+        row = next;
+        return isLive;
     }
 
     private boolean skipEntry(Source source) {
@@ -226,14 +274,15 @@ public final class TreeCursor implements AutoCloseable {
 
     /** Advances {@code source}, and moves it to its new position in the list, or closes it and returns false. */
     private boolean advanceFirstSource(Source source) {
-        byte[] nextKey = source.cursor.readNextKey();
-        if (nextKey == null
-                || (scan.reverse() ? Keys.isBelow(nextKey, scan.from()) : !Keys.isBelow(nextKey, scan.to()))) {
+        boolean hasEntry = source.cursor.next();
+        source.key = source.cursor.getKeyBuffer();
+        source.keyLength = source.cursor.getKeyLength();
+        if (!hasEntry || (scan.reverse() ? source.isBelow(scan.from()) : !source.isBelow(scan.to()))) {
             firstSource = source.next;
             source.cursor.close();
             return false;
         }
-        source.key = nextKey;
+
         Source predecessor = null;
         for (Source other = source.next; other != null && precedes(other, source); other = other.next) {
             predecessor = other;
@@ -247,16 +296,17 @@ public final class TreeCursor implements AutoCloseable {
     }
 
     private boolean precedes(Source first, Source second) {
-        int order = Arrays.compareUnsigned(first.key, second.key);
+        int order = first.compareKey(second.key, second.keyLength);
         return order == 0 ? first.runIndex < second.runIndex : (order < 0) != scan.reverse();
     }
 
-    public byte[] getKey() {
-        return Objects.requireNonNull(key);
+    public VersionedValue getRow() {
+        return row.toRow();
     }
 
-    public VersionedValue getRow() {
-        return Objects.requireNonNull(row);
+    @Override
+    public RowBuffer getRowBuffer() {
+        return row;
     }
 
     @Override

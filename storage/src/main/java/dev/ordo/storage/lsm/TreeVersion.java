@@ -1,8 +1,6 @@
 package dev.ordo.storage.lsm;
 
-import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.VersionedValue;
-import dev.ordo.storage.platform.NativeFunctions;
 import dev.ordo.storage.table.RangeTombstones;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,12 +29,18 @@ final class TreeVersion {
     }
 
     @Nullable
-    VersionedValue get(byte[] key, long sequenceNumber, BlockingMode mode) {
-        long filterHash = NativeFunctions.computeFilterHash(key);
+    VersionedValue get(SortedRun.Lookup lookup) {
+        SortedRun.Entry entry = findEntry(lookup);
+        return entry == null || tombstones.hidesEntry(lookup.key(), entry.sequenceNumber(), lookup.visibility())
+                ? null
+                : entry.row();
+    }
+
+    SortedRun.@Nullable Entry findEntry(SortedRun.Lookup lookup) {
         for (SortedRun run : runs) {
-            SortedRun.Entry entry = run.findEntry(key, filterHash, sequenceNumber, mode);
+            SortedRun.Entry entry = run.findEntry(lookup);
             if (entry != null) {
-                return tombstones.hidesEntry(key, entry.sequenceNumber(), sequenceNumber) ? null : entry.row();
+                return entry;
             }
         }
         return null;

@@ -1,133 +1,71 @@
 package dev.ordo.storage.overlay;
 
+import static dev.ordo.storage.versionmap.EntryLog.NO_ENTRY;
+
 import dev.ordo.storage.HeapPadding;
 import dev.ordo.storage.Keys;
 import dev.ordo.storage.RangeDeletion;
-import dev.ordo.storage.VersionedValue;
-import java.lang.invoke.ConstantBootstraps;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.util.Arrays;
+import dev.ordo.storage.RowWrite;
+import dev.ordo.storage.lsm.LoadedRun;
+import dev.ordo.storage.lsm.SortedRun;
+import dev.ordo.storage.lsm.TableLoad;
+import dev.ordo.storage.table.Visibility;
+import dev.ordo.storage.versionmap.HeapEntryLog;
+import dev.ordo.storage.versionmap.RunIndex;
+import dev.ordo.storage.versionmap.VersionMap;
+import dev.ordo.storage.versionmap.WriteGroup;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The writes of consecutive entries: a sorted, indexed list for ranges and a hash table for single keys, over the same nodes.
- * One thread writes; readers take no lock. A key has at most one version per entry, so a hot row's chain is bounded by
- * the generation's lifetime.
+ * The writes of consecutive entries, on the heap. One thread writes; readers take no lock. A key has at most one version
+ * per entry, so a hot row's chain is bounded by the generation's lifetime.
  */
 public final class Generation {
-    private static final int NODE_OVERHEAD_BYTES = 112;
-    private static final int VERSION_OVERHEAD_BYTES = 72;
-    // Release stores, unlike volatile ones, do not make the writer wait for its cache misses.
-    private static final VarHandle NEXT = findNodeField("next", Node.class);
-    private static final VarHandle NEWEST = findNodeField("newest", Version.class);
+    /** An entry's header and padding, and the array header of a large value. */
+    private static final int VERSION_OVERHEAD_BYTES = 40;
 
-    /** One version of a row, newest first. A null row is a deletion. */
-    public record Version(
-            long seqno,
-            @Nullable VersionedValue row,
-            @Nullable Version older) {}
-
-    /** A key and its versions. */
-    public static sealed class Node {
-        public final byte[] key;
-        public final long hash;
-        /** The first 16 bytes of the key, which decide most comparisons without loading it. */
-        public final long firstWord;
-
-        public final long secondWord;
-
-        @SuppressWarnings("UnusedVariable") // Read through NEWEST.
-        private @Nullable Version newest;
-
-        private @Nullable Node next;
-
-        private Node(byte[] key, long hash, @Nullable Version version) {
-            this.key = key;
-            this.hash = hash;
-            this.firstWord = Keys.readWord(key, 0);
-            this.secondWord = Keys.readWord(key, Long.BYTES);
-            this.newest = version;
-        }
-
-        public Version getNewest() {
-            Version version = (Version) NEWEST.getAcquire(this);
-            return version != null ? version : ((StagedNode) this).createVersion();
-        }
-
-        public @Nullable Node getNext() {
-            return (Node) NEXT.getAcquire(this);
-        }
-
-        /** Makes the new {@code node} this one's successor. */
-        void link(Node node) {
-            node.next = next;
-            NEXT.setRelease(this, node);
-        }
-
-        /** Returns the newest version at or before {@code seqno}. */
-        public @Nullable Version findVersion(long seqno) {
-            Version version = getNewest();
-            while (version != null && version.seqno() > seqno) {
-                version = version.older();
-            }
-            return version;
-        }
-
-        boolean isBelow(byte[] otherKey, long otherFirstWord, long otherSecondWord) {
-            int order = Keys.compareWords(firstWord, secondWord, otherFirstWord, otherSecondWord);
-            return order == 0 ? Keys.isBelow(key, otherKey) : order < 0;
-        }
-    }
-
-    /** A node whose first version gets its seqno later, together with all others of its generation. */
-    private final class StagedNode extends Node {
-        private byte @Nullable [] value;
-
-        StagedNode(byte[] key, long hash) {
-            super(key, hash, null);
-        }
-
-        Version createVersion() {
-            return new Version(stagedSeqno, value == null ? null : new VersionedValue(value, stagedSeqno), null);
-        }
-    }
-
+    private static final int MAX_EXPECTED_KEY_COUNT = 1 << 18;
     private static final AtomicLong NEXT_ID = new AtomicLong();
 
+    /** A bulk load, which comes after {@code deletionCount} of the generation's range deletions, and before its single writes. */
+    public record Ingestion(TableLoad load, int deletionCount) {}
+
     public final long id = NEXT_ID.getAndIncrement();
+    public final HeapEntryLog log = new HeapEntryLog();
+    public final VersionMap versions;
+    private final RunIndex orderedIndex;
+
     /** This generation holds the entries after this seqno. It does not change once readers have the generation. */
     public long previousSeqno;
 
-    private long stagedSeqno;
-    /** Staged nodes are not in the hash table, because growing it to a million nodes pauses the writer for 100 ms. */
-    private int stagedNodeCount;
-
-    private final Node head = new Node(new byte[0], 0, new Version(0, null, null));
-    private final NodeIndex nodeIndex = new NodeIndex(head);
-    private volatile NodeTable table;
-    /** They hide rows of older generations and of RocksDB. This generation's own rows get point deletions. */
+    /** They hide rows of older generations and of the tree. This generation's own rows get point deletions. */
     private volatile List<RangeDeletion> rangeDeletions = List.of();
 
+    /** Oldest first. They do not change once readers have the generation. */
+    private List<Ingestion> ingestions = List.of();
+
     // The remaining fields belong to the writer until it hands the sealed generation over.
-    private int nodeCount;
+    private final WriteGroup pendingWrites = new WriteGroup();
     private long sizeBytes;
     private long lastSeqno = Long.MAX_VALUE;
 
-    public Generation(long previousSeqno, int expectedNodeCount) {
+    public Generation(long previousSeqno, int expectedKeyCount, Executor sortExecutor) {
+        this.orderedIndex = new RunIndex(log, sortExecutor);
         this.previousSeqno = previousSeqno;
-        this.table = new NodeTable(Integer.highestOneBit(Math.clamp(expectedNodeCount * 3L / 2, 16, 1 << 18)) * 4);
-    }
-
-    private static VarHandle findNodeField(String name, Class<?> type) {
-        return ConstantBootstraps.fieldVarHandle(MethodHandles.lookup(), name, VarHandle.class, Node.class, type);
+        this.versions = new VersionMap(orderedIndex, Math.min(expectedKeyCount, MAX_EXPECTED_KEY_COUNT));
     }
 
     /** Ends the generation with the entry at {@code seqno}. */
     public void seal(long seqno) {
+        applyPendingWrites();
         lastSeqno = seqno;
     }
 
@@ -136,68 +74,102 @@ public final class Generation {
         return lastSeqno;
     }
 
-    public int getNodeCount() {
-        return nodeCount;
+    public int getKeyCount() {
+        return versions.getKeyCount();
     }
 
+    /** Returns the heap in use, which also bounds what the versions take in any other entry log. */
     public long getSizeBytes() {
-        return sizeBytes;
+        return sizeBytes + (long) getKeyCount() * VersionMap.INDEX_BYTES_PER_KEY;
     }
 
     public List<RangeDeletion> getRangeDeletions() {
         return rangeDeletions;
     }
 
-    /** Writes {@code row} at {@code seqno}; null deletes. */
-    public void put(byte[] key, long hash, long seqno, @Nullable VersionedValue row) {
+    /** Writes {@code value} at {@code seqno}; null deletes. The write is readable after {@link #applyPendingWrites()}. */
+    public void put(byte[] key, long seqno, byte @Nullable [] value) {
+        if (pendingWrites.add(key, seqno, value)) {
+            applyPendingWrites();
+        }
         sizeBytes += VERSION_OVERHEAD_BYTES
-                + (row == null ? 0 : row.value().length + HeapPadding.estimateBytes(row.value().length));
-        Node node = findNode(key, hash);
-        if (node == null) {
-            insertNode(new Node(key, hash, new Version(seqno, row, null)));
-        } else {
-            addVersion(node, seqno, row);
+                + (long) key.length
+                + (value == null ? 0 : value.length + HeapPadding.estimateBytes(value.length));
+    }
+
+    public void applyPendingWrites() {
+        if (pendingWrites.getCount() > 0) {
+            versions.putAll(pendingWrites);
+            pendingWrites.clear();
         }
     }
 
     /** Adds a write, where a null value deletes, to a generation that has only staged writes and no readers. */
     public void stageWrite(byte[] key, byte @Nullable [] value) {
-        sizeBytes +=
-                VERSION_OVERHEAD_BYTES + (value == null ? 0 : value.length + HeapPadding.estimateBytes(value.length));
-        long hash = Keys.computeHash(key);
-        StagedNode node = (StagedNode) findNode(key, hash);
-        if (node == null) {
-            node = new StagedNode(key, hash);
-            linkNode(node);
-            stagedNodeCount++;
-        }
-        node.value = value;
+        put(key, HeapEntryLog.STAGED_SEQNO, value);
     }
 
     /** Gives the staged writes {@code seqno}, and adds the rest of {@code active}, so that this generation can replace it. */
     public void takeOver(Generation active, long seqno) {
-        stagedSeqno = seqno;
+        log.assignStagedSeqno(seqno);
+        applyPendingWrites();
+        copyWrites(active, key -> versions.findVersion(key, Keys.computeHash(key), seqno) != NO_ENTRY);
+    }
+
+    /** Makes this empty generation equal to {@code active} followed by {@code load}, so that it can replace {@code active}. */
+    public void takeOver(Generation active, TableLoad load) {
+        copyWrites(active, load::containsKey);
+        ingestions = Stream.concat(ingestions.stream(), Stream.of(new Ingestion(load, rangeDeletions.size())))
+                .toList();
+    }
+
+    private void copyWrites(Generation active, Predicate<byte[]> isOverridden) {
         previousSeqno = active.previousSeqno;
         rangeDeletions = active.rangeDeletions;
-        table = new NodeTable(active.table.getSlotCount());
+        ingestions = active.ingestions;
         long totalBytes = sizeBytes + active.sizeBytes;
-        for (Node node : active.getSealedNodes()) {
-            if (findNode(node.key, node.hash) == null) {
-                insertNode(new Node(node.key, node.hash, node.getNewest()));
+        active.applyPendingWrites();
+        for (RowWrite write : active.iterateWrites()) {
+            if (!isOverridden.test(write.key())) {
+                put(write.key(), write.seqno(), write.value());
             }
         }
         sizeBytes = totalBytes;
     }
 
+    public List<Ingestion> getIngestions() {
+        return ingestions;
+    }
+
+    /** Returns the layers of the bulk loads at {@code seqno}, newest first. */
+    public List<LoadedRun> listLoadedRuns(long seqno) {
+        if (ingestions.isEmpty()) {
+            return List.of();
+        }
+        List<LoadedRun> runs = new ArrayList<>();
+        for (Ingestion ingestion : ingestions.reversed()) {
+            List<RangeDeletion> laterDeletions = rangeDeletions.stream()
+                    .skip(ingestion.deletionCount())
+                    .filter(deletion -> deletion.seqno() <= seqno)
+                    .toList();
+            for (SortedRun layer : ingestion.load().getRuns()) {
+                runs.add(new LoadedRun(layer, laterDeletions, Visibility.toSequenceNumber(previousSeqno + 1)));
+            }
+        }
+        return runs;
+    }
+
     public void deleteRange(RangeDeletion deletion) {
-        for (Node node = findCeiling(deletion.from());
-                node != null && Keys.isBelow(node.key, deletion.to());
-                node = node.getNext()) {
-            addVersion(node, deletion.seqno(), null);
+        applyPendingWrites();
+        IntSupplier nodes = versions.openCursor(deletion.from(), deletion.to(), false);
+        for (int node; (node = nodes.getAsInt()) != NO_ENTRY; ) {
+            if (!log.isDeletion(log.findNewest(node))) {
+                put(log.readKey(node), deletion.seqno(), null);
+            }
         }
         rangeDeletions =
                 Stream.concat(rangeDeletions.stream(), Stream.of(deletion)).toList();
-        sizeBytes += NODE_OVERHEAD_BYTES + deletion.from().length + deletion.to().length;
+        sizeBytes += 2L * VERSION_OVERHEAD_BYTES + deletion.from().length + deletion.to().length;
     }
 
     /** Returns whether a range deletion at or before {@code seqno} hides {@code key} in the older layers. */
@@ -212,74 +184,20 @@ public final class Generation {
         return false;
     }
 
-    public @Nullable Node findNode(byte[] key, long hash) {
-        Node node = table.find(key, hash);
-        if (node != null || stagedNodeCount == 0) {
-            return node;
+    /** Passes each key's last write to {@code consumer}, in key order. The generation is sealed. */
+    public void forEachGroup(Consumer<WriteGroup> consumer) {
+        orderedIndex.complete();
+        WriteGroup group = new WriteGroup();
+        for (RowWrite write : iterateWrites()) {
+            if (group.add(write.key(), write.seqno(), write.value())) {
+                consumer.accept(group);
+                group.clear();
+            }
         }
-        Node ceiling = findCeiling(key);
-        return ceiling != null && Arrays.equals(ceiling.key, key) ? ceiling : null;
+        consumer.accept(group);
     }
 
-    /** Returns the nodes in key order. The generation gets no further writes. */
-    public Iterable<Node> getSealedNodes() {
-        return nodeIndex.getNodes();
-    }
-
-    /** Returns the first node at or above {@code key}. */
-    public @Nullable Node findCeiling(byte[] key) {
-        long firstWord = Keys.readWord(key, 0);
-        long secondWord = Keys.readWord(key, Long.BYTES);
-        Node node = nodeIndex.findHint(key, firstWord, secondWord).getNext();
-        while (node != null && node.isBelow(key, firstWord, secondWord)) {
-            node = node.getNext();
-        }
-        return node;
-    }
-
-    /** Returns the last node below {@code key}, or the last of all if {@code key} is null. */
-    @SuppressWarnings("ReferenceEquality")
-    public // The head is a sentinel.
-    @Nullable Node findLower(byte @Nullable [] key) {
-        Node node = key == null ? findLast() : findPredecessor(key);
-        return node == head ? null : node;
-    }
-
-    private Node findLast() {
-        Node node = nodeIndex.findHint(new byte[0], -1, -1);
-        for (Node next; (next = node.getNext()) != null; ) {
-            node = next;
-        }
-        return node;
-    }
-
-    private Node findPredecessor(byte[] key) {
-        long firstWord = Keys.readWord(key, 0);
-        long secondWord = Keys.readWord(key, Long.BYTES);
-        Node node = nodeIndex.findHint(key, firstWord, secondWord);
-        for (Node next; (next = node.getNext()) != null && next.isBelow(key, firstWord, secondWord); ) {
-            node = next;
-        }
-        return node;
-    }
-
-    private static void addVersion(Node node, long seqno, @Nullable VersionedValue row) {
-        Version newest = node.getNewest();
-        NEWEST.setRelease(node, new Version(seqno, row, newest.seqno() == seqno ? newest.older() : newest));
-    }
-
-    private void linkNode(Node node) {
-        nodeIndex.insert(node);
-        sizeBytes += NODE_OVERHEAD_BYTES + node.key.length;
-        nodeCount++;
-    }
-
-    private void insertNode(Node node) {
-        linkNode(node);
-        NodeTable current = table;
-        if ((nodeCount - stagedNodeCount) * 2 > current.getSlotCount()) {
-            table = current = current.createLargerCopy();
-        }
-        current.add(node);
+    private Iterable<RowWrite> iterateWrites() {
+        return versions.iterateWrites(Long.MIN_VALUE, Long.MAX_VALUE);
     }
 }

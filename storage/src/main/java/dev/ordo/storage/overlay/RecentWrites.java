@@ -19,6 +19,7 @@ public final class RecentWrites {
 
     private final AtomicLongArray lastWriteSeqnos;
     private volatile RangeDeletions rangeDeletions;
+    private volatile long lastLoadSeqno;
 
     public RecentWrites(int bucketCount, long initialSeqno) {
         lastWriteSeqnos = new AtomicLongArray(Integer.highestOneBit(bucketCount));
@@ -28,6 +29,22 @@ public final class RecentWrites {
     /** Records a write at or before {@code seqno}, which is not below that of any earlier call. */
     public void recordWrite(long hash, long seqno) {
         lastWriteSeqnos.setRelease(getBucket(hash), seqno);
+    }
+
+    /** Loads the bucket of {@code hash} into the CPU caches. The caller uses the result, so that the load is not removed. */
+    public int prefetchBucket(long hash) {
+        return (int) lastWriteSeqnos.getPlain(getBucket(hash));
+    }
+
+    /** Records a bulk load, which like a deletion may change any key in {@code range}. */
+    public void recordLoad(RangeDeletion range) {
+        lastLoadSeqno = range.seqno();
+        recordRangeDeletion(range);
+    }
+
+    /** Returns the seqno of the last bulk load. Its rows may carry earlier seqnos than that at which they appeared. */
+    public long getLastLoadSeqno() {
+        return lastLoadSeqno;
     }
 
     public void recordRangeDeletion(RangeDeletion deletion) {

@@ -1,4 +1,4 @@
-/** The versions of recent entries, in memory until they are written to RocksDB. */
+/** The versions of recent entries, in memory until they are copied to a memtable. */
 @NullMarked
 package dev.ordo.storage.overlay;
 

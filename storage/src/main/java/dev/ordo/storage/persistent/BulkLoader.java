@@ -156,7 +156,7 @@ public final class BulkLoader implements AutoCloseable {
                         throw new AssertionError("the store assigned modelId=%d during a bulk load".formatted(id));
                     }
                 }
-                database.ingest(files);
+                database.rowWriter.ingest(files);
             }
         }
     }

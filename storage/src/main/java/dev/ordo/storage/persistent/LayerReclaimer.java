@@ -149,6 +149,7 @@ final class LayerReclaimer {
                         .mapToLong(spilled -> spilled.sizeBytes)
                         .sum();
         if (!generation.getRangeDeletions().isEmpty()
+                || !generation.getIngestions().isEmpty()
                 || spilledBytes
                         > Math.min(
                                 MAX_SPILLED_BYTES_RATIO * maxPinnedBytes,

@@ -7,10 +7,12 @@ import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.storage.lsm.BaseSnapshot;
+import dev.ordo.storage.lsm.LoadedRun;
 import dev.ordo.storage.lsm.SortedRun;
 import dev.ordo.storage.lsm.SpilledGeneration;
 import dev.ordo.storage.overlay.Generation;
-import dev.ordo.storage.platform.NativeFunctions;
+import dev.ordo.storage.table.Visibility;
+import dev.ordo.storage.versionmap.EntryLog;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -109,8 +111,9 @@ final class Layers {
         long hash = Keys.computeHash(key);
         Generation[] overlay = getGenerations(seqno);
         if (overlay == null) {
+            var lookup = new SortedRun.Lookup(key, hash, 0, Visibility.createAboveFiles(base.seqno), mode);
             for (SortedRun run : getSpilledRuns(seqno, mode)) {
-                SortedRun.Entry entry = run.findEntry(key, NativeFunctions.computeFilterHash(key), 0, mode);
+                SortedRun.Entry entry = run.findEntry(lookup);
                 if (entry != null) {
                     return entry.row();
                 }
@@ -118,10 +121,17 @@ final class Layers {
             return base.get(key, hash, seqno, mode, alwaysCache);
         }
         for (Generation generation : overlay) {
-            Generation.Node node = generation.findNode(key, hash);
-            Generation.Version version = node == null ? null : node.findVersion(seqno);
-            if (version != null) {
-                return version.row();
+            int entry = generation.versions.findVersion(key, hash, seqno);
+            if (entry != EntryLog.NO_ENTRY) {
+                return generation.log.readRow(entry);
+            }
+            if (!generation.getIngestions().isEmpty()) {
+                for (LoadedRun run : generation.listLoadedRuns(seqno)) {
+                    SortedRun.Entry loaded = run.findEntry(key, mode);
+                    if (loaded != null) {
+                        return loaded.row();
+                    }
+                }
             }
             if (generation.hidesOlderRow(key, seqno)) {
                 return null;

@@ -1,22 +1,30 @@
 package dev.ordo.storage.persistent;
 
 import dev.ordo.storage.BlockingMode;
-import dev.ordo.storage.Cursor;
+import dev.ordo.storage.BufferedCursor;
 import dev.ordo.storage.Keys;
-import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.RowBuffer;
 import dev.ordo.storage.lsm.BaseCursor;
+import dev.ordo.storage.lsm.LoadedRun;
+import dev.ordo.storage.lsm.LogCursor;
+import dev.ordo.storage.lsm.SortedRun;
 import dev.ordo.storage.lsm.TreeCursor;
 import dev.ordo.storage.overlay.Generation;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the generations and the base snapshot; for equal keys the newest layer wins. It reads no further ahead in
- * RocksDB than the row that it returns requires, and it owns one reference to its layers.
+ * the base than the row that it returns requires, and it owns one reference to its layers.
  */
-final class MergingCursor implements Cursor {
+final class MergingCursor extends BufferedCursor {
     private static final Generation[] NO_GENERATIONS = {};
+
+    /** A cursor, on its next entry, over the writes of the generation at {@code generationIndex} or over a layer of its bulk loads. */
+    private record Source(SortedRun.EntryCursor entries, int generationIndex) {}
 
     private final Layers layers;
     private Generation[] generations;
@@ -26,22 +34,25 @@ final class MergingCursor implements Cursor {
     private final long seqno;
     private final BlockingMode mode;
 
-    /** Each generation's next node in the range that has a version at {@code seqno}. */
-    private final Generation.@Nullable Node[] nodes;
+    /** Newest first. */
+    private List<Source> sources = List.of();
 
     private @Nullable BaseCursor base;
-    /** The base cursor's key, or null after its last row in the range. */
-    private byte @Nullable [] baseKey;
+
+    /** The base cursor's row, or null after its last one in the range. */
+    private @Nullable RowBuffer baseRow;
+
+    /** Holds the rows that come from the generations. */
+    private @Nullable RowBuffer overlayRow;
 
     /** Replaces the generations and the base cursor once the layers are spilled. */
     private @Nullable TreeCursor spilledCursor;
 
+    private boolean hasRangeDeletions;
     private boolean baseConsumed;
     private boolean started;
     private boolean closed;
-    private byte[] key;
-    /** Null while the current row is the base cursor's and has not been read. */
-    private @Nullable VersionedValue row;
+    private @Nullable RowBuffer row;
 
     MergingCursor(
             Layers layers,
@@ -58,8 +69,6 @@ final class MergingCursor implements Cursor {
         this.reverse = reverse;
         this.seqno = seqno;
         this.mode = mode;
-        this.nodes = new Generation.Node[generations.length];
-        this.key = from;
     }
 
     @Override
@@ -67,142 +76,129 @@ final class MergingCursor implements Cursor {
         if (closed) {
             throw new AssertionError("next() on a closed cursor: seqno=" + seqno);
         }
-        if (layers.isSpilled()) {
-            return advanceInSpilledLayers();
+        if (started && row == null) {
+            return false;
         }
+        row = layers.isSpilled() ? readSpilledRow() : readMergedRow();
+        started = true;
+        return row != null;
+    }
+
+    private @Nullable RowBuffer readSpilledRow() {
+        TreeCursor cursor = spilledCursor;
+        if (cursor == null) {
+            cursor = layers.base.resumeScan(
+                    layers.getSpilledRuns(seqno, mode), from, to, reverse, row == null ? null : row.getKey());
+            spilledCursor = cursor;
+            generations = NO_GENERATIONS;
+            sources = List.of();
+        }
+        return cursor.next() ? cursor.getRowBuffer() : null;
+    }
+
+    private @Nullable RowBuffer readMergedRow() {
         if (!started) {
             start();
         }
         while (true) {
             if (baseConsumed) {
                 baseConsumed = false;
-                baseKey = Objects.requireNonNull(base).readNextKey();
+                baseRow = Objects.requireNonNull(base).readNextRow();
             }
-            int source = findNextSource();
-            if (source < 0) {
-                return false;
-            }
-            if (consumeKey(source)) {
-                return true;
+            int sourceIndex = findNextSource();
+            if (sourceIndex >= 0) {
+                int generationIndex = sources.get(sourceIndex).generationIndex();
+                RowBuffer next = consumeKey(sourceIndex);
+                if (next != null && !isHiddenAbove(generationIndex, next)) {
+                    return next;
+                }
+            } else if (baseRow == null) {
+                return null;
+            } else {
+                baseConsumed = true;
+                if (!isHiddenAbove(generations.length, baseRow)) {
+                    return baseRow;
+                }
             }
         }
-    }
-
-    private boolean advanceInSpilledLayers() {
-        TreeCursor cursor = spilledCursor;
-        if (cursor == null) {
-            cursor =
-                    layers.base.resumeScan(layers.getSpilledRuns(seqno, mode), from, to, reverse, started ? key : null);
-            spilledCursor = cursor;
-            generations = NO_GENERATIONS;
-            Arrays.fill(nodes, null);
-        }
-        if (!cursor.next()) {
-            return false;
-        }
-        key = cursor.getKey();
-        row = cursor.getRow();
-        return true;
     }
 
     private void start() {
-        started = true;
         if (!Keys.isBelow(from, to)) {
             return;
         }
         for (int index = 0; index < generations.length; index++) {
             Generation generation = generations[index];
-            nodes[index] = skipToVisible(index, reverse ? generation.findLower(to) : generation.findCeiling(from));
+            hasRangeDeletions |= !generation.getRangeDeletions().isEmpty();
+            addSource(
+                    LogCursor.open(generation.log, generation.versions.openCursor(from, to, reverse), seqno, seqno),
+                    index);
+            if (!generation.getIngestions().isEmpty()) {
+                for (LoadedRun run : generation.listLoadedRuns(seqno)) {
+                    addSource(run.openCursor(from, to, reverse, mode), index);
+                }
+            }
         }
         base = new BaseCursor(layers.base, from, to, reverse, seqno, mode);
-        baseKey = base.readNextKey();
+        baseConsumed = true;
     }
 
-    /** Returns the newest layer with the next key: a generation's index, their count for the base, or -1 for none. */
+    private void addSource(SortedRun.@Nullable EntryCursor entries, int generationIndex) {
+        if (entries != null && entries.next()) {
+            sources = sources.isEmpty() ? new ArrayList<>(generations.length) : sources;
+            sources.add(new Source(entries, generationIndex));
+        }
+    }
+
+    /** Returns the index of the newest source with the next key, or -1 if none has it. */
     private int findNextSource() {
-        byte[] nextKey = baseKey;
-        int source = nextKey == null ? -1 : generations.length;
-        for (int index = nodes.length - 1; index >= 0; index--) {
-            Generation.Node node = nodes[index];
-            if (node != null && (nextKey == null || !precedes(nextKey, node.key))) {
-                nextKey = node.key;
-                source = index;
+        byte[] nextKey = baseRow == null ? null : baseRow.getKeyBuffer();
+        int nextLength = baseRow == null ? 0 : baseRow.getKeyLength();
+        int sourceIndex = -1;
+        for (int index = sources.size() - 1; index >= 0; index--) {
+            SortedRun.EntryCursor source = sources.get(index).entries();
+            int order = nextKey == null
+                    ? 0
+                    : Arrays.compareUnsigned(source.getKeyBuffer(), 0, source.getKeyLength(), nextKey, 0, nextLength);
+            if (reverse ? order >= 0 : order <= 0) {
+                nextKey = source.getKeyBuffer();
+                nextLength = source.getKeyLength();
+                sourceIndex = index;
             }
         }
-        return source;
+        return sourceIndex;
     }
 
-    /** Moves every layer past the key of {@code source}, and returns whether that key has a row. */
-    private boolean consumeKey(int source) {
-        if (source == generations.length) {
-            key = Objects.requireNonNull(baseKey);
-            row = null;
-            baseConsumed = true;
-            return !isHiddenAbove(source);
-        }
-        Generation.Node winner = Objects.requireNonNull(nodes[source]);
-        key = winner.key;
-        row = Objects.requireNonNull(winner.findVersion(seqno)).row();
-        for (int index = source; index < nodes.length; index++) {
-            Generation.Node node = nodes[index];
-            if (node != null && Arrays.equals(node.key, key)) {
-                nodes[index] = skipToVisible(index, getFollowing(index, node));
+    /** Moves every layer past the key of the source at {@code sourceIndex}, and returns its row unless it is deleted. */
+    private @Nullable RowBuffer consumeKey(int sourceIndex) {
+        RowBuffer next = overlayRow == null ? new RowBuffer() : overlayRow;
+        overlayRow = next;
+        SortedRun.EntryCursor winner = sources.get(sourceIndex).entries();
+        next.setKey(winner.getKeyBuffer(), winner.getKeyLength());
+        boolean hasValue = winner.readValue(next);
+        for (int index = sources.size() - 1; index >= sourceIndex; index--) {
+            SortedRun.EntryCursor source = sources.get(index).entries();
+            if (next.compareKey(source.getKeyBuffer(), source.getKeyLength()) == 0 && !source.next()) {
+                sources.remove(index);
             }
         }
-        baseConsumed = Arrays.equals(baseKey, key);
-        return row != null && !isHiddenAbove(source);
+        baseConsumed = baseRow != null && next.compareKey(baseRow.getKeyBuffer(), baseRow.getKeyLength()) == 0;
+        return hasValue ? next : null;
     }
 
-    private boolean isHiddenAbove(int source) {
-        for (int index = 0; index < source; index++) {
-            if (generations[index].hidesOlderRow(key, seqno)) {
+    private boolean isHiddenAbove(int layerIndex, RowBuffer candidate) {
+        for (int index = 0; hasRangeDeletions && index < layerIndex; index++) {
+            if (generations[index].hidesOlderRow(candidate.getKey(), seqno)) {
                 return true;
             }
         }
         return false;
     }
 
-    private Generation.@Nullable Node skipToVisible(int index, Generation.@Nullable Node first) {
-        for (Generation.Node node = first; node != null; node = getFollowing(index, node)) {
-            if (reverse ? Keys.isBelow(node.key, from) : !Keys.isBelow(node.key, to)) {
-                return null;
-            }
-            if (node.findVersion(seqno) != null) {
-                return node;
-            }
-        }
-        return null;
-    }
-
-    private Generation.@Nullable Node getFollowing(int index, Generation.Node node) {
-        return reverse ? generations[index].findLower(node.key) : node.getNext();
-    }
-
-    private boolean precedes(byte[] first, byte[] second) {
-        return reverse ? Keys.isBelow(second, first) : Keys.isBelow(first, second);
-    }
-
     @Override
-    public byte[] getKey() {
-        return key;
-    }
-
-    @Override
-    public byte[] getValue() {
-        return getRow().value();
-    }
-
-    @Override
-    public long getSeqno() {
-        return getRow().seqno();
-    }
-
-    private VersionedValue getRow() {
+    public RowBuffer getRowBuffer() {
         if (row == null) {
-            if (base == null || baseKey == null) {
-                throw new AssertionError("the cursor is not on a row: seqno=" + seqno);
-            }
-            row = base.getRow();
+            throw new AssertionError("the cursor is not on a row: seqno=" + seqno);
         }
         return row;
     }
@@ -214,7 +210,7 @@ final class MergingCursor implements Cursor {
         }
         closed = true;
         generations = NO_GENERATIONS;
-        Arrays.fill(nodes, null);
+        sources = List.of();
         if (base != null) {
             base.close();
             base = null;

@@ -1,6 +1,8 @@
 package dev.ordo.storage.persistent;
 
+import com.google.common.collect.Lists;
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.BulkLoad;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Keys;
 import dev.ordo.storage.RangeDeletion;
@@ -9,19 +11,29 @@ import dev.ordo.storage.StoreOptions;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.lsm.BaseSnapshot;
+import dev.ordo.storage.lsm.TableLoad;
 import dev.ordo.storage.overlay.Generation;
 import dev.ordo.storage.overlay.RecentWrites;
+import dev.ordo.storage.platform.ThreadPriority;
+import dev.ordo.storage.table.TableFile;
+import dev.ordo.storage.versionmap.EntryLog;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes into the newest generation and publishes snapshots. {@link #publish()} changes the layers: it seals a
- * generation that is old or large enough, and drops those that RocksDB has taken over.
+ * generation that is old or large enough, and drops those that a memtable has taken over.
  */
 final class OverlayWriter implements StoreWriter {
     /** Generations kept for certification: about as long as the slowest commit takes. */
@@ -39,6 +51,15 @@ final class OverlayWriter implements StoreWriter {
     private final RecentWrites recentWrites;
     private final WriteBehind writeBehind;
     private final LayerReclaimer reclaimer;
+    /** One thread, which ends when it is idle. */
+    private final Executor sortExecutor = new ThreadPoolExecutor(
+            0,
+            1,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            ThreadPriority.createLoweredFactory("ordo-overlay-sort", 0));
+
     /** The latest generations, newest first. */
     private final Deque<Generation> history = new ArrayDeque<>();
 
@@ -58,7 +79,7 @@ final class OverlayWriter implements StoreWriter {
         this.reclaimer = reclaimer;
         BaseSnapshot base = writeBehind.getLatestBase();
         this.entrySeqno = base.seqno;
-        this.active = new Generation(entrySeqno, 0);
+        this.active = new Generation(entrySeqno, 0, sortExecutor);
         history.addFirst(active);
         this.layers = new Layers(new Generation[] {active}, base);
         this.published = new LayeredSnapshot(layers, entrySeqno);
@@ -70,11 +91,13 @@ final class OverlayWriter implements StoreWriter {
 
     @Override
     public @Nullable VersionedValue get(byte[] key, BlockingMode mode) {
+        active.applyPendingWrites();
         return layers.get(key, Long.MAX_VALUE, mode, true);
     }
 
     @Override
     public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode) {
+        active.applyPendingWrites();
         return layers.scan(from, to, reverse, Long.MAX_VALUE, mode);
     }
 
@@ -89,7 +112,7 @@ final class OverlayWriter implements StoreWriter {
 
     @Override
     public void put(byte[] key, byte[] value) {
-        write(key, new VersionedValue(value, entrySeqno));
+        write(key, value);
     }
 
     @Override
@@ -97,9 +120,9 @@ final class OverlayWriter implements StoreWriter {
         write(key, null);
     }
 
-    private void write(byte[] key, @Nullable VersionedValue row) {
+    private void write(byte[] key, byte @Nullable [] value) {
         checkEntryOpen();
-        active.put(key, Keys.computeHash(key), entrySeqno, row);
+        active.put(key, entrySeqno, value);
     }
 
     @Override
@@ -114,26 +137,47 @@ final class OverlayWriter implements StoreWriter {
 
     @Override
     public StagedWrites createStagedWrites() {
-        Generation staged = new Generation(0, 0);
+        Generation staged = new Generation(0, 0, sortExecutor);
         return new StagedWrites() {
             @Override
             public void addWrite(byte[] key, byte @Nullable [] value) {
                 staged.stageWrite(key, value);
             }
 
-            // Published snapshots keep the replaced generation, which no longer changes.
             @Override
             public void applyWrites() {
                 checkEntryOpen();
                 staged.takeOver(active, entrySeqno);
-                active = staged;
-                history.removeFirst();
-                history.addFirst(staged);
-                Generation[] generations = layers.getPinnedGenerations().clone();
-                generations[0] = staged;
-                layers = new Layers(generations, layers.base);
+                replaceActive(staged);
             }
         };
+    }
+
+    @Override
+    public void ingest(BulkLoad bulkLoad) {
+        checkEntryOpen();
+        TableLoad load = (TableLoad) bulkLoad;
+        List<TableFile> files = load.listFiles();
+        if (files.isEmpty()) {
+            return;
+        }
+        Generation replacement = new Generation(0, active.getKeyCount(), sortExecutor);
+        replacement.takeOver(active, load);
+        load.markIngested();
+        byte[] largestKey = Collections.max(Lists.transform(files, file -> file.largestKey), Arrays::compareUnsigned);
+        recentWrites.recordLoad(new RangeDeletion(
+                Collections.min(files, TableFile.KEY_ORDER).smallestKey, Keys.getSuccessor(largestKey), entrySeqno));
+        replaceActive(replacement);
+    }
+
+    /** Published snapshots keep the replaced generation, which no longer changes. */
+    private void replaceActive(Generation replacement) {
+        active = replacement;
+        history.removeFirst();
+        history.addFirst(replacement);
+        Generation[] generations = layers.getPinnedGenerations().clone();
+        generations[0] = replacement;
+        layers = new Layers(generations, layers.base);
     }
 
     private void checkEntryOpen() {
@@ -145,6 +189,7 @@ final class OverlayWriter implements StoreWriter {
     @Override
     public void publish() {
         writeBehind.checkHealthy();
+        active.applyPendingWrites();
         entryOpen = false;
         Layers previous = layers;
         long nowNanos = System.nanoTime();
@@ -187,7 +232,7 @@ final class OverlayWriter implements StoreWriter {
     private void sealActive() {
         active.seal(entrySeqno);
         writeBehind.submit(active);
-        active = new Generation(entrySeqno, active.getNodeCount());
+        active = new Generation(entrySeqno, active.getKeyCount(), sortExecutor);
         history.addFirst(active);
         long historyBytes = history.stream().mapToLong(Generation::getSizeBytes).sum();
         while (history.size() > HISTORY_GENERATION_COUNT || historyBytes > options.overlayBytes() / 2) {
@@ -212,10 +257,11 @@ final class OverlayWriter implements StoreWriter {
 
     @Override
     public boolean mayHaveChanged(byte[] key, long seqno) {
+        active.applyPendingWrites();
         long hash = Keys.computeHash(key);
         for (Generation generation : history) {
-            Generation.Node node = generation.findNode(key, hash);
-            if (node != null && node.getNewest().seqno() > seqno) {
+            int entry = generation.versions.findVersion(key, hash, Long.MAX_VALUE);
+            if (entry != EntryLog.NO_ENTRY && generation.log.readSeqno(entry) > seqno) {
                 return true;
             }
             if (generation.previousSeqno <= seqno) {
@@ -230,12 +276,12 @@ final class OverlayWriter implements StoreWriter {
         if (recentWrites.mayHaveDeletedRange(from, to, seqno)) {
             return true;
         }
+        active.applyPendingWrites();
         int remainingNodeCount = MAX_RANGE_CHECK_NODE_COUNT;
         for (Generation generation : history) {
-            for (Generation.Node node = generation.findCeiling(from);
-                    node != null && Keys.isBelow(node.key, to);
-                    node = node.getNext()) {
-                if (node.getNewest().seqno() > seqno || --remainingNodeCount == 0) {
+            IntSupplier nodes = generation.versions.openCursor(from, to, false);
+            for (int node; (node = nodes.getAsInt()) != EntryLog.NO_ENTRY; ) {
+                if (generation.log.readSeqno(generation.log.findNewest(node)) > seqno || --remainingNodeCount == 0) {
                     return true;
                 }
             }

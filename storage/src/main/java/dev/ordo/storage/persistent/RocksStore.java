@@ -1,5 +1,6 @@
 package dev.ordo.storage.persistent;
 
+import dev.ordo.storage.BulkLoad;
 import dev.ordo.storage.RangeDeletion;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StorageException;
@@ -10,6 +11,7 @@ import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.cache.RowCache;
 import dev.ordo.storage.lsm.BaseSnapshot;
 import dev.ordo.storage.lsm.LsmTree;
+import dev.ordo.storage.lsm.TableLoad;
 import dev.ordo.storage.overlay.RecentWrites;
 import dev.ordo.storage.platform.ThreadPriority;
 import dev.ordo.storage.rocksdb.RocksDatabase;
@@ -26,7 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The persistent store: a multi-version overlay in memory, with RocksDB written behind it by one thread.
+ * The persistent store: a multi-version overlay in memory, from which one thread copies rows to
+ * memtables, and another flushes those to RocksDB.
  *
  * <p>Rows move towards the disk as the writer publishes, so the flushed seqno advances only while entries arrive.
  */
@@ -37,7 +40,7 @@ public final class RocksStore implements Store {
 
     private final Path directory;
     private final StoreOptions options;
-    private final BaseSnapshot.Context context;
+    final BaseSnapshot.Context context;
     private final LayerReclaimer reclaimer;
     private final WriteBehind writeBehind;
     private final OverlayWriter writer;
@@ -99,7 +102,7 @@ public final class RocksStore implements Store {
         RocksFiles.checkManifestExists(directory);
         try (RocksDatabase database =
                 new RocksDatabase(directory, StoreFiles.OFFLINE_OPTIONS, RocksDatabase.Access.READ_WRITE)) {
-            database.acceptForeignWrites();
+            database.rowWriter.acceptForeignWrites();
         }
     }
 
@@ -131,6 +134,14 @@ public final class RocksStore implements Store {
     }
 
     @Override
+    public BulkLoad createBulkLoad() {
+        // The snapshot keeps the store open until the load does.
+        try (Snapshot _ = acquireSnapshot()) {
+            return new TableLoad(context);
+        }
+    }
+
+    @Override
     public void prefetch(byte[] key) {
         try (LayeredSnapshot snapshot = acquireLayeredSnapshot()) {
             // Bypasses the overlay: its copy may be gone when the writer reads, whereas a cached row is kept current.
@@ -140,17 +151,22 @@ public final class RocksStore implements Store {
 
     @Override
     public void advanceDurableLogSeqno(long seqno) {
-        writeBehind.advanceDurableLogSeqno(seqno);
+        writeBehind.flushThread.advanceDurableLogSeqno(seqno);
     }
 
     @Override
     public void enableValueCompression() {
-        context.database().enableValueCompression(trainingExecutor);
+        context.database().rowWriter.enableValueCompression(trainingExecutor);
+    }
+
+    @Override
+    public void enableDirectFlush() {
+        context.database().rowWriter.enableDirectFlush();
     }
 
     @Override
     public long getFlushedSeqno() {
-        return writeBehind.getFlushedSeqno();
+        return context.tree().flusher.getFlushedSeqno();
     }
 
     @Override
@@ -189,12 +205,14 @@ public final class RocksStore implements Store {
 
     /** Returns why rows cannot reach the disk at present. The store stays readable, and resumes by itself. */
     public Optional<String> getWriteFailure() {
-        return Optional.ofNullable(writeBehind.getDiskFullMessage());
+        return Optional.ofNullable(writeBehind.flushThread.getDiskFullMessage());
     }
 
     /** Returns the least seqno that a checkpoint would have now. It trails the published one by a generation or two. */
     public long getCheckpointSeqno() {
-        return writeBehind.getLatestBase().seqno;
+        long baseSeqno = writeBehind.getLatestBase().seqno;
+        return Math.min(
+                baseSeqno, context.tree().flusher.findFlushableSeqno(writeBehind.flushThread.getDurableLogSeqno()));
     }
 
     /**
@@ -206,6 +224,7 @@ public final class RocksStore implements Store {
     public long createCheckpoint(Path checkpointDirectory) {
         Snapshot keepOpen = acquireSnapshot();
         try {
+            writeBehind.flushThread.flushNow();
             context.database().createCheckpoint(checkpointDirectory);
         } finally {
             keepOpen.close();
@@ -218,6 +237,9 @@ public final class RocksStore implements Store {
         RocksDatabase database = context.database();
         for (RangeDeletion deletion; (deletion = database.deletedRanges.pollDeletion()) != null; ) {
             try (Snapshot _ = acquireSnapshot()) {
+                if (deletion.seqno() > getFlushedSeqno()) {
+                    writeBehind.flushThread.flushNow();
+                }
                 database.db.compactRange(deletion.from(), deletion.to());
             } catch (RocksDBException e) {
                 throw database.createFailure("compact", e);
@@ -258,7 +280,9 @@ public final class RocksStore implements Store {
         }
         writer.close();
         if (!writeBehind.stop(CLOSE_TIMEOUT_SECONDS)) {
-            LOG.warn("The store in directory={} stays open until its remaining snapshots are closed", directory);
+            LOG.warn(
+                    "The store in directory={} stays open until its remaining snapshots and bulk loads are closed",
+                    directory);
         }
         if (isOffline && getFlushedSeqno() < getPublishedSeqno()) {
             writeBehind.checkHealthy();

@@ -1,65 +1,72 @@
 package dev.ordo.storage.persistent;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.storage.Keys;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.StoreOptions;
 import dev.ordo.storage.cache.RangeCacheUpdater;
-import dev.ordo.storage.cache.RowCache;
 import dev.ordo.storage.lsm.BaseSnapshot;
+import dev.ordo.storage.lsm.LsmTree;
 import dev.ordo.storage.lsm.RangeLoader;
+import dev.ordo.storage.lsm.TreeFlusher;
 import dev.ordo.storage.overlay.Generation;
 import dev.ordo.storage.platform.ThreadPriority;
 import dev.ordo.storage.rocksdb.RocksDatabase;
+import dev.ordo.storage.table.TableFile;
+import dev.ordo.storage.versionmap.VersionMap;
+import dev.ordo.storage.versionmap.WriteGroup;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The thread that writes sealed generations to RocksDB and to the caches, once the log holds their entries durably. In
- * between, it loads ranges into the range cache.
+ * The thread that copies sealed generations to the memtables and to the caches. In between, it loads ranges into the range cache.
  */
 final class WriteBehind implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(WriteBehind.class);
-    private static final long INDEX_BYTES_PER_KEY = 100;
+
     private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long CLOSING_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     // From this size of unflushed generations, only this share of the flush interval applies.
-    private static final long BUSY_UNFLUSHED_BYTES = 64 << 20;
+    private static final long BUSY_UNFLUSHED_BYTES = 48 << 20;
     private static final double BUSY_INTERVAL_SHARE = 0.25;
 
+    final FlushThread flushThread;
     private final BaseSnapshot.Context context;
     private final RangeCacheUpdater rangeCacheUpdater;
     private final RangeLoader rangeLoader;
     private final StoreOptions options;
     private final LayerReclaimer reclaimer;
     private final Thread thread;
-    private final ExecutorService cacheExecutor = Executors.newFixedThreadPool(
-            2, Thread.ofPlatform().name("ordo-cache-update").daemon().factory());
+    private final ExecutorService cacheExecutor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("ordo-cache-update").daemon().factory());
     private final Queue<Generation> sealed = new ConcurrentLinkedQueue<>();
     private final AtomicLong sealedBytes = new AtomicLong();
-    private final AtomicLong durableLogSeqno;
+
     private final CompletableFuture<Boolean> finalFlush = new CompletableFuture<>();
 
     private volatile BaseSnapshot latestBase;
-    private volatile long flushedSeqno;
+
     private volatile double compactionPressure;
     private volatile boolean stopping;
     private volatile @Nullable Throwable failure;
-    private volatile @Nullable String diskFullMessage;
+
     private final boolean toleratesDamagedRanges;
-    private final boolean waitsForDiskSpace;
+
     private boolean hasMetDamagedRange;
-    private long lastFlushNanos = System.nanoTime();
-    /** The size of the generations since the last flush began. A restart takes time in proportion to it. */
+    private long memtableStartNanos;
+
+    /** The size of the generations in the active memtable. A restart takes time in proportion to it. */
     private long unflushedBytes;
 
     WriteBehind(
@@ -69,21 +76,28 @@ final class WriteBehind implements Runnable {
             long initialSeqno,
             boolean toleratesDamagedRanges,
             boolean waitsForDiskSpace) {
-        this.waitsForDiskSpace = waitsForDiskSpace;
+
         this.toleratesDamagedRanges = toleratesDamagedRanges;
         this.context = context;
         this.rangeCacheUpdater = new RangeCacheUpdater(context.rangeCache(), options.rangeCacheBytes());
         this.rangeLoader = new RangeLoader(context.rangeCache(), rangeCacheUpdater, options.rangeCacheBytes());
         this.options = options;
         this.reclaimer = reclaimer;
-        this.durableLogSeqno = new AtomicLong(initialSeqno);
-        this.flushedSeqno = initialSeqno;
+
         this.latestBase = new BaseSnapshot(context, initialSeqno);
         reclaimer.addBase(latestBase);
         this.thread = Thread.ofPlatform().name("ordo-write-behind").daemon().unstarted(this);
+        this.flushThread = new FlushThread(
+                context.database(),
+                context.tree(),
+                options.flushInterval(),
+                waitsForDiskSpace,
+                () -> LockSupport.unpark(thread),
+                this::recordFailure);
     }
 
     void start() {
+        flushThread.start();
         thread.start();
     }
 
@@ -91,14 +105,6 @@ final class WriteBehind implements Runnable {
         sealed.add(generation);
         sealedBytes.addAndGet(generation.getSizeBytes());
         LockSupport.unpark(thread);
-    }
-
-    void advanceDurableLogSeqno(long seqno) {
-        long previous = durableLogSeqno.getAndAccumulate(seqno, Math::max);
-        Generation oldest = sealed.peek();
-        if (oldest != null && previous < oldest.getLastSeqno() && oldest.getLastSeqno() <= seqno) {
-            LockSupport.unpark(thread);
-        }
     }
 
     BaseSnapshot getLatestBase() {
@@ -117,7 +123,7 @@ final class WriteBehind implements Runnable {
     long estimatePeakBytes() {
         long byteCount = 0;
         for (Generation generation : sealed) {
-            byteCount += generation.getSizeBytes() + generation.getNodeCount() * INDEX_BYTES_PER_KEY;
+            byteCount += generation.getSizeBytes() + (long) generation.getKeyCount() * VersionMap.INDEX_BYTES_PER_KEY;
         }
         return byteCount;
     }
@@ -140,23 +146,17 @@ final class WriteBehind implements Runnable {
         return sealedBytes.get() - largeEntryBytes;
     }
 
-    /** Returns whether a generation is ready for RocksDB, so that the sealed bytes will fall without the writer. */
+    /** Returns whether the sealed bytes will fall without the writer, and without progress of the log. */
     boolean isWriting() {
-        Generation oldest = sealed.peek();
-        return oldest != null && oldest.getLastSeqno() <= durableLogSeqno.get();
-    }
-
-    long getFlushedSeqno() {
-        return flushedSeqno;
+        List<Long> seqnos = context.tree().listUnflushedSeqnos();
+        return !sealed.isEmpty()
+                && (!context.tree().isFull()
+                        || seqnos.isEmpty()
+                        || seqnos.getFirst() <= flushThread.getDurableLogSeqno());
     }
 
     double getCompactionPressure() {
-        return diskFullMessage == null ? compactionPressure : 1;
-    }
-
-    @Nullable
-    String getDiskFullMessage() {
-        return diskFullMessage;
+        return flushThread.getDiskFullMessage() == null ? compactionPressure : 1;
     }
 
     void checkHealthy() {
@@ -182,25 +182,24 @@ final class WriteBehind implements Runnable {
     public void run() {
         ThreadPriority.lowerPriority(0);
         try {
-            while (!stopping) {
-                writeUnlessDiskFull();
+            while (!stopping && failure == null) {
+                maintain();
+                writeGenerations();
                 loadRanges();
                 LockSupport.parkNanos(IDLE_NANOS);
             }
-            writeDurableGenerations();
-            context.database().flush();
-            flushedSeqno = context.database().readFlushedSeqno();
+            flushRemainder();
         } catch (RuntimeException | Error e) {
-            failure = e;
-            LOG.error("The store has failed", e);
+            recordFailure(e);
         }
+        flushThread.stop();
         cacheExecutor.shutdown();
         finalFlush.complete(true);
         while (!stopping) {
             LockSupport.parkNanos(IDLE_NANOS);
         }
         reclaimer.retireAllBases();
-        while (reclaimer.reclaim()) {
+        while (reclaimer.reclaim() || context.tree().hasPendingLoad()) {
             LockSupport.parkNanos(CLOSING_POLL_NANOS);
         }
         rangeCacheUpdater.close();
@@ -208,11 +207,29 @@ final class WriteBehind implements Runnable {
         context.database().close();
     }
 
+    private void recordFailure(Throwable cause) {
+        failure = cause;
+        LOG.error("The store has failed", cause);
+    }
+
+    private void flushRemainder() {
+        TreeFlusher flusher = context.tree().flusher;
+        boolean isComplete = false;
+        while (!isComplete && failure == null) {
+            maintain();
+            writeGenerations();
+            reclaimer.retireAllBases();
+            reclaimer.reclaim();
+            flushThread.flushNow();
+            isComplete = sealed.isEmpty() || flusher.getFlushedSeqno() < latestBase.seqno;
+        }
+    }
+
     private void loadRanges() {
         try {
             if (!hasMetDamagedRange) {
                 rangeLoader.loadRanges(
-                        latestBase, context.database().readTableFileBytes(), () -> stopping || isWriting());
+                        latestBase, context.database().readTableFileBytes(), () -> stopping || !sealed.isEmpty());
             }
         } catch (StorageException e) {
             if (!toleratesDamagedRanges || !e.isCorruption()) {
@@ -223,29 +240,8 @@ final class WriteBehind implements Runnable {
         }
     }
 
-    /** On a full disk RocksDB rejects whole batches, and resumes by itself once there is space. */
-    private void writeUnlessDiskFull() {
-        try {
-            writeDurableGenerations();
-            maintain();
-            diskFullMessage = null;
-        } catch (StorageException e) {
-            if (!e.isDiskFull() || !waitsForDiskSpace) {
-                throw e;
-            }
-            if (diskFullMessage == null) {
-                LOG.error("The store waits for disk space: {}", e.getMessage());
-            }
-            diskFullMessage = e.getMessage();
-            reclaimer.reclaim();
-            context.tree().maintain();
-        }
-    }
-
-    private void writeDurableGenerations() {
-        for (Generation generation;
-                (generation = sealed.peek()) != null && generation.getLastSeqno() <= durableLogSeqno.get(); ) {
-            writeGeneration(generation);
+    private void writeGenerations() {
+        for (Generation generation; (generation = sealed.peek()) != null && tryWriteGeneration(generation); ) {
             BaseSnapshot base = new BaseSnapshot(context, generation.getLastSeqno());
             reclaimer.addBase(base);
             reclaimer.recordWritten(generation);
@@ -258,62 +254,78 @@ final class WriteBehind implements Runnable {
         }
     }
 
-    /**
-     * Writes to RocksDB and to the caches, in parallel if there is a backlog. After a failed write the caches are ahead of the latest base,
-     * which readers tolerate. No range is loaded until the generation is written again.
-     */
-    private void writeGeneration(Generation generation) {
-        // One thread finds the rows in its CPU caches after the first pass, and takes one core from requests, not
-        // three.
-        Executor executor = sealed.size() > 1 ? cacheExecutor : Runnable::run;
-        CompletableFuture<Void> cacheUpdate = CompletableFuture.runAsync(() -> updateCaches(generation), executor);
-        try {
-            if (!context.tree().hasRoomFor(generation)) {
-                startFlush();
+    /** Writes to a memtable and to the caches, in parallel if there is a backlog. Returns false if the memtables are full. */
+    private boolean tryWriteGeneration(Generation generation) {
+        LsmTree tree = context.tree();
+        if (!tree.hasRoomFor(generation)) {
+            sealMemtable();
+        }
+        if (tree.isFull()) {
+            return false;
+        }
+        if (!tree.hasActiveMemtable()) {
+            memtableStartNanos = System.nanoTime();
+            unflushedBytes = 0;
+        }
+        evictChangedRanges(generation);
+        Consumer<WriteGroup> cacheUpdater = group -> updateCaches(group, generation.getLastSeqno());
+        if (sealed.size() == 1) {
+            tree.write(generation, cacheUpdater);
+        } else {
+            CompletableFuture<Void> cacheUpdate =
+                    CompletableFuture.runAsync(() -> generation.forEachGroup(cacheUpdater), cacheExecutor);
+            try {
+                tree.write(generation, _ -> {});
+            } finally {
+                cacheUpdate.join();
             }
-            context.tree().write(generation, executor);
-            unflushedBytes += generation.getSizeBytes();
-        } finally {
-            cacheUpdate.join();
+        }
+        unflushedBytes += generation.getSizeBytes();
+        if (!generation.getIngestions().isEmpty()) {
+            sealMemtable(); // After a crash, a bulk load has to be built again.
+        }
+        return true;
+    }
+
+    /** Evicts the ranges that {@code generation} changes without single writes. */
+    private void evictChangedRanges(Generation generation) {
+        generation
+                .getRangeDeletions()
+                .forEach(deletion -> rangeCacheUpdater.evictRange(deletion.from(), deletion.to()));
+        for (Generation.Ingestion ingestion : generation.getIngestions()) {
+            context.rangeCache().recordLoad(generation.getLastSeqno());
+            for (TableFile file : ingestion.load().listFiles()) {
+                rangeCacheUpdater.evictRange(file.smallestKey, Keys.getSuccessor(file.largestKey));
+            }
         }
     }
 
     /** Keeps cached rows and ranges cached after their changes leave the overlay. */
-    private void updateCaches(Generation generation) {
-        generation.getRangeDeletions().forEach(rangeCacheUpdater::applyRangeDeletion);
-        RowCache rowCache = context.rowCache();
-        for (Generation.Node node : generation.getSealedNodes()) {
-            Generation.Version version = node.getNewest();
-            rowCache.recordWrite(node.hash, generation.getLastSeqno());
-            if (!rangeCacheUpdater.applyWrite(node.key, version.row(), version.seqno())
-                    && rowCache.containsAnyVersion(node.key, node.hash)) {
-                rowCache.put(node.key, node.hash, version.row(), generation.getLastSeqno());
-            }
-        }
+    private void updateCaches(WriteGroup group, long lastSeqno) {
+        rangeCacheUpdater.applyWrites(group);
+        context.rowCache().applyWrites(group, lastSeqno);
     }
 
     private void maintain() {
+        LsmTree tree = context.tree();
         reclaimer.reclaim();
-        context.tree().maintain();
+        tree.maintain();
         RocksDatabase database = context.database();
-        database.adjustPacing();
-        compactionPressure = database.readCompactionPressure();
-        long nowNanos = System.nanoTime();
-        long seqno = database.readFlushedSeqno();
+        database.adjustPacing(tree.getLevel0RunCount(), tree.computeFlushBacklog());
+        compactionPressure = database.readCompactionPressure(tree.getLevel0RunCount());
         double intervalShare =
                 database.getFlushScale() * (unflushedBytes < BUSY_UNFLUSHED_BYTES ? 1 : BUSY_INTERVAL_SHARE);
-        if (seqno != flushedSeqno) {
-            flushedSeqno = seqno;
-            lastFlushNanos = nowNanos;
-        } else if (seqno < latestBase.seqno
-                && nowNanos - lastFlushNanos > (long) (options.flushInterval().toNanos() * intervalShare)) {
-            startFlush();
+        // While a flush is pending, only their size ends memtables, so that all their memory bridges a stalled disk.
+        if (tree.hasActiveMemtable()
+                && System.nanoTime() - memtableStartNanos
+                        > (long) (options.flushInterval().toNanos() * intervalShare)
+                && tree.listUnflushedSeqnos().isEmpty()) {
+            sealMemtable();
         }
     }
 
-    private void startFlush() {
-        context.tree().startFlush();
-        unflushedBytes = 0;
-        lastFlushNanos = System.nanoTime();
+    private void sealMemtable() {
+        context.tree().sealMemtable();
+        flushThread.wakeUp();
     }
 }

@@ -16,9 +16,8 @@ import java.lang.invoke.MethodHandle;
  * The native calls of the read path: the C library's, and the codecs and hashes that RocksDB's library contains.
  * Pointers are passed as addresses, so the caller keeps their memory allocated.
  */
-@SuppressWarnings("restricted")
-public // The launcher enables native access.
-final class NativeFunctions {
+@SuppressWarnings("restricted") // The launcher enables native access.
+public final class NativeFunctions {
     static {
         RocksLibrary.loadLibrary();
     }
@@ -57,7 +56,7 @@ final class NativeFunctions {
 
     private NativeFunctions() {}
 
-    private static MethodHandle link(String name, FunctionDescriptor descriptor, Linker.Option... options) {
+    public static MethodHandle link(String name, FunctionDescriptor descriptor, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(
                 linker.defaultLookup().or(SymbolLookup.loaderLookup()).findOrThrow(name), descriptor, options);
@@ -193,7 +192,7 @@ final class NativeFunctions {
         return address;
     }
 
-    private static AssertionError propagate(Throwable failure) {
+    public static AssertionError propagate(Throwable failure) {
         Throwables.throwIfUnchecked(failure);
         return new AssertionError("a native call threw a checked exception", failure);
     }

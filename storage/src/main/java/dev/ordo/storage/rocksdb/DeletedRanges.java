@@ -6,7 +6,7 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The latest range deletions in RocksDB. Their space returns only when a compaction reaches them. Thread-safe. */
+/** The latest range deletions that have left the overlay. Their space returns only when a compaction reaches them. Thread-safe. */
 public final class DeletedRanges {
     /** A compaction keeps the rows that a snapshot still sees, and most snapshots are gone after this long. */
     private static final long MIN_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -15,7 +15,7 @@ public final class DeletedRanges {
 
     private final Queue<WrittenDeletion> deletions = EvictingQueue.create(4096);
 
-    synchronized void addDeletion(RangeDeletion deletion) {
+    public synchronized void addDeletion(RangeDeletion deletion) {
         deletions.add(new WrittenDeletion(deletion, System.nanoTime()));
     }
 

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -47,5 +48,11 @@ final class LastWrite {
                         new Status(Status.Code.Corruption, Status.SubCode.None, null));
             }
         }
+    }
+
+    /** Returns whether nothing was written or ingested after the record. */
+    static boolean isLatest(RocksDB db, ColumnFamilyHandle metadata, ReadOptions options) throws RocksDBException {
+        byte[] record = db.get(metadata, options, KEY);
+        return record != null && ByteBuffer.wrap(record).getLong(Long.BYTES) + 1 == db.getLatestSequenceNumber();
     }
 }

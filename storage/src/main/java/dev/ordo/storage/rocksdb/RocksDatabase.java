@@ -1,62 +1,41 @@
 package dev.ordo.storage.rocksdb;
 
-import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
-import dev.ordo.storage.RangeDeletion;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.StoreOptions;
-import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.compression.StoredModels;
-import dev.ordo.storage.overlay.Generation;
-import dev.ordo.storage.table.RowFormat;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.Options;
 import org.rocksdb.Range;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
-import org.rocksdb.Status;
-import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * One RocksDB directory and its format. Rows are in the default column family; a second one holds the
- * format version, the applied seqno and the {@link StoredModels}. There is no write-ahead log, and both are flushed atomically, so after a crash
- * the rows are exactly the state at the stored seqno.
+ * One RocksDB directory. Rows are in the default column family, and a second one holds the {@link StoreMetadata}. There is no
+ * write-ahead log, and rows reach the disk only together with their seqno, so after a crash they are exactly the state at that seqno.
  */
 public final class RocksDatabase implements AutoCloseable {
-    private static final int PLAIN_FORMAT_VERSION = 1;
-    /** The version of a store that has a model, and so may have compressed values. */
-    private static final int COMPRESSED_FORMAT_VERSION = 2;
-
     /**
      * A store with more ZSTD files than this keeps that codec for its last level. Compaction cannot apply a model to their
      * values, and with LZ4 alone they would grow by up to half.
      */
     private static final int MIN_ZSTD_WRITE_BUFFER_COUNT = 10;
-
-    private static final byte[] METADATA_FAMILY = "metadata".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] FORMAT_VERSION_KEY = "format_version".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] SEQNO_KEY = "applied_seqno".getBytes(StandardCharsets.US_ASCII);
 
     /** How a directory is opened. */
     public enum Access {
@@ -68,28 +47,22 @@ public final class RocksDatabase implements AutoCloseable {
     public final RocksDB db;
     public final DeletedRanges deletedRanges = new DeletedRanges();
     public final StoredModels models = new StoredModels();
-    private final Path directory;
+    public final RowWriter rowWriter;
+    final Path directory;
     private final RocksResources resources = new RocksResources();
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final BackgroundPacing pacing;
     private final long writeBufferBytes;
-    private final WriteOptions writeOptions;
-    private final ReadOptions persistedReadOptions;
-    private int savedModelCount;
-    /** Null while values are not compressed. */
-    private volatile @Nullable ValueSampler sampler;
+    private final StoreMetadata metadata;
 
     public RocksDatabase(Path directory, StoreOptions options, Access access) {
         this.directory = directory;
         DBOptions databaseOptions = resources.createDatabaseOptions();
-        this.writeOptions =
-                resources.register(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
-        this.persistedReadOptions = resources.register(new ReadOptions()).setReadTier(ReadTier.PERSISTED_TIER);
         ColumnFamilyOptions rowOptions = resources.createRowOptions(options);
         List<ColumnFamilyDescriptor> descriptors = List.of(
                 new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, rowOptions),
                 new ColumnFamilyDescriptor(
-                        METADATA_FAMILY,
+                        StoreMetadata.FAMILY_NAME,
                         resources
                                 .register(new ColumnFamilyOptions())
                                 .setMaxWriteBufferNumber(rowOptions.maxWriteBufferNumber())));
@@ -111,115 +84,39 @@ public final class RocksDatabase implements AutoCloseable {
                         RocksDB.openReadOnly(databaseOptions, directory.toString(), descriptors, families));
             }
             families.forEach(resources::register);
-            checkFormatVersion(access);
-            models.loadModels(db, getMetadataFamily());
-            savedModelCount = models.getCount();
+            metadata = new StoreMetadata(db, families.get(1), models, access == Access.READ_WRITE);
+            rowWriter = new RowWriter(
+                    this,
+                    metadata,
+                    resources.register(new WriteOptions()).setDisableWAL(true),
+                    resources.register(new EnvOptions(databaseOptions)),
+                    resources.register(new Options(databaseOptions, resources.createRowOptions(options))));
+            if (access == Access.READ_WRITE) {
+                rowWriter.deleteTemporaryFiles();
+                rowWriter.flushFormat(StoreMetadata.PLAIN_FORMAT_VERSION);
+            }
         } catch (RocksDBException | IOException | StorageException e) {
             close();
             throw createFailure("open", e);
         }
     }
 
-    private void checkFormatVersion(Access access) throws RocksDBException, IOException {
-        byte[] stored = db.get(getMetadataFamily(), FORMAT_VERSION_KEY);
-        if (stored == null && access == Access.READ_WRITE) {
-            db.put(getMetadataFamily(), writeOptions, FORMAT_VERSION_KEY, Ints.toByteArray(PLAIN_FORMAT_VERSION));
-            flush();
-        } else if (stored == null
-                || !List.of(PLAIN_FORMAT_VERSION, COMPRESSED_FORMAT_VERSION).contains(Ints.fromByteArray(stored))) {
-            throw new IOException("formatVersion=%s is not supported; this release reads up to formatVersion=%d"
-                    .formatted(stored == null ? "none" : Ints.fromByteArray(stored), COMPRESSED_FORMAT_VERSION));
-        }
-    }
-
     /** Returns the seqno of the state on disk. */
     public long readFlushedSeqno() {
         try {
-            byte[] stored = db.get(getMetadataFamily(), persistedReadOptions, SEQNO_KEY);
-            return stored == null ? 0 : Longs.fromByteArray(stored);
+            return metadata.readFlushedSeqno();
         } catch (RocksDBException e) {
             throw createFailure("read the seqno of", e);
-        }
-    }
-
-    /**
-     * Writes the final state of each row of the sealed {@code generation}, and its seqno, atomically.
-     *
-     * @return the last sequence number of the write
-     */
-    public long write(Generation generation) {
-        try (WriteBatch batch = new WriteBatch()) {
-            for (RangeDeletion deletion : generation.getRangeDeletions()) {
-                batch.deleteRange(deletion.from(), deletion.to());
-                deletedRanges.addDeletion(deletion);
-            }
-            for (Generation.Node node : generation.getSealedNodes()) {
-                VersionedValue row = node.getNewest().row();
-                if (row == null) {
-                    batch.delete(node.key);
-                } else {
-                    StoredModels.Encoder model = sampler == null ? null : sampler.recordRow(node.key, row.value());
-                    batch.put(node.key, RowFormat.encode(row.value(), row.seqno(), model));
-                }
-            }
-            int modelCount = addNewModels(batch);
-            batch.put(getMetadataFamily(), SEQNO_KEY, Longs.toByteArray(generation.getLastSeqno()));
-            LastWrite.addToBatch(db, getMetadataFamily(), batch, generation.getLastSeqno());
-            db.write(writeOptions, batch);
-            savedModelCount = modelCount;
-            return db.getLatestSequenceNumber();
-        } catch (RocksDBException e) {
-            throw createFailure("write to", e);
-        }
-    }
-
-    /** Adds the models that are not yet saved to {@code batch}, and returns the count of all. */
-    private int addNewModels(WriteBatch batch) throws RocksDBException {
-        int modelCount = models.addToBatch(savedModelCount, getMetadataFamily(), batch);
-        if (modelCount > savedModelCount) {
-            batch.put(getMetadataFamily(), FORMAT_VERSION_KEY, Ints.toByteArray(COMPRESSED_FORMAT_VERSION));
-        }
-        return modelCount;
-    }
-
-    public synchronized void enableValueCompression(Executor trainingExecutor) {
-        if (sampler == null) {
-            sampler = new ValueSampler(models, trainingExecutor);
         }
     }
 
     /** Fails, and closes the database, if another program has written rows. */
     public void checkNoForeignWrites() {
         try {
-            LastWrite.checkTableFiles(db, getMetadataFamily(), readFlushedSeqno());
+            LastWrite.checkTableFiles(db, metadata.family, readFlushedSeqno());
         } catch (RocksDBException e) {
             close();
             throw createFailure("open", e);
-        }
-    }
-
-    public void acceptForeignWrites() {
-        try {
-            db.delete(getMetadataFamily(), writeOptions, LastWrite.KEY);
-        } catch (RocksDBException e) {
-            throw createFailure("write to", e);
-        }
-        flush();
-    }
-
-    /** Moves the table {@code files}, whose key ranges are disjoint, into the database, after the new models. */
-    public void ingest(List<Path> files) {
-        try (WriteBatch batch = new WriteBatch()) {
-            savedModelCount = addNewModels(batch);
-            db.write(writeOptions, batch);
-        } catch (RocksDBException e) {
-            throw createFailure("write to", e);
-        }
-        acceptForeignWrites();
-        try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
-            db.ingestExternalFile(files.stream().map(Path::toString).toList(), options);
-        } catch (RocksDBException e) {
-            throw createFailure("add table files to", e);
         }
     }
 
@@ -228,97 +125,62 @@ public final class RocksDatabase implements AutoCloseable {
         return pacing.flushScale;
     }
 
-    /** Flushes at the full rate, and waits for that. */
-    public void flush() {
+    /** Runs {@code action}, which waits for a flush, and lifts the pacing meanwhile. */
+    public void runAtFullRate(Runnable action) {
         pacing.addWaiter();
         try {
-            flush(true);
+            action.run();
         } finally {
             pacing.removeWaiter();
         }
     }
 
-    public void startFlush() {
-        flush(false);
-    }
-
-    private void flush(boolean waitForCompletion) {
-        try (FlushOptions options =
-                new FlushOptions().setWaitForFlush(waitForCompletion).setAllowWriteStall(true)) {
+    /** Flushes the rows and the metadata atomically, and waits for that. */
+    void flushWriteBuffer() {
+        try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
             db.flush(options, families);
         } catch (RocksDBException e) {
-            if (waitForCompletion || e.getStatus() == null || e.getStatus().getCode() != Status.Code.TryAgain) {
-                throw createFailure("flush", e);
-            }
-            flush(); // While RocksDB has stopped writes, it accepts only a flush that waits.
+            throw createFailure("flush", e);
         }
     }
 
     public void createCheckpoint(Path checkpointDirectory) {
-        pacing.addWaiter();
         try (Checkpoint checkpoint = Checkpoint.create(db)) {
             checkpoint.createCheckpoint(checkpointDirectory.toString());
         } catch (RocksDBException e) {
             throw createFailure("create a checkpoint of", e);
-        } finally {
-            pacing.removeWaiter();
         }
     }
 
-    /** Returns how near RocksDB is to stalling writes, from 0 to 1. */
-    public double readCompactionPressure() {
-        try {
-            if (readProperty("rocksdb.background-errors") > 0) {
-                // A write reports the error that stopped the flushes or compactions, if it has not cleared.
-                db.put(
-                        getMetadataFamily(),
-                        writeOptions,
-                        FORMAT_VERSION_KEY,
-                        Ints.toByteArray(savedModelCount == 0 ? PLAIN_FORMAT_VERSION : COMPRESSED_FORMAT_VERSION));
-            }
-            long level0FileCount = readLevel0FileCount();
-            return Math.max(
-                    interpolate(
-                            level0FileCount,
-                            RocksResources.PRESSURE_START_LEVEL0_FILES,
-                            RocksResources.PRESSURE_FULL_LEVEL0_FILES),
-                    interpolate(
-                            readPendingCompactionBytes(),
-                            RocksResources.PRESSURE_START_COMPACTION_BYTES,
-                            RocksResources.PRESSURE_FULL_COMPACTION_BYTES));
-        } catch (RocksDBException e) {
-            throw createFailure("flush or compact", e);
-        }
+    /** Returns how far compactions are behind, from 0 to 1. */
+    public double readCompactionPressure(int level0RunCount) {
+        return Math.max(
+                interpolate(
+                        level0RunCount,
+                        RocksResources.PRESSURE_START_LEVEL0_RUNS,
+                        RocksResources.PRESSURE_FULL_LEVEL0_RUNS),
+                interpolate(
+                        readPendingCompactionBytes(),
+                        RocksResources.PRESSURE_START_COMPACTION_BYTES,
+                        RocksResources.PRESSURE_FULL_COMPACTION_BYTES));
     }
 
-    /** Raises the rate of flushes and compactions with their backlog, well before the write pressure rises. */
-    public void adjustPacing() {
+    /** Raises the rate of flushes and compactions with their backlog, well before the write pressure rises. {@code flushBacklog} is from 0 to 1. */
+    public void adjustPacing(int level0RunCount, double flushBacklog) {
         double compactionBacklog = Math.max(
                 interpolate(
-                        readLevel0FileCount(),
-                        pacing.level0CompactionFiles,
-                        RocksResources.PRESSURE_START_LEVEL0_FILES - 2),
+                        level0RunCount, pacing.level0CompactionFiles, RocksResources.PRESSURE_START_LEVEL0_RUNS - 2),
                 interpolate(readPendingCompactionBytes(), 0, RocksResources.PRESSURE_START_COMPACTION_BYTES / 2));
-        // A flush gets the full rate once the next write buffer is half full.
-        long flushBacklogBytes = switch ((int) readProperty("rocksdb.num-immutable-mem-table")) {
-            case 0 -> 0;
-            case 1 -> readProperty("rocksdb.cur-size-active-mem-table");
-            default -> writeBufferBytes;
-        };
-        pacing.adjust(Math.max(compactionBacklog, interpolate(flushBacklogBytes, 0, writeBufferBytes / 2)));
-    }
-
-    private long readLevel0FileCount() {
-        try {
-            return Long.parseLong(db.getProperty("rocksdb.num-files-at-level0"));
-        } catch (RocksDBException e) {
-            throw createFailure("count the files of", e);
-        }
+        pacing.adjust(Math.max(compactionBacklog, flushBacklog));
     }
 
     /** Maps {@code [start, full]} to {@code [0, 1]}, clamping values outside. */
     public static double interpolate(long value, long start, long full) {
         return Math.clamp((double) (value - start) / (double) (full - start), 0, 1);
+    }
+
+    public boolean hasSpaceForFlush() {
+        return directory.toFile().getUsableSpace() >= writeBufferBytes;
     }
 
     public long getWriteBufferBytes() {
@@ -366,10 +228,6 @@ public final class RocksDatabase implements AutoCloseable {
 
     public StorageException createFailure(String operation, Exception cause) {
         return new StorageException("cannot %s the store in directory=%s".formatted(operation, directory), cause);
-    }
-
-    private ColumnFamilyHandle getMetadataFamily() {
-        return families.get(1);
     }
 
     @Override

@@ -17,9 +17,10 @@ public final class RocksResources implements AutoCloseable {
     private static final long MIB = 1 << 20;
     public static final int LAST_LEVEL = 6;
     static final int BLOCK_BYTES = 4096;
-    // The write pressure rises from 0 to 1 between these values, and RocksDB's own stalls begin only above them.
-    static final int PRESSURE_START_LEVEL0_FILES = 12;
-    static final int PRESSURE_FULL_LEVEL0_FILES = 28;
+    // The write pressure rises from 0 to 1 between these values, and flushes wait only above them.
+    static final int PRESSURE_START_LEVEL0_RUNS = 12;
+    static final int PRESSURE_FULL_LEVEL0_RUNS = 28;
+    public static final int MAX_LEVEL0_RUNS = 48;
     static final long PRESSURE_START_COMPACTION_BYTES = 16_384 * MIB;
     static final long PRESSURE_FULL_COMPACTION_BYTES = 49_152 * MIB;
 
@@ -77,8 +78,10 @@ public final class RocksResources implements AutoCloseable {
                 .setNumLevels(LAST_LEVEL + 1)
                 // Nothing reads RocksDB's write buffers, so they are sorted only when they are flushed.
                 .setMemTableConfig(new VectorMemTableConfig())
-                .setLevel0SlowdownWritesTrigger(PRESSURE_FULL_LEVEL0_FILES + 4)
-                .setLevel0StopWritesTrigger(PRESSURE_FULL_LEVEL0_FILES + 20);
+                // RocksDB counts files, of which a bulk load adds any number, so the flush thread enforces the limit on
+                // runs.
+                .setLevel0SlowdownWritesTrigger(1 << 20)
+                .setLevel0StopWritesTrigger(1 << 20);
     }
 
     @Override

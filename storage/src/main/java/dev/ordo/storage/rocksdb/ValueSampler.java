@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Samples the values that are written to each table, and keeps the model that suits its latest sample. Here a table is
- * the keys that share their first byte and the LEB128 number after it. For one thread at a time.
+ * the keys that share their first byte and the LEB128 number after it. Thread-safe.
  */
 public final class ValueSampler {
     private static final int SAMPLE_BYTES = 512 << 10;
@@ -55,9 +55,10 @@ public final class ValueSampler {
 
     /** Records a written row, and returns the model for its value, or null for none. */
     public StoredModels.@Nullable Encoder recordRow(byte[] key, byte[] value) {
-        if (!RowFormat.isCompressible(value)) {
-            return null;
-        }
+        return RowFormat.isCompressible(value) ? recordCompressibleRow(key, value) : null;
+    }
+
+    private synchronized StoredModels.@Nullable Encoder recordCompressibleRow(byte[] key, byte[] value) {
         Table table = tablesByPrefix.computeIfAbsent(readPrefix(key), _ -> new Table());
         if (tablesByPrefix.size() > MAX_TABLE_COUNT) {
             tablesByPrefix.pollFirstEntry();

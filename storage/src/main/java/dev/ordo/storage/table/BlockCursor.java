@@ -2,8 +2,8 @@ package dev.ordo.storage.table;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import dev.ordo.storage.RowBuffer;
 import dev.ordo.storage.StorageException;
-import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.compression.StoredModels;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
@@ -11,7 +11,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of one block of a table file, and a position in it.
@@ -141,6 +140,16 @@ public final class BlockCursor {
         return true;
     }
 
+    /** Returns an array that begins with the key, until the next step. */
+    public byte[] getKeyBuffer() {
+        return key;
+    }
+
+    /** Returns the key's length without its tag. */
+    public int getKeyLength() {
+        return keyLength - TAG_BYTES;
+    }
+
     /** Returns the key without its tag. */
     public byte[] readKey() {
         return Arrays.copyOf(key, keyLength - TAG_BYTES);
@@ -159,12 +168,12 @@ public final class BlockCursor {
         return Arrays.copyOfRange(block, valueOffset, nextOffset);
     }
 
-    /** Returns the entry's row, or null for a deletion marker. */
-    public @Nullable VersionedValue readRow(StoredModels models) {
+    /** Reads the entry's value and seqno, or returns false for a deletion marker. */
+    public boolean readValue(StoredModels models, RowBuffer target) {
         int type = key[keyLength - TAG_BYTES];
         return switch (type) {
-            case VALUE_TYPE -> RowFormat.decode(block, valueOffset, nextOffset, models);
-            case DELETION_TYPE -> null;
+            case VALUE_TYPE -> RowFormat.decode(block, valueOffset, nextOffset, models, target);
+            case DELETION_TYPE -> false;
             default ->
                 throw new StorageException("a table entry has type=%d, which this release cannot read".formatted(type));
         };

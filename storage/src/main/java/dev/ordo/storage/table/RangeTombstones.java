@@ -40,9 +40,9 @@ public final class RangeTombstones {
     }
 
     /** Returns whether the entry of {@code key} at {@code entrySequenceNumber} is deleted for a reader. */
-    public boolean hidesEntry(byte[] key, long entrySequenceNumber, long readerSequenceNumber) {
+    public boolean hidesEntry(byte[] key, long entrySequenceNumber, Visibility visibility) {
         for (long sequenceNumber : sequenceNumbers[findFragment(key)]) {
-            if (entrySequenceNumber < sequenceNumber && sequenceNumber <= readerSequenceNumber) {
+            if (entrySequenceNumber < sequenceNumber && visibility.includes(sequenceNumber)) {
                 return true;
             }
         }
@@ -50,10 +50,10 @@ public final class RangeTombstones {
     }
 
     /** Returns the fragment around {@code key} of the newest tombstone that the reader sees there, or null. */
-    public @Nullable Tombstone findNewestFragment(byte[] key, long readerSequenceNumber) {
+    public @Nullable Tombstone findNewestFragment(byte[] key, Visibility visibility) {
         int index = findFragment(key);
         OptionalLong newest = Arrays.stream(sequenceNumbers[index])
-                .filter(number -> number <= readerSequenceNumber)
+                .filter(visibility::includes)
                 .max();
         return newest.isEmpty() ? null : new Tombstone(startKeys[index], startKeys[index + 1], newest.getAsLong());
     }

@@ -1,20 +1,24 @@
 package dev.ordo.storage.table;
 
-import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.RowBuffer;
 import dev.ordo.storage.compression.StoredModels;
 import dev.ordo.storage.compression.ValueModel;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The form of a value in RocksDB: the writer's seqno as an unsigned LEB128 number, then the value's bytes. A compressed
- * value begins with the bytes 0x80 0x00, which no such number does, and the id of its model in 2 bytes.
+ * value begins with the bytes 0x80 0x00, which no such number does, and the id of its model in 2 bytes. A hidden row,
+ * which readers take for a deleted one, begins with 0x81 0x00.
  */
 public final class RowFormat {
     /** The header would take most of what a smaller value saves. */
     private static final int MIN_COMPRESSIBLE_BYTES = 32;
 
     private static final byte COMPRESSED_MARKER = (byte) 0x80;
+    private static final byte HIDDEN_MARKER = (byte) 0x81;
+    private static final int MARKER_BYTES = 2;
     private static final int MODEL_HEADER_BYTES = 4;
 
     private RowFormat() {}
@@ -48,8 +52,25 @@ public final class RowFormat {
         }
     }
 
-    /** Decodes a range of {@code block}, which extends at least 7 bytes beyond a compressed value. */
-    public static VersionedValue decode(byte[] block, int startOffset, int endOffset, StoredModels models) {
+    public static byte[] encodeHidden(long number) {
+        return ByteBuffer.allocate(MARKER_BYTES + Long.BYTES)
+                .put(HIDDEN_MARKER)
+                .putLong(MARKER_BYTES, number)
+                .array();
+    }
+
+    public static long decodeHidden(byte[] encoded) {
+        return ByteBuffer.wrap(encoded).getLong(MARKER_BYTES);
+    }
+
+    /**
+     * Decodes a range of {@code block}, which extends at least 7 bytes beyond a compressed value, into the value and the seqno
+     * of {@code target}. Returns false for a hidden row.
+     */
+    public static boolean decode(byte[] block, int startOffset, int endOffset, StoredModels models, RowBuffer target) {
+        if (block[startOffset] == HIDDEN_MARKER && block[startOffset + 1] == 0) {
+            return false;
+        }
         boolean isCompressed = block[startOffset] == COMPRESSED_MARKER && block[startOffset + 1] == 0;
         int offset = isCompressed ? startOffset + MODEL_HEADER_BYTES : startOffset;
         long seqno = 0;
@@ -60,11 +81,14 @@ public final class RowFormat {
             seqno |= (next & 0x7FL) << shift;
             shift += 7;
         } while (next < 0);
+        target.seqno = seqno;
         if (!isCompressed) {
-            return new VersionedValue(Arrays.copyOfRange(block, offset, endOffset), seqno);
+            target.setValue(block, offset, endOffset - offset);
+            return true;
         }
         int modelId = (block[startOffset + 2] & 0xFF) << Byte.SIZE | (block[startOffset + 3] & 0xFF);
-        return new VersionedValue(
-                models.getDecoder(modelId).decode(block, offset, ReadBuffers.getCurrent().valueBuffer), seqno);
+        byte[] buffer = ReadBuffers.getCurrent().valueBuffer;
+        target.setValue(buffer, 0, models.getDecoder(modelId).decode(block, offset, buffer));
+        return true;
     }
 }

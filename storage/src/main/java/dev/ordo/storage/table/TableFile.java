@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,10 @@ public final class TableFile implements AutoCloseable {
     /** From this many gets of absent keys, a filter repays its memory. */
     private static final int MIN_ABSENT_KEY_COUNT = 8;
 
+    public static final Comparator<TableFile> KEY_ORDER =
+            Comparator.comparing(file -> file.smallestKey, Arrays::compareUnsigned);
+
+    public final Path path;
     public final byte[] smallestKey;
     /** Inclusive, unless it is the end of a range tombstone. */
     public final byte[] largestKey;
@@ -39,15 +44,34 @@ public final class TableFile implements AutoCloseable {
     private int absentKeyCount;
 
     public TableFile(LiveFileMetaData metadata, BlockCache cache) {
-        this.smallestKey = metadata.smallestKey();
-        this.largestKey = metadata.largestKey();
-        this.minSequenceNumber = metadata.smallestSeqno();
-        this.maxSequenceNumber = metadata.largestSeqno();
+        this(
+                Path.of(metadata.path(), metadata.fileName()),
+                metadata.size(),
+                metadata.smallestKey(),
+                metadata.largestKey(),
+                metadata.smallestSeqno(),
+                metadata.largestSeqno(),
+                cache);
+    }
+
+    public TableFile(
+            Path path,
+            long sizeBytes,
+            byte[] smallestKey,
+            byte[] largestKey,
+            long minSequenceNumber,
+            long maxSequenceNumber,
+            BlockCache cache) {
+        this.path = path;
+        this.smallestKey = smallestKey;
+        this.largestKey = largestKey;
+        this.minSequenceNumber = minSequenceNumber;
+        this.maxSequenceNumber = maxSequenceNumber;
         this.cache = cache;
-        this.file = new BlockFile(Path.of(metadata.path(), metadata.fileName()));
+        this.file = new BlockFile(path);
         Map<String, SegmentReader> blocks;
         try {
-            blocks = readMetadata(file.readFooter(metadata.size()));
+            blocks = readMetadata(file.readFooter(sizeBytes));
             this.index = readIndex(blocks);
         } catch (RuntimeException e) {
             file.close();
@@ -118,6 +142,10 @@ public final class TableFile implements AutoCloseable {
                     Keys.isBelow(to, endKey) ? to : endKey,
                     Math.max(minSequenceNumber, cursor.readSequenceNumber())));
         }
+    }
+
+    public boolean overlaps(TableFile other) {
+        return !Keys.isBelow(largestKey, other.smallestKey) && !Keys.isBelow(other.largestKey, smallestKey);
     }
 
     public int getBlockCount() {

@@ -70,7 +70,7 @@ class ValueModelTest {
                     .forEach(value -> {
                         int endOffset = encoder.encode(value, code, 3);
                         System.arraycopy(createRandomBytes(7), 0, code, endOffset, 7);
-                        assertThat(decoder.decode(Arrays.copyOf(code, endOffset + 7), 3, buffer))
+                        assertThat(Arrays.copyOf(buffer, decoder.decode(Arrays.copyOf(code, endOffset + 7), 3, buffer)))
                                 .isEqualTo(value);
                     });
         }
@@ -104,7 +104,7 @@ class ValueModelTest {
         // The phrase, 'a', 'b', an escape, 'z' in 9 bits, and the end.
         code[0] = (byte) 0b11_0_0_10_00;
         code[1] = (byte) 0b1111010_0;
-        assertThat(new ValueDecoder(model).decode(code, 0, buffer))
+        assertThat(Arrays.copyOf(buffer, new ValueDecoder(model).decode(code, 0, buffer)))
                 .asString(US_ASCII)
                 .isEqualTo("key=abz");
     }

@@ -5,16 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Ints;
 import dev.ordo.storage.BlockReads;
 import dev.ordo.storage.BlockingMode;
-import dev.ordo.storage.Keys;
 import dev.ordo.storage.RangeDeletion;
-import dev.ordo.storage.StoreOptions;
-import dev.ordo.storage.VersionedValue;
-import dev.ordo.storage.cache.RowCache;
-import dev.ordo.storage.overlay.Generation;
-import dev.ordo.storage.overlay.RecentWrites;
-import dev.ordo.storage.rocksdb.RocksDatabase;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,31 +23,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Scans over many deleted entries. The tree has no block cache, so the bytes that a scan reads measure its work. */
 class DeletedEntryScanTest {
     private static final int KEY_COUNT = 20_000;
-    private static final StoreOptions OPTIONS =
-            new StoreOptions(0, 0, 0, 0, 256 << 10, 1 << 30, Duration.ZERO, Duration.ZERO);
 
     @TempDir
     Path directory;
 
     private final NavigableSet<Integer> liveKeys = new TreeSet<>();
     private final Map<BaseSnapshot, NavigableSet<Integer>> keysBySnapshot = new LinkedHashMap<>();
-    private RocksDatabase database;
-    private LsmTree tree;
-    private BaseSnapshot.Context context;
-    private long seqno;
+    private TestTree tree;
 
     @BeforeEach
     void openTree() {
-        database = new RocksDatabase(directory, OPTIONS, RocksDatabase.Access.READ_WRITE);
-        tree = new LsmTree(database, 0);
-        context = new BaseSnapshot.Context(database, tree, new RowCache(0, new RecentWrites(1, 0)));
+        tree = new TestTree(directory, 256 << 10, true);
     }
 
     @AfterEach
     void closeTree() {
         keysBySnapshot.keySet().forEach(BaseSnapshot::release);
         tree.close();
-        database.close();
     }
 
     @ParameterizedTest
@@ -116,41 +100,28 @@ class DeletedEntryScanTest {
     }
 
     private BaseSnapshot takeSnapshot() {
-        tree.startFlush();
-        database.flush();
-        tree.maintain();
-        BaseSnapshot snapshot = new BaseSnapshot(context, seqno);
+        tree.flush();
+        BaseSnapshot snapshot = tree.takeSnapshot();
         keysBySnapshot.put(snapshot, new TreeSet<>(liveKeys));
         return snapshot;
     }
 
     private void writeKeys(int firstKey, int endKey, boolean isLive) {
-        Generation generation = new Generation(seqno++, 0);
-        for (int index = firstKey; index < endKey; index++) {
-            byte[] key = Ints.toByteArray(index);
-            generation.put(key, Keys.computeHash(key), seqno, isLive ? new VersionedValue(new byte[50], seqno) : null);
-            if (isLive) {
-                liveKeys.add(index);
-            } else {
-                liveKeys.remove(index);
+        tree.writeEntry((generation, seqno) -> {
+            for (int index = firstKey; index < endKey; index++) {
+                generation.put(Ints.toByteArray(index), seqno, isLive ? new byte[50] : null);
+                if (isLive) {
+                    liveKeys.add(index);
+                } else {
+                    liveKeys.remove(index);
+                }
             }
-        }
-        writeGeneration(generation);
+        });
     }
 
     private void deleteRange(int firstKey, int endKey) {
-        Generation generation = new Generation(seqno++, 0);
-        generation.deleteRange(new RangeDeletion(Ints.toByteArray(firstKey), Ints.toByteArray(endKey), seqno));
+        tree.writeEntry((generation, seqno) ->
+                generation.deleteRange(new RangeDeletion(Ints.toByteArray(firstKey), Ints.toByteArray(endKey), seqno)));
         liveKeys.subSet(firstKey, endKey).clear();
-        writeGeneration(generation);
-    }
-
-    private void writeGeneration(Generation generation) {
-        generation.seal(seqno);
-        if (!tree.hasRoomFor(generation)) {
-            tree.startFlush();
-        }
-        tree.write(generation, Runnable::run);
-        tree.maintain();
     }
 }

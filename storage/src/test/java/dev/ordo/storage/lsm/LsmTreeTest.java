@@ -3,30 +3,29 @@ package dev.ordo.storage.lsm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import dev.ordo.storage.BlockReads;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Keys;
 import dev.ordo.storage.RangeDeletion;
+import dev.ordo.storage.RowBuffer;
 import dev.ordo.storage.StorageException;
-import dev.ordo.storage.StoreOptions;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.WouldBlockException;
-import dev.ordo.storage.cache.RowCache;
-import dev.ordo.storage.overlay.Generation;
-import dev.ordo.storage.overlay.RecentWrites;
-import dev.ordo.storage.rocksdb.RocksDatabase;
 import dev.ordo.storage.table.RowFormat;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -35,45 +34,39 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.LiveFileMetaData;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
 
-/** Compares the tree's reads with RocksDB's own, on small files in many levels. */
+/** Compares the tree's reads with a model and with RocksDB's own, on small files in many levels. */
 class LsmTreeTest {
     private static final int KEY_COUNT = 60_000;
-    private static final StoreOptions OPTIONS =
-            new StoreOptions(0, 0, 0, 0, 64 << 10, 1 << 30, Duration.ZERO, Duration.ZERO);
+
+    private record HeldSnapshot(BaseSnapshot base, NavigableMap<byte[], VersionedValue> expected) {}
 
     @TempDir
     Path directory;
 
-    private RocksDatabase database;
-    private LsmTree tree;
-    private BaseSnapshot.Context context;
-    private long seqno;
+    private final NavigableMap<byte[], VersionedValue> model = new TreeMap<>(Arrays::compareUnsigned);
+    private TestTree tree;
 
-    @BeforeEach
-    void openTree() {
-        database = new RocksDatabase(directory, OPTIONS, RocksDatabase.Access.READ_WRITE);
-        tree = new LsmTree(database, 0);
-        context = new BaseSnapshot.Context(database, tree, new RowCache(0, new RecentWrites(1, 0)));
+    private void openTree(boolean flushesDirectly) {
+        tree = new TestTree(directory, 128 << 10, flushesDirectly);
     }
 
     @AfterEach
     void closeTree() {
         tree.close();
-        database.close();
     }
 
-    @Test
-    void matchesRocksDbInOldSnapshotsDuringFlushesAndCompactions() throws Exception {
-        var snapshots = new ArrayBlockingQueue<org.rocksdb.Snapshot>(2);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void matchesModelInOldSnapshotsDuringFlushesAndCompactions(boolean flushesDirectly) throws Exception {
+        openTree(flushesDirectly);
+        var snapshots = new ArrayBlockingQueue<HeldSnapshot>(2);
         AtomicBoolean stopped = new AtomicBoolean();
         AtomicLong checkedRowCount = new AtomicLong();
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
@@ -82,12 +75,12 @@ class LsmTreeTest {
                 Random random = new Random(seed);
                 readers.add(executor.submit(() -> {
                     while (!stopped.get() || !snapshots.isEmpty()) {
-                        org.rocksdb.Snapshot snapshot = snapshots.poll(10, TimeUnit.MILLISECONDS);
+                        HeldSnapshot snapshot = snapshots.poll(10, TimeUnit.MILLISECONDS);
                         if (snapshot != null) {
                             for (int count = random.nextInt(200); count > 0; count--) {
                                 checkedRowCount.addAndGet(checkReads(snapshot, random));
                             }
-                            database.db.releaseSnapshot(snapshot);
+                            snapshot.base().release();
                         }
                     }
                     return null;
@@ -95,11 +88,10 @@ class LsmTreeTest {
             }
             try {
                 Random random = new Random(1);
-                for (int count = 1500; count > 0; count--) {
+                for (int count = 750; count > 0; count--) {
                     writeGeneration(random);
-                    tree.maintain();
                     if (snapshots.remainingCapacity() > 0) {
-                        snapshots.add(database.db.getSnapshot());
+                        snapshots.add(holdSnapshot());
                     }
                 }
             } finally {
@@ -110,96 +102,120 @@ class LsmTreeTest {
             }
         }
         assertThat(checkedRowCount.get()).isPositive();
-        assertThat(database.listTableFiles().stream()
+        assertThat(tree.database.listTableFiles().stream()
                         .map(LiveFileMetaData::level)
                         .distinct())
                 .hasSizeGreaterThan(1);
+        tree.flush();
+        assertThat(scanRocksDb()).isEqualTo(formatRows(model, Integer.MAX_VALUE));
+    }
+
+    /** Few snapshots split the memtable's file, and many send it through RocksDB's write buffer. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 20})
+    void keepsSnapshotsWithinAMemtableThroughItsFlush(int snapshotCount) throws Exception {
+        tree = new TestTree(directory, 16 << 20, true);
+        Random random = new Random(snapshotCount);
+        List<HeldSnapshot> snapshots = new ArrayList<>();
+        for (int index = 1; index <= 120; index++) {
+            writeGeneration(random);
+            if (index % (40 / snapshotCount) == 1) {
+                snapshots.add(holdSnapshot());
+            }
+            if (index % 40 == 0) {
+                tree.flush();
+            }
+        }
+        tree.database.db.compactRange();
+        tree.flush();
+        for (HeldSnapshot snapshot : snapshots) {
+            try (TreeCursor cursor = snapshot.base().scanTree(new byte[0], null, false, BlockingMode.BLOCKING, false)) {
+                assertThat(readRows(cursor, Integer.MAX_VALUE))
+                        .isEqualTo(formatRows(snapshot.expected(), Integer.MAX_VALUE));
+            }
+            snapshot.base().release();
+        }
     }
 
     @Test
     void continuesAScanWhoseFilesWereCompactedAndTruncated() throws Exception {
+        openTree(true);
         Random random = new Random(1);
         for (int count = 0; count < 20; count++) {
             writeGeneration(random);
         }
-        flush();
-        database.db.compactRange();
+        tree.flush();
+        tree.database.db.compactRange();
         writeGeneration(random);
-        flush();
-        org.rocksdb.Snapshot snapshot = database.db.getSnapshot();
-        var scan = new TreeCursor.Scan(
-                new byte[0], null, false, snapshot.getSequenceNumber(), BlockingMode.BLOCKING, false);
-        List<String> rows = new ArrayList<>();
-        try (TreeCursor cursor = new TreeCursor(context, List.of(), scan);
+        tree.flush();
+        BaseSnapshot snapshot = tree.takeSnapshot();
+        try (TreeCursor cursor = snapshot.scanTree(new byte[0], null, false, BlockingMode.BLOCKING, false);
                 var file = new RandomAccessFile(getFirstFile().toFile(), "rw")) {
-            readRows(cursor, 1, rows);
-            database.db.compactRange();
+            List<String> rows = readRows(cursor, 1);
+            tree.database.db.compactRange();
             file.setLength(0);
-            readRows(cursor, Integer.MAX_VALUE, rows);
+            rows.addAll(readRows(cursor, Integer.MAX_VALUE));
+            assertThat(rows).isEqualTo(formatRows(model, Integer.MAX_VALUE));
         }
-        assertThat(rows).isEqualTo(scanRocksDb(snapshot, scan, Integer.MAX_VALUE));
-        database.db.releaseSnapshot(snapshot);
+        snapshot.release();
     }
 
     @Test
     void readsFromThePageCacheWithoutBlockingAndReportsATruncatedLiveFile() throws Exception {
+        openTree(true);
         byte[] key = createKey(1);
-        Generation generation = new Generation(0, 1);
-        generation.put(key, Keys.computeHash(key), 1, new VersionedValue(new byte[] {42}, 1));
-        generation.seal(1);
-        tree.write(generation, Runnable::run);
-        flush();
-        long sequenceNumber = database.db.getLatestSequenceNumber();
+        tree.writeEntry((generation, seqno) -> generation.put(key, seqno, new byte[] {42}));
+        tree.flush();
+        BaseSnapshot snapshot = tree.takeSnapshot();
         boolean supportsNoWait = Set.of("ext4", "xfs", "btrfs")
                 .contains(Files.getFileStore(directory).type());
         long byteCount = BlockReads.getByteCount();
-        assertThat(tree.get(key, sequenceNumber, supportsNoWait ? BlockingMode.NON_BLOCKING : BlockingMode.BLOCKING)
+        assertThat(getRow(snapshot, key, supportsNoWait ? BlockingMode.NON_BLOCKING : BlockingMode.BLOCKING)
                         .value())
                 .containsExactly(42);
         assertThat(BlockReads.getByteCount()).isGreaterThan(byteCount);
 
         Files.write(getFirstFile(), new byte[0]);
-        assertThatThrownBy(() -> tree.get(key, sequenceNumber, BlockingMode.NON_BLOCKING))
+        assertThatThrownBy(() -> getRow(snapshot, key, BlockingMode.NON_BLOCKING))
                 .isInstanceOf(WouldBlockException.class);
-        assertThatThrownBy(() -> tree.get(key, sequenceNumber, BlockingMode.BLOCKING))
+        assertThatThrownBy(() -> getRow(snapshot, key, BlockingMode.BLOCKING))
                 .matches(failure -> ((StorageException) failure).isCorruption());
+        snapshot.release();
     }
 
     private Path getFirstFile() {
         return Path.of(
-                directory.toString(), database.listTableFiles().getFirst().fileName());
+                directory.toString(), tree.database.listTableFiles().getFirst().fileName());
     }
 
-    private void flush() {
-        tree.startFlush();
-        database.flush();
-        tree.maintain();
+    private HeldSnapshot holdSnapshot() {
+        return new HeldSnapshot(tree.takeSnapshot(), new TreeMap<>(model));
     }
 
     private void writeGeneration(Random random) {
-        Generation generation = new Generation(seqno++, 0);
-        for (int count = 0; count < 100; count++) {
-            int index = random.nextInt(10) == 0 ? random.nextInt(20) * 3000 : random.nextInt(KEY_COUNT);
-            byte[] key = createKey(index);
-            byte[] value = new byte[random.nextInt(2000) == 0 ? 40_000 : random.nextInt(300)];
-            for (int offset = 0; offset < value.length / 2; offset++) {
-                value[offset] = (byte) random.nextInt();
+        tree.writeEntry((generation, seqno) -> {
+            for (int count = 0; count < 100; count++) {
+                int index = random.nextInt(10) == 0 ? random.nextInt(20) * 3000 : random.nextInt(KEY_COUNT);
+                byte[] key = createKey(index);
+                if (random.nextInt(300) == 0) {
+                    byte[] to = createKey(index + 1 + random.nextInt(2000));
+                    generation.deleteRange(new RangeDeletion(key, to, seqno));
+                    model.subMap(key, to).clear();
+                } else {
+                    byte[] value = random.nextInt(8) == 0 ? null : createValue(random);
+                    generation.put(key, seqno, value);
+                    model.compute(key, (_, _) -> value == null ? null : new VersionedValue(value, seqno));
+                }
             }
-            if (random.nextInt(300) == 0) {
-                generation.deleteRange(new RangeDeletion(key, createKey(index + 1 + random.nextInt(2000)), seqno));
-            } else {
-                generation.put(
-                        key,
-                        Keys.computeHash(key),
-                        seqno,
-                        random.nextInt(8) == 0 ? null : new VersionedValue(value, seqno));
-            }
+        });
+    }
+
+    private static byte[] createValue(Random random) {
+        byte[] value = new byte[random.nextInt(2000) == 0 ? 40_000 : random.nextInt(300)];
+        for (int offset = 0; offset < value.length / 2; offset++) {
+            value[offset] = (byte) random.nextInt();
         }
-        generation.seal(seqno);
-        if (!tree.hasRoomFor(generation)) {
-            tree.startFlush();
-        }
-        tree.write(generation, Runnable::run);
+        return value;
     }
 
     /** Returns ascending keys with long common prefixes, of which each odd one is the successor of an even one. */
@@ -211,53 +227,56 @@ class LsmTreeTest {
                 .array();
     }
 
-    private int checkReads(org.rocksdb.Snapshot snapshot, Random random) throws RocksDBException {
+    private static int checkReads(HeldSnapshot snapshot, Random random) {
         int index = random.nextInt(KEY_COUNT);
-        try (ReadOptions options = new ReadOptions().setSnapshot(snapshot)) {
-            for (byte[] key : List.of(createKey(index), createKey(index / 3000 * 3000))) {
-                assertThat(formatRow(key, tree.get(key, snapshot.getSequenceNumber(), BlockingMode.BLOCKING)))
-                        .isEqualTo(formatRow(key, decodeRow(database.db.get(options, key))));
-            }
+        for (byte[] key : List.of(createKey(index), createKey(index / 3000 * 3000))) {
+            assertThat(formatRow(key, getRow(snapshot.base(), key, BlockingMode.BLOCKING)))
+                    .isEqualTo(formatRow(key, snapshot.expected().get(key)));
         }
-        byte[] to = random.nextInt(20) == 0 ? null : createKey(index + random.nextInt(1000));
-        var scan = new TreeCursor.Scan(
-                createKey(index), to, random.nextBoolean(), snapshot.getSequenceNumber(), BlockingMode.BLOCKING, true);
-        List<String> rows = new ArrayList<>();
-        try (TreeCursor cursor = new TreeCursor(context, List.of(), scan)) {
-            readRows(cursor, 200, rows);
+        byte[] from = createKey(index);
+        byte[] to =
+                random.nextInt(20) == 0 ? null : createKey(index + random.nextInt(random.nextBoolean() ? 10 : 1000));
+        boolean reverse = random.nextBoolean();
+        var range = to == null
+                ? snapshot.expected().tailMap(from, true)
+                : snapshot.expected().subMap(from, true, to, false);
+        try (TreeCursor cursor = snapshot.base().scanTree(from, to, reverse, BlockingMode.BLOCKING, true)) {
+            List<String> rows = readRows(cursor, 200);
+            assertThat(rows).isEqualTo(formatRows(reverse ? range.descendingMap() : range, 200));
+            return rows.size();
         }
-        assertThat(rows).isEqualTo(scanRocksDb(snapshot, scan, 200));
-        return rows.size();
     }
 
-    private static void readRows(TreeCursor cursor, int maxCount, List<String> rows) {
+    private static VersionedValue getRow(BaseSnapshot snapshot, byte[] key, BlockingMode mode) {
+        return snapshot.get(key, Keys.computeHash(key), snapshot.seqno, mode, false);
+    }
+
+    private static List<String> readRows(TreeCursor cursor, int maxCount) {
+        List<String> rows = new ArrayList<>();
         while (rows.size() < maxCount && cursor.next()) {
             rows.add(formatRow(cursor.getKey(), cursor.getRow()));
         }
+        return rows;
     }
 
-    private List<String> scanRocksDb(org.rocksdb.Snapshot snapshot, TreeCursor.Scan scan, int maxCount) {
+    private List<String> scanRocksDb() {
         List<String> rows = new ArrayList<>();
-        try (Slice from = new Slice(scan.from());
-                Slice to = new Slice(scan.to() == null ? new byte[] {-1} : scan.to());
-                ReadOptions options = new ReadOptions()
-                        .setSnapshot(snapshot)
-                        .setIterateLowerBound(from)
-                        .setIterateUpperBound(to);
-                RocksIterator iterator = database.db.newIterator(options)) {
-            // RocksDB's vector memtable cannot seek backwards.
-            for (iterator.seekToFirst();
-                    iterator.isValid() && (scan.reverse() || rows.size() < maxCount);
-                    iterator.next()) {
-                rows.add(formatRow(iterator.key(), decodeRow(iterator.value())));
+        try (RocksIterator iterator = tree.database.db.newIterator()) {
+            for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
+                RowBuffer row = new RowBuffer();
+                if (RowFormat.decode(iterator.value(), 0, iterator.value().length, tree.database.models, row)) {
+                    rows.add(formatRow(iterator.key(), row.toRow()));
+                }
             }
         }
-        return (scan.reverse() ? rows.reversed() : rows)
-                .stream().limit(maxCount).toList();
+        return rows;
     }
 
-    private VersionedValue decodeRow(byte[] encoded) {
-        return encoded == null ? null : RowFormat.decode(encoded, 0, encoded.length, database.models);
+    private static List<String> formatRows(Map<byte[], VersionedValue> rows, int maxCount) {
+        List<String> formatted = new ArrayList<>();
+        Iterables.limit(rows.entrySet(), maxCount)
+                .forEach(row -> formatted.add(formatRow(row.getKey(), row.getValue())));
+        return formatted;
     }
 
     private static String formatRow(byte[] key, VersionedValue row) {

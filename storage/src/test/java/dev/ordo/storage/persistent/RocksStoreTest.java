@@ -54,7 +54,7 @@ class RocksStoreTest {
 
     private RocksStore openStore(
             String name, Duration generationInterval, Duration flushInterval, long rangeCacheBytes) {
-        return RocksStore.open(
+        RocksStore store = RocksStore.open(
                 directory.resolve(name),
                 new StoreOptions(
                         8 << 20,
@@ -65,6 +65,8 @@ class RocksStoreTest {
                         1 << 30,
                         generationInterval,
                         flushInterval));
+        store.enableDirectFlush();
+        return store;
     }
 
     private static void writeEntry(Store store, long seqno, byte[] value) {
@@ -147,9 +149,10 @@ class RocksStoreTest {
 
     @Test
     void publishesAnEntryLargerThanTheOverlayBeforeItsLogIsReportedDurable() {
-        try (RocksStore store = openStore("store", Duration.ZERO)) {
-            writeEntry(store, 1, new byte[3 << 20]);
-            assertThat(store.getPublishedSeqno()).isEqualTo(1);
+        try (RocksStore store = openStoreWithFullMemtables()) {
+            writeEntry(store, 5, new byte[3 << 20]);
+            writeEntry(store, 6, new byte[3 << 20]);
+            assertThat(store.getPublishedSeqno()).isEqualTo(6);
         }
     }
 
@@ -180,21 +183,51 @@ class RocksStoreTest {
 
     @Test
     void writePressureFollowsUnwrittenBytes() {
-        try (RocksStore store = openStore("store", Duration.ZERO)) {
+        try (RocksStore store = openStoreWithFullMemtables()) {
             assertThat(store.getWritePressure()).isZero();
-            writeEntry(store, 1, new byte[1 << 20]);
+            writeEntry(store, 5, new byte[1 << 20]);
             assertThat(store.getWritePressure()).isEqualTo(1);
-            store.advanceDurableLogSeqno(1);
+            store.advanceDurableLogSeqno(5);
             await().until(() -> store.getWritePressure() == 0);
+        }
+    }
+
+    /** The log is not durable, so nothing is flushed. */
+    private RocksStore openStoreWithFullMemtables() {
+        RocksStore store = RocksStore.open(
+                directory, new StoreOptions(0, 0, 0, 1 << 20, 64 << 10, 1 << 30, Duration.ZERO, Duration.ofSeconds(1)));
+        for (long seqno = 1; seqno <= 4; seqno++) {
+            writeEntry(store, seqno, new byte[64 << 10]);
+        }
+        await().until(() -> store.getStatistics().overlayBytes() == 0);
+        assertThat(store.getFlushedSeqno()).isZero();
+        return store;
+    }
+
+    @Test
+    void stalledFlushBlocksNeitherWritesNorReads() {
+        try (RocksStore store = openStore("store", Duration.ZERO)) {
+            store.advanceDurableLogSeqno(Long.MAX_VALUE);
+            // A flush holds this lock while it waits for the disk.
+            synchronized (store.context.database().rowWriter) {
+                for (long seqno = 1; seqno <= 300; seqno++) {
+                    writeEntry(store, seqno, new byte[100 << 10]);
+                }
+                await().until(() -> store.getWritePressure() == 0);
+                assertThat(store.getWriter().get(Longs.toByteArray(1), BlockingMode.NON_BLOCKING))
+                        .isNotNull();
+                assertThat(store.getFlushedSeqno()).isZero();
+            }
+            await().atMost(Duration.ofSeconds(60)).until(() -> store.getFlushedSeqno() == 300);
         }
     }
 
     @Test
     void oneLargeEntryIsNoBacklog() {
-        try (RocksStore store = openStore("store", Duration.ZERO)) {
-            writeEntry(store, 1, new byte[1 << 20]);
+        try (RocksStore store = openStoreWithFullMemtables()) {
+            writeEntry(store, 5, new byte[1 << 20]);
             assertThat(store.getBacklogPressure()).isZero();
-            writeEntry(store, 2, new byte[1 << 20]);
+            writeEntry(store, 6, new byte[1 << 20]);
             assertThat(store.getBacklogPressure()).isEqualTo(1);
         }
     }

@@ -2,9 +2,12 @@ package dev.ordo.storage.persistent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.BulkLoad;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;
+import dev.ordo.storage.RowWrite;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StagedWrites;
 import dev.ordo.storage.Store;
@@ -21,8 +24,10 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +78,9 @@ class StoreModelTest {
         for (int round = 0; round < 3; round++) {
             try (RocksStore store = RocksStore.open(directory, options)) {
                 assertThat(store.getPublishedSeqno()).isEqualTo(seqno);
+                if (round > 0) {
+                    store.enableDirectFlush();
+                }
                 runEntries(store, 600);
                 store.advanceDurableLogSeqno(seqno);
             }
@@ -87,7 +95,11 @@ class StoreModelTest {
             seqno += 1 + random.nextInt(2);
             writer.beginEntry(seqno);
             for (int operation = random.nextInt(12); operation > 0; operation--) {
-                write(writer);
+                if (random.nextInt(300) == 0) {
+                    ingestLoad(store);
+                } else {
+                    write(writer);
+                }
                 store.prefetch(createKey());
                 checkReads(writer, model);
                 checkChangeDetection(writer);
@@ -146,6 +158,36 @@ class StoreModelTest {
             writer.deleteRange(key, to);
             selectRange(model, key, to).keySet().forEach(deleted -> lastChangeSeqnos.put(deleted, seqno));
             selectRange(model, key, to).clear();
+        }
+    }
+
+    /** Ingests layers of rows with earlier seqnos. Each layer has up to two runs. */
+    private void ingestLoad(Store store) {
+        NavigableMap<byte[], VersionedValue> loaded = new TreeMap<>(Arrays::compareUnsigned);
+        try (BulkLoad load = store.createBulkLoad()) {
+            for (int layer = 0; layer < 3; layer += 1 + random.nextInt(2)) {
+                NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+                for (int count = random.nextInt(40); count > 0; count--) {
+                    keys.add(createKey());
+                }
+                for (List<byte[]> runKeys : Iterables.partition(keys, 20)) {
+                    try (BulkLoad.RunWriter run = load.openRun(layer)) {
+                        for (byte[] key : runKeys) {
+                            var write = new RowWrite(
+                                    key,
+                                    store instanceof MemoryStore ? seqno : random.nextLong(seqno + 1),
+                                    random.nextInt(5) == 0 ? null : createKey());
+                            run.append(key, write.value(), write.seqno());
+                            loaded.compute(key, (_, _) -> write.toRow());
+                            model.compute(key, (_, _) -> write.toRow());
+                            lastChangeSeqnos.put(key, seqno);
+                        }
+                        run.finish();
+                    }
+                }
+                checkReads(load, loaded);
+            }
+            store.getWriter().ingest(load);
         }
     }
 

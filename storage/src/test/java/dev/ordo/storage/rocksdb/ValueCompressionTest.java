@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
-import dev.ordo.storage.Keys;
+import dev.ordo.storage.RowWrite;
 import dev.ordo.storage.StoreOptions;
-import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.compression.StoredModels;
-import dev.ordo.storage.overlay.Generation;
 import dev.ordo.storage.persistent.BulkLoader;
 import dev.ordo.storage.persistent.StoreFiles;
 import dev.ordo.storage.table.RowFormat;
@@ -23,6 +21,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
@@ -62,15 +62,15 @@ class ValueCompressionTest {
         };
     }
 
-    private static void writeRows(RocksDatabase database, int firstIndex, int count) {
-        Generation generation = new Generation(firstIndex, count);
-        for (int index = firstIndex; index < firstIndex + count; index++) {
-            byte[] key = createKey(1, index);
-            generation.put(
-                    key, Keys.computeHash(key), index + 1, new VersionedValue(createMixedValue(index), index + 1));
+    private static void writeRows(RocksDatabase database, int firstIndex, int count, boolean flushesDirectly) {
+        List<RowWrite> writes = IntStream.range(firstIndex, firstIndex + count)
+                .mapToObj(index -> new RowWrite(createKey(1, index), index + 1, createMixedValue(index)))
+                .toList();
+        if (flushesDirectly) {
+            database.rowWriter.writeFile(List.of(), List.of(), writes, firstIndex + count);
+        } else {
+            database.rowWriter.writeBatch(List.of(), writes, firstIndex + count);
         }
-        generation.seal(firstIndex + count);
-        database.write(generation);
     }
 
     private RocksDatabase openDatabase() {
@@ -92,19 +92,20 @@ class ValueCompressionTest {
         assertThat(scannedCount).isEqualTo(rowCount);
     }
 
-    @Test
-    void compressesOnlyOnceEnabledAndStoresTheModelWithItsFirstRows() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void compressesOnlyOnceEnabledAndStoresTheModelWithItsFirstRows(boolean flushesDirectly) {
         try (RocksDatabase database = openDatabase()) {
-            writeRows(database, 0, ROW_COUNT);
-            database.flush();
+            writeRows(database, 0, ROW_COUNT, flushesDirectly);
+            database.flushWriteBuffer();
             long plainBytes = database.readTableFileBytes();
             assertThat(database.models.getCount()).isZero();
 
-            database.enableValueCompression(Runnable::run);
-            writeRows(database, ROW_COUNT, ROW_COUNT);
-            database.flush();
+            database.rowWriter.enableValueCompression(Runnable::run);
+            writeRows(database, ROW_COUNT, ROW_COUNT, flushesDirectly);
+            database.flushWriteBuffer();
             long bytesBefore = database.readTableFileBytes();
-            writeRows(database, 2 * ROW_COUNT, ROW_COUNT);
+            writeRows(database, 2 * ROW_COUNT, ROW_COUNT, flushesDirectly);
             database.createCheckpoint(directory.resolve("checkpoint"));
             assertThat(database.readTableFileBytes() - bytesBefore).isLessThan(plainBytes * 2 / 3);
         }
@@ -127,13 +128,13 @@ class ValueCompressionTest {
                 writer.put(createKey(1, index), RowFormat.encode(createMixedValue(index), index + 1, null));
             }
             writer.finish();
-            database.ingest(List.of(directory.resolve("plain.sst")));
+            database.rowWriter.ingest(List.of(directory.resolve("plain.sst")));
             zstdBytes = database.readTableFileBytes();
         }
         var smallBuffers = new StoreOptions(0, 0, 0, 0, 128 << 10, 1 << 30, Duration.ZERO, Duration.ZERO);
         try (var database =
                 new RocksDatabase(directory.resolve("store"), smallBuffers, RocksDatabase.Access.READ_WRITE)) {
-            writeRows(database, 0, 10);
+            writeRows(database, 0, 10, true);
             database.db.compactRange();
             assertThat(database.readTableFileBytes()).isLessThan(zstdBytes * 11 / 10);
         }

@@ -2,6 +2,7 @@ package dev.ordo.storage.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.storage.RowBuffer;
 import dev.ordo.storage.compression.StoredModels;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -41,9 +42,7 @@ class BlockCacheTest {
                         int blockId = random.nextInt(BLOCK_COUNT);
                         if (cache.tryLoad(blockId, cursor)) {
                             Arrays.fill(expected, (byte) blockId);
-                            assertThat(cursor.seekToFirst()
-                                            && Arrays.equals(
-                                                    cursor.readRow(models).value(), expected))
+                            assertThat(cursor.seekToFirst() && Arrays.equals(readValue(cursor, models), expected))
                                     .isTrue();
                             hitCount.incrementAndGet();
                         } else {
@@ -71,5 +70,11 @@ class BlockCacheTest {
                 .putInt(0)
                 .putInt(1)
                 .array());
+    }
+
+    private static byte[] readValue(BlockCursor cursor, StoredModels models) {
+        RowBuffer row = new RowBuffer();
+        cursor.readValue(models, row);
+        return row.getValue();
     }
 }

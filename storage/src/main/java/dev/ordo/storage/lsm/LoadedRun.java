@@ -1,0 +1,87 @@
+package dev.ordo.storage.lsm;
+
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Keys;
+import dev.ordo.storage.RangeDeletion;
+import dev.ordo.storage.RowBuffer;
+import dev.ordo.storage.WouldBlockException;
+import dev.ordo.storage.table.Visibility;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A layer of an ingested {@link TableLoad}, without the ranges that its generation has deleted afterwards.
+ *
+ * @param sequenceNumber that of all its entries
+ */
+public record LoadedRun(SortedRun layer, List<RangeDeletion> laterDeletions, long sequenceNumber) implements SortedRun {
+    @Override
+    public @Nullable Entry findEntry(Lookup lookup) {
+        return lookup.visibility().includes(sequenceNumber) ? findEntry(lookup.key(), lookup.mode()) : null;
+    }
+
+    public @Nullable Entry findEntry(byte[] key, BlockingMode mode) {
+        Entry entry = layer.findEntry(TableLoad.createLookup(key, mode));
+        return entry == null || isDeleted(key) ? null : new Entry(sequenceNumber, entry.row());
+    }
+
+    private boolean isDeleted(byte[] key) {
+        return laterDeletions.stream().anyMatch(deletion -> deletion.contains(key));
+    }
+
+    @Override
+    public @Nullable EntryCursor openCursor(TreeCursor.Scan scan, Visibility visibility) {
+        return visibility.includes(sequenceNumber)
+                ? openCursor(scan.from(), scan.to(), scan.reverse(), scan.mode())
+                : null;
+    }
+
+    /** Opens a cursor that ends with its range. */
+    public EntryCursor openCursor(byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode) {
+        EntryCursor entries = Objects.requireNonNull(
+                layer.openCursor(new TreeCursor.Scan(from, to, reverse, mode, true), TableLoad.ALL_ENTRIES));
+        return new EntryCursor() {
+            @Override
+            public boolean next() {
+                while (entries.next()) {
+                    byte[] key = Arrays.copyOf(getKeyBuffer(), getKeyLength());
+                    if (Keys.isBelow(key, from) || !Keys.isBelow(key, to)) {
+                        return false;
+                    } else if (!isDeleted(key)) {
+                        return true;
+                    } else if (mode == BlockingMode.NON_BLOCKING) {
+                        throw WouldBlockException.INSTANCE;
+                    }
+                }
+                return false;
+            }
+
+            @Override
+            public byte[] getKeyBuffer() {
+                return entries.getKeyBuffer();
+            }
+
+            @Override
+            public int getKeyLength() {
+                return entries.getKeyLength();
+            }
+
+            @Override
+            public long readSequenceNumber() {
+                return sequenceNumber;
+            }
+
+            @Override
+            public boolean readValue(RowBuffer target) {
+                return entries.readValue(target);
+            }
+
+            @Override
+            public void close() {
+                entries.close();
+            }
+        };
+    }
+}
