@@ -42,7 +42,7 @@ final class RecordingClient {
                 "application_name",
                 name,
                 "search_path",
-                schemaName,
+                choices.getSearchPath(),
                 "lock_timeout",
                 "1s",
                 "ordo.read_mode",

@@ -29,6 +29,7 @@ final class SchemaRun {
 
     private final TestCluster sites;
     private final String name;
+    private final String searchPath;
     private final CommitOrder order;
     private final String definition;
     private final List<RecordingClient> clients = new ArrayList<>();
@@ -39,7 +40,8 @@ final class SchemaRun {
         this.sites = sites;
         this.name = name;
         this.order = order;
-        var choices = new Choices(random, 0);
+        var choices = new Choices(random, name, 0);
+        searchPath = choices.getSearchPath();
         definition = "CREATE SCHEMA %s; CREATE TABLE markers (id int PRIMARY KEY, ordinal int);\n".formatted(name)
                 + Feature.listFeatures().stream()
                         .map(feature -> feature.createSchema(choices))
@@ -51,7 +53,7 @@ final class SchemaRun {
         List<Feature> features =
                 candidates.stream().filter(_ -> choices.isChosen(60)).toList();
         for (int index = 0; index < CLIENT_COUNT; index++) {
-            var clientChoices = new Choices(random.split(), index * MARKERS_PER_CLIENT);
+            var clientChoices = new Choices(random.split(), name, index * MARKERS_PER_CLIENT);
             clients.add(
                     new RecordingClient(sites, name, index, clientChoices, features.isEmpty() ? candidates : features));
         }
@@ -79,7 +81,7 @@ final class SchemaRun {
     /** Returns the history, if PostgreSQL gives the same responses and final rows. */
     SerialHistory compareWithPostgres(URI database) throws IOException, SQLException {
         try (SqlSession ordo = connectToOrdo();
-                SqlSession postgres = SqlSession.connectToPostgres(database, name)) {
+                SqlSession postgres = SqlSession.connectToPostgres(database, searchPath)) {
             Map<Transaction, Boolean> resolutions = resolveUnknownOutcomes(ordo);
             var history = new SerialHistory(clientHistories, order.readMarkers(sites, ordo, name));
             resolutions.forEach((transaction, isCommitted) -> assertThat(isCommitted)
@@ -120,8 +122,8 @@ final class SchemaRun {
         Multiset<String> rows =
                 HashMultiset.create(session.queryRows("SELECT 'markers', id FROM markers WHERE id >= 0"));
         for (String table : session.queryRows(
-                "SELECT tablename FROM pg_tables WHERE schemaname = '%s' AND tablename NOT LIKE 'marker%%'"
-                        .formatted(name))) {
+                "SELECT schemaname || '.' || tablename FROM pg_tables WHERE schemaname = ANY ('{%s}') AND tablename NOT LIKE 'marker%%'"
+                        .formatted(searchPath))) {
             rows.add(table);
             rows.addAll(session.queryRows("SELECT '%s', * FROM %s".formatted(table, table)));
         }
@@ -129,6 +131,7 @@ final class SchemaRun {
     }
 
     private SqlSession connectToOrdo() throws IOException {
-        return SqlSession.connectToOrdo(sites.getPort(1), Map.of("search_path", name, "ordo.read_mode", "strict"));
+        return SqlSession.connectToOrdo(
+                sites.getPort(1), Map.of("search_path", searchPath, "ordo.read_mode", "strict"));
     }
 }

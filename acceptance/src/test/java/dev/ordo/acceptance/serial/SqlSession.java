@@ -48,9 +48,9 @@ final class SqlSession implements AutoCloseable {
         return session;
     }
 
-    static SqlSession connectToPostgres(URI database, String schemaName) throws IOException {
+    static SqlSession connectToPostgres(URI database, String searchPath) throws IOException {
         var session = new SqlSession(database.getPort());
-        var settings = Map.of("database", database.getPath().substring(1), "search_path", schemaName);
+        var settings = Map.of("database", database.getPath().substring(1), "search_path", searchPath);
         session.client
                 .addStartupPacket(WireClient.PROTOCOL_3_0, "ordo", settings)
                 .readUntilReady();

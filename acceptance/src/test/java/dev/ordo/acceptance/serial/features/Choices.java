@@ -6,11 +6,22 @@ import java.util.SplittableRandom;
 /** The seeded random choices of one client, and its marker ids. */
 public final class Choices {
     private final SplittableRandom random;
+    private final String schemaName;
     private int nextMarker;
 
-    public Choices(SplittableRandom random, int firstMarker) {
+    public Choices(SplittableRandom random, String schemaName, int firstMarker) {
+        this.schemaName = schemaName;
         this.random = random;
         this.nextMarker = firstMarker;
+    }
+
+    /** Returns the name of the client's schema, which is also the prefix of its roles and other schemas. */
+    String getSchemaName() {
+        return schemaName;
+    }
+
+    public String getSearchPath() {
+        return schemaName + "," + schemaName + "_base";
     }
 
     /** Returns a number from 1 to {@code max}, inclusive. */

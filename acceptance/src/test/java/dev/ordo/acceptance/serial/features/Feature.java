@@ -15,7 +15,11 @@ public interface Feature {
                 new RowLocks(),
                 new Cursors(),
                 new RelatedSchemaChanges(),
-                new UnrelatedSchemaChanges());
+                new UnrelatedSchemaChanges(),
+                new NameResolution(),
+                new ConstraintChanges(),
+                new EnumChanges(),
+                new Privileges());
     }
 
     /** Returns the statements that create the feature's objects in the current schema, each ending in a semicolon. */
