@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.LongAdder;
 public final class Counters {
     public final LongAdder certified = new LongAdder();
     public final LongAdder replayed = new LongAdder();
+    public final LongAdder partiallyReplayed = new LongAdder();
     public final LongAdder aborted = new LongAdder();
     public final LongAdder earlyAborts = new LongAdder();
     public final LongAdder overloadRefusals = new LongAdder();

@@ -227,6 +227,7 @@ public final class Engine implements AutoCloseable {
                 getAppliedSeqno(),
                 counters.certified.sum(),
                 counters.replayed.sum(),
+                counters.partiallyReplayed.sum(),
                 counters.aborted.sum(),
                 counters.earlyAborts.sum(),
                 counters.overloadRefusals.sum(),
@@ -426,6 +427,7 @@ public final class Engine implements AutoCloseable {
             site.counters.certified.increment();
         } else if (outcome instanceof Outcome.Replayed replayed) {
             site.counters.replayed.increment();
+            site.counters.partiallyReplayed.add(replayed.isPartial() ? 1 : 0);
             site.hotRows.countReplay(replayed.conflictKey());
 
         } else {

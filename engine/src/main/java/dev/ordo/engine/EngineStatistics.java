@@ -1,12 +1,13 @@
 package dev.ordo.engine;
 
 /**
- * An engine's state, and its totals since it started. The first three counts cover the transactions of all sites; the
+ * An engine's state, and its totals since it started. The first four counts cover the transactions of all sites; the
  * others cover this site's clients.
  *
  * @param isCurrent whether the site holds a lease, and so serves reads and accepts updates
  * @param certifiedCount transactions that passed certification
  * @param replayedCount transactions that failed certification and committed through replay
+ * @param partiallyReplayedCount those of them for which no statement was executed again
  * @param abortedCount transactions that aborted at delivery
  * @param earlyAbortCount transactions that got 40001 before broadcast
  * @param overloadRefusalCount updates refused with 53000
@@ -21,6 +22,7 @@ public record EngineStatistics(
         long appliedSeqno,
         long certifiedCount,
         long replayedCount,
+        long partiallyReplayedCount,
         long abortedCount,
         long earlyAbortCount,
         long overloadRefusalCount,

@@ -3,12 +3,11 @@ package dev.ordo.statemachine;
 import dev.ordo.changestream.capture.CapturedTables;
 import dev.ordo.changestream.capture.ChangeCapture;
 import dev.ordo.statemachine.certification.Read;
-import dev.ordo.statemachine.keyspace.Hashes;
+import dev.ordo.statemachine.certification.RecentConflicts;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.statemachine.request.RequestTable;
 import dev.ordo.storage.Store;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -23,24 +22,15 @@ final class Prefetcher {
     /** A statement with no more reads than this has read the catalog version and the conflicted row alone. */
     private static final int MIN_READ_COUNT = 2;
 
-    private static final int CONFLICT_SLOT_COUNT = 1 << 14;
-
     private final Store store;
     private final ChangeCapture changes;
 
-    /** The hashes of recently conflicted keys, direct-mapped. A racy read only costs or saves a prefetch. */
-    private final int[] conflictHashes = new int[CONFLICT_SLOT_COUNT];
+    private final RecentConflicts conflicts;
 
-    Prefetcher(Store store, ChangeCapture changes) {
+    Prefetcher(Store store, ChangeCapture changes, RecentConflicts conflicts) {
+        this.conflicts = conflicts;
         this.store = store;
         this.changes = changes;
-    }
-
-    void recordConflict(byte[] key) {
-        int hash = computeHash(key);
-        if (conflictHashes[hash & (CONFLICT_SLOT_COUNT - 1)] != hash) {
-            conflictHashes[hash & (CONFLICT_SLOT_COUNT - 1)] = hash;
-        }
     }
 
     void prefetch(Message.Commit commit, long seqno, int requestGeneration) {
@@ -76,20 +66,8 @@ final class Prefetcher {
     private boolean needsPrefetch(Message.Commit commit, Step step, long seqno) {
         return seqno - commit.snapshotSeqno() > OLD_SNAPSHOT_ENTRY_COUNT
                 || step.findFilteredRange() != null
-                || (step.invocation() != null && step.reads().size() > MIN_READ_COUNT && hasConflicted(step.reads()));
-    }
-
-    private boolean hasConflicted(List<Read> reads) {
-        for (Read read : reads) {
-            int hash = computeHash(read.key());
-            if (conflictHashes[hash & (CONFLICT_SLOT_COUNT - 1)] == hash) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static int computeHash(byte[] key) {
-        return (int) Hashes.mix(Arrays.hashCode(key));
+                || (step.invocation() != null
+                        && step.reads().size() > MIN_READ_COUNT
+                        && conflicts.containsAny(step.reads()));
     }
 }

@@ -10,11 +10,14 @@ import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.RowChecksum;
 import dev.ordo.statemachine.message.Step;
+import dev.ordo.statemachine.message.StepTrace;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +37,7 @@ public final class RowVerifier {
     public static boolean hasChecksum(Message message) {
         if (message instanceof Message.Commit commit) {
             for (Step step : commit.steps()) {
-                if (step.checksum() != null) {
+                if (step.checksum() != null || step.trace() != null) {
                     return true;
                 }
             }
@@ -54,9 +57,12 @@ public final class RowVerifier {
                 for (Step step : commit.steps()) {
                     RowChecksum checksum = step.checksum();
                     if (checksum != null
-                            && checksum.compareRows(step, latest, commit.snapshotSeqno())
+                            && checksum.compareRows(step, commit.steps(), latest, commit.snapshotSeqno())
                                     == RowChecksum.Verdict.EQUAL) {
                         checksum.setVerifiedSeqno(latest.getSeqno());
+                    }
+                    if (step.trace() != null && latest.getSeqno() >= commit.snapshotSeqno()) {
+                        step.trace().verifyRows(step, latest, commit.snapshotSeqno());
                     }
                 }
             }
@@ -70,12 +76,19 @@ public final class RowVerifier {
         return mismatchCount;
     }
 
-    /** Returns null unless the origin of step, which has passed certification, holds other rows than this site. */
-    public @Nullable Read findMismatch(Step step, long snapshotSeqno) {
+    /** Returns null unless the origin of step holds other rows than this site. Only changedRows of its trace, if any, may have changed. */
+    public @Nullable Read findMismatch(Message.Commit commit, Step step, @Nullable BitSet changedRows) {
+        long snapshotSeqno = commit.snapshotSeqno();
+        StepTrace trace = step.trace();
+        for (int row = 0; trace != null && row < trace.getRowCount(); row++) {
+            if ((changedRows == null || !changedRows.get(row)) && !trace.isRowEqual(step, row, state, snapshotSeqno)) {
+                return countMismatch(trace.getRead(step, row));
+            }
+        }
         RowChecksum checksum = step.checksum();
         return checksum == null
                         || checksum.getVerifiedSeqno() >= snapshotSeqno
-                        || checksum.compareRows(step, state, snapshotSeqno) == RowChecksum.Verdict.EQUAL
+                        || checksum.compareRows(step, commit.steps(), state, snapshotSeqno) == RowChecksum.Verdict.EQUAL
                 ? null
                 : countMismatch(RowChecksum.getFirstCoveredRead(step));
     }
@@ -93,7 +106,8 @@ public final class RowVerifier {
     private static @Nullable Read findDifferentRead(Message.Chunk chunk, StoreReader state) {
         ByteReader in = new ByteReader(chunk.step());
         Step step = Step.decode(in);
-        return requireNonNull(step.checksum()).compareRows(step, state, in.readLong()) == RowChecksum.Verdict.DIFFERENT
+        return requireNonNull(step.checksum()).compareRows(step, List.of(), state, in.readLong())
+                        == RowChecksum.Verdict.DIFFERENT
                 ? RowChecksum.getFirstCoveredRead(step)
                 : null;
     }

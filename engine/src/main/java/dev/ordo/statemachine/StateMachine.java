@@ -14,6 +14,7 @@ import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.catalog.CatalogCertifier;
 import dev.ordo.statemachine.certification.BufferedTransaction;
+import dev.ordo.statemachine.certification.RecentConflicts;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.chunk.ChunkTable;
 import dev.ordo.statemachine.chunk.HeapShortageDetector;
@@ -54,6 +55,7 @@ public final class StateMachine {
 
     private final SqlEngine sqlEngine;
     private final Prefetcher prefetcher;
+    private final RecentConflicts conflicts = new RecentConflicts();
     private final StoreWriter writer;
     private final SequenceCounters sequences;
 
@@ -102,7 +104,7 @@ public final class StateMachine {
         this.catalog = new CatalogCertifier(writer, catalogStore);
         this.changes = new ChangeCapture(writer, record, catalogStore);
         this.heapShortages = new HeapShortageDetector(writer, chunks, changes);
-        this.prefetcher = new Prefetcher(store, changes);
+        this.prefetcher = new Prefetcher(store, changes, conflicts);
         this.store = store;
         this.rows = new RowVerifier(writer);
         this.generatedRequests = new GeneratedRequestTable(writer);
@@ -118,6 +120,7 @@ public final class StateMachine {
                 catalog,
                 changes,
                 evaluators,
+                conflicts,
                 isOracleEnabled);
 
         this.isReplayEnabled = record.isReplayEnabled;
@@ -177,6 +180,10 @@ public final class StateMachine {
 
     public CatalogCertifier getCatalogCertifier() {
         return catalog;
+    }
+
+    public RecentConflicts getRecentConflicts() {
+        return conflicts;
     }
 
     public LockTable getLocks() {
@@ -354,9 +361,7 @@ public final class StateMachine {
     private Outcome applyCommit(int originSiteId, Message.Commit commit, @Nullable SqlException refusal) {
         Outcome outcome = transactions.process(originSiteId, commit, refusal);
         locks.release(getOrderState().getSeqno(), commit.guards().releasedLockTickets());
-        if (outcome instanceof Outcome.Replayed replayed) {
-            prefetcher.recordConflict(replayed.conflictKey());
-        }
+
         return outcome;
     }
 

@@ -7,11 +7,13 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.catalog.CatalogCertifier;
 import dev.ordo.statemachine.certification.Certifier;
 import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.RecentConflicts;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.chunk.ChunkTable;
 import dev.ordo.statemachine.chunk.StagedChunks;
 import dev.ordo.statemachine.cluster.ClusterRecord;
+import dev.ordo.statemachine.evaluation.ChangedReads;
 import dev.ordo.statemachine.evaluation.SqlEvaluator;
 import dev.ordo.statemachine.evaluation.SqlEvaluators;
 import dev.ordo.statemachine.keyspace.Hashes;
@@ -44,6 +46,7 @@ final class TransactionProcessor {
     private final ChangeCapture changes;
     private final Certifier certifier;
     private final SqlEvaluators evaluators;
+    private final RecentConflicts conflicts;
     private final boolean isOracleEnabled;
 
     /** Whether the current transaction, as sent or as replayed, writes. */
@@ -65,7 +68,9 @@ final class TransactionProcessor {
             CatalogCertifier catalog,
             ChangeCapture changes,
             SqlEvaluators evaluators,
+            RecentConflicts conflicts,
             boolean isOracleEnabled) {
+        this.conflicts = conflicts;
         this.writer = writer;
         this.rows = rows;
         this.record = record;
@@ -128,7 +133,8 @@ final class TransactionProcessor {
             if (indexCatchUp != null) {
                 List<Write> entries = indexCatchUp.getCurrentEntries();
                 indexCatchUp = null;
-                applyComputedWrites(entries);
+                addToDigest(entries);
+                applyWrites(entries, List.of());
             }
             catalog.endTransaction(commit);
             changes.endTransaction();
@@ -174,13 +180,15 @@ final class TransactionProcessor {
 
     private Outcome processSteps(Message.Commit commit) {
         List<Step> steps = commit.steps();
-        @Nullable Read[] changedReads = null;
+        ChangedReads changedReads = new ChangedReads(steps);
         for (int index = 0; index < steps.size(); index++) {
             Step step = steps.get(index);
-            Read changedRead = certifier.findChangedRead(step.reads(), commit.snapshotSeqno());
-            changedRead = changedRead != null ? changedRead : rows.findMismatch(step, commit.snapshotSeqno());
+            Read changedRead = certifyStep(commit, index, changedReads);
             if (changedRead == null) {
                 continue;
+            }
+            if (!CatalogKeys.isVersionKey(changedRead.key())) {
+                conflicts.addKey(changedRead.key());
             }
             if (!record.isReplayEnabled) {
                 return new Outcome.Conflict(changedRead.key(), "replay is turned off");
@@ -188,8 +196,6 @@ final class TransactionProcessor {
             if (step.invocation() == null) {
                 return createUnreplayableConflict(changedRead);
             }
-            changedReads = changedReads != null ? changedReads : new Read[steps.size()];
-            changedReads[index] = changedRead;
         }
         for (int index = 0; index < commit.guards().rowLocks().unreservedLocks().size(); index++) {
             Outcome.Conflict conflict = rowLocks.findUnreservedConflict(commit, index);
@@ -199,11 +205,12 @@ final class TransactionProcessor {
                         || steps.get(index).invocation() == null) {
                     return conflict;
                 }
-                changedReads = changedReads != null ? changedReads : new Read[steps.size()];
-                changedReads[index] = Read.ofKey(Read.Kind.CLAIM, conflict.key()); // SKIP LOCKED may find another row.
+
+                // SKIP LOCKED may find another row.
+                changedReads.requireExecution(index, Read.ofKey(Read.Kind.CLAIM, conflict.key()));
             }
         }
-        if (changedReads != null) {
+        if (changedReads.findFirstKey() != null) {
             return replay(commit, changedReads);
         }
         Outcome lockConflict = rowLocks.findWriteConflict(commit, steps);
@@ -219,24 +226,42 @@ final class TransactionProcessor {
         return Outcome.Applied.INSTANCE;
     }
 
-    private Outcome replay(Message.Commit commit, @Nullable Read[] changedReads) {
+    /** Adds the changed reads of a step to changedReads, and returns the first one or null. */
+    private @Nullable Read certifyStep(Message.Commit commit, int stepIndex, ChangedReads changedReads) {
+        Step step = commit.steps().get(stepIndex);
+        long snapshotSeqno = commit.snapshotSeqno();
+        List<Read> reads = step.reads();
+        for (int i = 0; i < reads.size(); i++) {
+            if (certifier.hasChanged(reads.get(i), snapshotSeqno) && !changedReads.addRead(stepIndex, reads.get(i))) {
+                return changedReads.findFirstRead(stepIndex);
+            }
+        }
+        Read mismatch = rows.findMismatch(commit, step, changedReads.findTracedRows(stepIndex));
+        if (mismatch != null) {
+            changedReads.requireExecution(stepIndex, mismatch);
+        }
+        return changedReads.findFirstRead(stepIndex);
+    }
 
-        SqlEvaluator.ReplayResult result = evaluators.getEvaluator().replayTransaction(commit, changedReads, writer);
+    private Outcome replay(Message.Commit commit, ChangedReads changedReads) {
+
+        SqlEvaluator.ReplayResult result =
+                evaluators.getEvaluator().replayTransaction(commit, changedReads, writer, isOracleEnabled);
         Outcome lockConflict = rowLocks.findForbiddenWrite(commit, result.writes());
         if (lockConflict != null) {
             return lockConflict;
         }
-        applyComputedWrites(result.writes());
+        addToDigest(result.computedWrites());
+        applyWrites(result.writes(), List.of());
 
         return result.outcome();
     }
 
-    /** Adds writes to the digest too, which covers a certified write set through the payload. */
-    private void applyComputedWrites(List<Write> writes) {
-        for (Write write : writes) {
+    /** The digest covers the writes of a message through its payload, so only the others need this. */
+    private void addToDigest(List<Write> computedWrites) {
+        for (Write write : computedWrites) {
             record.addToDigest(write.key(), write.value());
         }
-        applyWrites(writes, List.of());
     }
 
     private Outcome processChunks(int originSiteId, Message.Commit commit) {

@@ -12,7 +12,7 @@ import dev.ordo.sql.PlannedExecution;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.evaluation.ChangedReads;
 import dev.ordo.statemachine.evaluation.SqlEvaluator;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
@@ -223,8 +223,9 @@ class ReleaseRoutingTest {
         SqlEvaluator evaluator = Engine.createOfflineStateMachine(cluster.getSite(1).store, List.of())
                 .getEvaluators()
                 .getEvaluator();
-        Read[] changedReads = {commit.steps().getFirst().reads().getFirst()};
-        assertThatThrownBy(() -> evaluator.replayTransaction(commit, changedReads, failingState))
+        ChangedReads changedReads = new ChangedReads(commit.steps());
+        changedReads.requireExecution(0, commit.steps().getFirst().reads().getFirst());
+        assertThatThrownBy(() -> evaluator.replayTransaction(commit, changedReads, failingState, false))
                 .isSameAs(failure);
     }
 }

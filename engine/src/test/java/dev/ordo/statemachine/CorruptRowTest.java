@@ -91,4 +91,35 @@ class CorruptRowTest {
         assertThat(healthyClient.run("SELECT version FROM bookings WHERE id = 1"))
                 .containsExactly("4");
     }
+
+    @Test
+    void patchDoesNotKeepAWriteOfTheCorruptRow() {
+        String update = "UPDATE bookings SET version = version + 1 WHERE id IN (%d, 2, 4)";
+        affectedClient.run(update.formatted(3));
+        affectedClient.execute(update.formatted(1));
+        healthyClient.run("UPDATE bookings SET version = 5 WHERE id = 2");
+        affectedClient.commit();
+
+        assertThatOnlySiteTwoIsAffected();
+        assertThat(healthyClient.run("SELECT version FROM bookings WHERE id < 3"))
+                .containsExactly("1", "6");
+    }
+
+    @Test
+    void changeOfARowOutsideALargeScanIsNoMismatch() {
+        healthyClient.run("CREATE TABLE hot (id int PRIMARY KEY, value int)");
+        healthyClient.run("INSERT INTO hot VALUES (1, 0)");
+        healthyClient.execute("DELETE FROM bookings WHERE id > 1 AND version = 9");
+        healthyClient.execute("UPDATE hot SET value = value + 1 WHERE id = 1");
+        healthyClient.execute("UPDATE hot SET value = value + 1 WHERE id = 1");
+        affectedClient.execute("UPDATE hot SET value = 5 WHERE id = 1");
+        cluster.getSite(3).prefetchesWhenDecoded = true;
+        var _ = affectedClient.startCommit();
+        cluster.runFor(Duration.ofMillis(2));
+        healthyClient.commit();
+        cluster.runFor(Duration.ofSeconds(4));
+
+        assertThat(cluster.getSites()).allMatch(site -> site.divergedSeqno == 0);
+        assertThat(healthyClient.run("SELECT value FROM hot")).containsExactly("7");
+    }
 }

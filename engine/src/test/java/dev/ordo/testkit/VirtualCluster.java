@@ -10,6 +10,9 @@ import dev.ordo.coordinator.Scheduler;
 import dev.ordo.engine.Engine;
 import dev.ordo.engine.EngineConfig;
 import dev.ordo.release.FrozenLog;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.message.DecodedEntry;
@@ -30,10 +33,13 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -234,6 +240,9 @@ public final class VirtualCluster {
         /** While true, other sites' progress reports do not reach the site, as when only a relay connects them. */
         public boolean dropsPeerMessages;
 
+        /** While true, it prefetches at optimistic delivery, and so before it has applied the preceding entries. */
+        public boolean prefetchesWhenDecoded;
+
         /** The time that the apply thread takes for each message. */
         public long applyNanosPerMessage;
 
@@ -287,6 +296,24 @@ public final class VirtualCluster {
             return rows;
         }
 
+        /** Returns the keys and values of all tables and indexes, with their names in place of their storage ids. */
+        public Set<String> dumpTables() {
+
+            Map<Integer, String> namesByStorageId = new HashMap<>();
+            for (Table table : engine.getCatalog().getObjects(Table.class)) {
+                table.indexes().forEach(index -> namesByStorageId.put(index.storageId(), index.name()));
+                namesByStorageId.put(table.storageId(), table.name());
+            }
+            return dumpRows(store.getPublishedSeqno()).stream()
+                    .filter(row -> row.compareTo("02") > 0)
+                    .map(row -> {
+                        ByteReader key = new ByteReader(HexFormat.of().parseHex(row, 0, row.indexOf('=')));
+                        String name = Objects.requireNonNull(namesByStorageId.get(TableLayout.readStorageId(key)), row);
+                        return name + ":" + row.substring(2 * key.position(), row.indexOf('@'));
+                    })
+                    .collect(Collectors.toSet());
+        }
+
         /** Returns the number of rows of kind, a constant of {@link SystemKeys}. */
         public long countSystemRows(char kind) {
             String prefix = HexFormat.of().formatHex(SystemKeys.begin(kind).toByteArray());
@@ -323,6 +350,9 @@ public final class VirtualCluster {
             while (decodedSeqno - 1 < order.size() && getAgeNanos(decodedSeqno + 1) >= LINK_DELAY_NANOS) {
                 decodedEntries.add(
                         engine.decodeEntry(getOrderedEntry(++decodedSeqno).entry()));
+                if (prefetchesWhenDecoded) {
+                    engine.prefetch(decodedEntries.getLast());
+                }
             }
             while (!decodedEntries.isEmpty() && applyIdleNanos <= nowNanos) {
                 long delayNanos = getAgeNanos(decodedEntries.element().getSeqno()) - 2 * LINK_DELAY_NANOS;

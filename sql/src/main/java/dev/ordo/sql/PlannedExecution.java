@@ -2,6 +2,7 @@ package dev.ordo.sql;
 
 import dev.ordo.sql.codec.RowOutput;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.trace.StatementTrace;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,9 @@ public interface PlannedExecution {
     default @Nullable List<Integer> findUsedObjectOids() {
         return null;
     }
+
+    /** Makes the execution record its dataflow in trace, if it can. The transaction must report its reads and writes there. */
+    default void setTrace(StatementTrace trace) {}
 
     /** As {@link PreparedSql#execute}, whatever the columns are now. */
     StatementResult execute(@Nullable Object[] parameters);

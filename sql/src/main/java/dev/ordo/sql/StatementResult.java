@@ -1,5 +1,6 @@
 package dev.ordo.sql;
 
+import dev.ordo.sql.trace.TracedValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,11 @@ public interface StatementResult extends AutoCloseable {
     @Nullable
     Object @Nullable [] nextRow();
 
+    /** As {@link #nextRow}, but each value may be a {@link TracedValue}. */
+    default @Nullable Object @Nullable [] nextTracedRow() {
+        return nextRow();
+    }
+
     /** Returns the number of rows that a statement changed, or that a query has returned so far. */
     long getRowCount();
 
@@ -20,4 +26,17 @@ public interface StatementResult extends AutoCloseable {
     /** Releases the cursors of a query whose rows were not all pulled. Idempotent. */
     @Override
     void close();
+
+    /** A result whose rows may hold traced values. */
+    interface Traced extends StatementResult {
+        @Override
+        @Nullable
+        Object @Nullable [] nextTracedRow();
+
+        @Override
+        default @Nullable Object @Nullable [] nextRow() {
+            @Nullable Object[] row = nextTracedRow();
+            return row == null ? null : TracedValue.guardAll(row);
+        }
+    }
 }

@@ -6,6 +6,7 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.evaluation.ChangedReads;
 import dev.ordo.statemachine.message.Invocation;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
@@ -56,13 +57,14 @@ public final class ConflictPredictor {
         }
         try (Snapshot latest = store.acquireSnapshot()) {
             ExpectedState state = new ExpectedState(latest);
-            @Nullable Read[] changedReads = new Read[steps.size()];
+            ChangedReads changedReads = new ChangedReads(steps);
             boolean isAtRisk = false;
             boolean ignoresCatalog = stateMachine.getCatalogCertifier().hasOnlyUnrelatedChanges(commit);
             for (int index = 0; index < steps.size(); index++) {
                 Invocation invocation = steps.get(index).invocation();
-                changedReads[index] = findChangedRead(steps.get(index), state, commit.snapshotSeqno(), ignoresCatalog);
-                isAtRisk |= changedReads[index] != null && (invocation == null || invocation.resultDigest() != null);
+                addChangedReads(commit, index, state, ignoresCatalog, changedReads);
+                isAtRisk |= changedReads.findFirstRead(index) != null
+                        && (invocation == null || invocation.resultDigest() != null);
             }
             if (!isAtRisk) {
                 return null;
@@ -79,16 +81,20 @@ public final class ConflictPredictor {
         }
     }
 
-    private static @Nullable Read findChangedRead(
-            Step step, StoreReader state, long snapshotSeqno, boolean ignoresCatalog) {
-        for (Read read : step.reads()) {
+    private static void addChangedReads(
+            Message.Commit commit,
+            int stepIndex,
+            StoreReader state,
+            boolean ignoresCatalog,
+            ChangedReads changedReads) {
+        for (Read read : commit.steps().get(stepIndex).reads()) {
             if (read.isPointRead()
                     && !(ignoresCatalog && CatalogKeys.isVersionKey(read.key()))
-                    && !read.isUnchanged(state, snapshotSeqno, BlockingMode.NON_BLOCKING)) {
-                return read;
+                    && !read.isUnchanged(state, commit.snapshotSeqno(), BlockingMode.NON_BLOCKING)
+                    && !changedReads.addRead(stepIndex, read)) {
+                return;
             }
         }
-        return null;
     }
 
     /** The latest state, with the first pending write of each row that is not bound to abort itself. */

@@ -166,6 +166,7 @@ public record SiteRelations(
         return List.<@Nullable Object[]>of(
                 createRow("certified", counters.certified.sum()),
                 createRow("replayed", counters.replayed.sum()),
+                createRow("partially_replayed", counters.partiallyReplayed.sum()),
                 createRow("aborted", counters.aborted.sum()),
                 createRow("early_aborts", counters.earlyAborts.sum()),
                 createRow("overload_refusals", counters.overloadRefusals.sum()),

@@ -30,24 +30,26 @@ public final class Certifier {
     /** Returns the first of reads whose result has changed since snapshotSeqno, or null. */
     public @Nullable Read findChangedRead(List<Read> reads, long snapshotSeqno) {
         for (int i = 0; i < reads.size(); i++) {
-            Read read = reads.get(i);
-            if (ignoresCatalog && CatalogKeys.isVersionKey(read.key())) {
-                continue;
-            }
-            if (read.kind() == Read.Kind.WATCHED_RANGE) {
-                changedKeys = changedKeys != null ? changedKeys : new ChangedKeys(state, BlockingMode.BLOCKING);
-                if (!changedKeys.isUnchanged(read)) {
-                    return read;
-                }
-            }
-            boolean mayHaveChanged = read.kind() == Read.Kind.RANGE
-                    ? state.mayHaveChanged(read.key(), read.end(), snapshotSeqno)
-                    : read.isPointRead() && state.mayHaveChanged(read.key(), snapshotSeqno);
-            if (mayHaveChanged && !read.isUnchanged(state, snapshotSeqno, BlockingMode.BLOCKING)) {
-                return read;
+            if (hasChanged(reads.get(i), snapshotSeqno)) {
+                return reads.get(i);
             }
         }
         return null;
+    }
+
+    /** Returns whether the result of read has changed since snapshotSeqno. */
+    public boolean hasChanged(Read read, long snapshotSeqno) {
+        if (ignoresCatalog && CatalogKeys.isVersionKey(read.key())) {
+            return false;
+        }
+        if (read.kind() == Read.Kind.WATCHED_RANGE) {
+            changedKeys = changedKeys != null ? changedKeys : new ChangedKeys(state, BlockingMode.BLOCKING);
+            return !changedKeys.isUnchanged(read);
+        }
+        boolean mayHaveChanged = read.kind() == Read.Kind.RANGE
+                ? state.mayHaveChanged(read.key(), read.end(), snapshotSeqno)
+                : read.isPointRead() && state.mayHaveChanged(read.key(), snapshotSeqno);
+        return mayHaveChanged && !read.isUnchanged(state, snapshotSeqno, BlockingMode.BLOCKING);
     }
 
     /** As {@link #findChangedRead}, for reads in key order. A bulk insert into an empty range costs one seek. */

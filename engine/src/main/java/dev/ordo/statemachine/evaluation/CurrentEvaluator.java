@@ -1,7 +1,6 @@
 package dev.ordo.statemachine.evaluation;
 
 import dev.ordo.sql.engine.SqlEngine;
-import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.message.PredicateRead;
@@ -38,14 +37,15 @@ final class CurrentEvaluator implements SqlEvaluator {
     }
 
     @Override
-    public ReplayResult replayTransaction(Message.Commit commit, @Nullable Read[] changedReads, StoreReader state) {
-        return replayer.replay(commit, changedReads, state, BlockingMode.BLOCKING, budget);
+    public ReplayResult replayTransaction(
+            Message.Commit commit, ChangedReads changedReads, StoreReader state, boolean isOracleEnabled) {
+        return replayer.replay(commit, changedReads, state, BlockingMode.BLOCKING, budget, isOracleEnabled);
     }
 
     @Override
     public Outcome predictReplay(
-            Message.Commit commit, @Nullable Read[] changedReads, StoreReader state, BlockingMode mode) {
-        return replayer.replay(commit, changedReads, state, mode, new EntryBudget(1))
+            Message.Commit commit, ChangedReads changedReads, StoreReader state, BlockingMode mode) {
+        return replayer.replay(commit, changedReads, state, mode, new EntryBudget(1), false)
                 .outcome();
     }
 

@@ -10,7 +10,6 @@ import dev.ordo.release.api.ReleaseEngine;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.keyspace.RowFilter;
-import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.BufferedResult;
 import dev.ordo.statemachine.message.Invocation;
@@ -58,11 +57,12 @@ final class ReleaseEvaluator implements SqlEvaluator {
     }
 
     @Override
-    public ReplayResult replayTransaction(Message.Commit commit, @Nullable Read[] changedReads, StoreReader state) {
+    public ReplayResult replayTransaction(
+            Message.Commit commit, ChangedReads changedReads, StoreReader state, boolean isOracleEnabled) {
         PortableOutcome outcome = entry.replayTransaction(
                 clusterVersion.getAsInt(),
                 encodeCommit(commit),
-                listKeys(changedReads),
+                changedReads.listFirstKeys(),
                 new ExportedState(state, BlockingMode.BLOCKING),
                 false);
         return new ReplayResult(
@@ -74,12 +74,12 @@ final class ReleaseEvaluator implements SqlEvaluator {
 
     @Override
     public Outcome predictReplay(
-            Message.Commit commit, @Nullable Read[] changedReads, StoreReader state, BlockingMode mode) {
+            Message.Commit commit, ChangedReads changedReads, StoreReader state, BlockingMode mode) {
         return importOutcome(engine.beginEntry(1)
                 .replayTransaction(
                         clusterVersion.getAsInt(),
                         encodeCommit(commit),
-                        listKeys(changedReads),
+                        changedReads.listFirstKeys(),
                         new ExportedState(state, mode),
                         true));
     }
@@ -118,14 +118,6 @@ final class ReleaseEvaluator implements SqlEvaluator {
                 ? step
                 : new Step(
                         invocation.withInlineDefinition(definition), step.reads(), step.writes(), step.usesRequestId());
-    }
-
-    private static List<byte @Nullable []> listKeys(@Nullable Read[] reads) {
-        List<byte @Nullable []> keys = new ArrayList<>(reads.length);
-        for (Read read : reads) {
-            keys.add(read == null ? null : read.key());
-        }
-        return keys;
     }
 
     private static List<Write> decodeWrites(byte[] encodedStep) {

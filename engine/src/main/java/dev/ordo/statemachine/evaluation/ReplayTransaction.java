@@ -47,6 +47,7 @@ final class ReplayTransaction extends BufferedTransaction {
     private final LockTable locks;
     private int readCount;
     private long readByteCount;
+    private long patchedByteCount;
     private boolean isEnded;
 
     ReplayTransaction(
@@ -103,9 +104,7 @@ final class ReplayTransaction extends BufferedTransaction {
     @Override
     protected void checkValueRead(int byteCount) {
         readByteCount += byteCount;
-        if (readByteCount > MAX_BYTE_COUNT) {
-            throw new ReplayAbortException("replay exceeds maxByteCount=" + MAX_BYTE_COUNT);
-        }
+        checkByteCount(readByteCount);
         context.chargeCost(byteCount * BYTE_COST);
     }
 
@@ -114,10 +113,21 @@ final class ReplayTransaction extends BufferedTransaction {
         if (write.isStructural()) {
             throw new ReplayAbortException("replay cannot change the schema");
         }
-        if (getWriteByteCount() + write.getByteCount() > MAX_BYTE_COUNT) {
+        checkByteCount(getWriteByteCount() + write.getByteCount());
+        context.chargeCost(WRITE_COST + write.getByteCount() * BYTE_COST);
+    }
+
+    /** Checks a write that partial replay has computed, which may never enter this buffer. */
+    void checkPatchedWrite(Write write) {
+        patchedByteCount += write.getByteCount();
+        checkByteCount(patchedByteCount);
+        context.chargeCost(WRITE_COST + write.getByteCount() * BYTE_COST);
+    }
+
+    private static void checkByteCount(long byteCount) {
+        if (byteCount > MAX_BYTE_COUNT) {
             throw new ReplayAbortException("replay exceeds maxByteCount=" + MAX_BYTE_COUNT);
         }
-        context.chargeCost(WRITE_COST + write.getByteCount() * BYTE_COST);
     }
 
     /** Omits the rows that failed the condition in the first execution and have not changed. */

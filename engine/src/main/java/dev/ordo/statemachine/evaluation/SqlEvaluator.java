@@ -1,7 +1,6 @@
 package dev.ordo.statemachine.evaluation;
 
 import dev.ordo.sql.keyspace.RowFilter;
-import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
@@ -15,8 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** All SQL that decides an ordered transaction. Only the apply thread calls it, except for the methods that are thread-safe. It modifies no state. */
 public interface SqlEvaluator {
-    /** The outcome of a replay, and the writes to apply, which are empty unless it is {@link Outcome.Replayed}. */
-    record ReplayResult(Outcome outcome, List<Write> writes) {}
+    /**
+     * The outcome of a replay, and the writes to apply, which are empty unless it is {@link Outcome.Replayed}.
+     *
+     * @param computedWrites those of writes that are not in the message
+     */
+    record ReplayResult(Outcome outcome, List<Write> writes, List<Write> computedWrites) {
+        ReplayResult(Outcome outcome, List<Write> writes) {
+            this(outcome, writes, writes);
+        }
+    }
 
     /** The entries that a transaction's new indexes need for the rows that have changed since its snapshot. */
     interface IndexCompletion {
@@ -47,12 +54,13 @@ public interface SqlEvaluator {
     /**
      * Computes what commit does when it runs alone on state.
      *
-     * @param changedReads by step: its first read that has changed in state, or null. At least one is not null
+     * @param changedReads the reads that have changed in state. It has at least one, and gains those that replay affects
      */
-    ReplayResult replayTransaction(Message.Commit commit, @Nullable Read[] changedReads, StoreReader state);
+    ReplayResult replayTransaction(
+            Message.Commit commit, ChangedReads changedReads, StoreReader state, boolean isOracleEnabled);
 
     /** Predicts the outcome of {@link #replayTransaction} before commit is ordered. Thread-safe. */
-    Outcome predictReplay(Message.Commit commit, @Nullable Read[] changedReads, StoreReader state, BlockingMode mode);
+    Outcome predictReplay(Message.Commit commit, ChangedReads changedReads, StoreReader state, BlockingMode mode);
 
     /** The oracle: executes a certified transaction again, and throws unless its writes and results are the same. */
     void verifyTransaction(Message.Commit commit, StoreReader state);

@@ -3,6 +3,7 @@ package dev.ordo.statemachine.evaluation;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.keyspace.SystemKeys;
+import dev.ordo.statemachine.message.Invocation;
 import dev.ordo.statemachine.message.StatementDefinition;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
@@ -96,5 +97,12 @@ public final class StatementDictionary {
 
     private static int getSlotIndex(long id) {
         return (int) (id % CAPACITY);
+    }
+
+    /** Returns the definition that invocation carries or refers to, or null if that has been evicted. */
+    @Nullable
+    StatementDefinition findDefinition(Invocation invocation) {
+        StatementDefinition inline = invocation.inlineDefinition();
+        return inline != null ? inline : findDefinition(invocation.definitionId());
     }
 }

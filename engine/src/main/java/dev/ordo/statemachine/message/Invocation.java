@@ -10,9 +10,6 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Values;
 import dev.ordo.statemachine.version.ClusterVersion;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +33,7 @@ public record Invocation(
         boolean hasExposedRows,
         boolean hasUnrecordedReads,
         @Nullable EscrowCapture escrow) {
-    private static final int DIGEST_BYTES = 16;
+
     private static final int IS_RECEIVED = 1;
     private static final int HAS_EXPOSED_ROWS = 2;
     private static final int HAS_UNRECORDED_READS = 4;
@@ -83,14 +80,7 @@ public record Invocation(
                 }
             }
         }
-        if (out.size() < DIGEST_BYTES) {
-            return out.toByteArray();
-        }
-        try {
-            return Arrays.copyOf(MessageDigest.getInstance("SHA-256").digest(out.toByteArray()), DIGEST_BYTES);
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError("every JDK provides SHA-256", e);
-        }
+        return out.computeDigest();
     }
 
     /** Returns a digest of the labels that types give to the enum values among values, which hold only sort keys. */

@@ -24,11 +24,17 @@ public sealed interface Outcome {
     /**
      * The transaction failed certification at conflictKey, and committed through replay.
      *
-     * @param results by step: the new result, or null if the step was not executed again
+     * @param results by step: the new result, or null if the first one stands
      * @param leavesRequestId whether it no longer writes or runs DML, so that its request id stays unused
+     * @param isPartial whether traces have sufficed, so that no statement was executed again
      */
-    record Replayed(byte[] conflictKey, List<@Nullable BufferedResult> results, boolean leavesRequestId)
-            implements Outcome {}
+    record Replayed(
+            byte[] conflictKey, List<@Nullable BufferedResult> results, boolean leavesRequestId, boolean isPartial)
+            implements Outcome {
+        public Replayed(byte[] conflictKey, List<@Nullable BufferedResult> results, boolean leavesRequestId) {
+            this(conflictKey, results, leavesRequestId, false);
+        }
+    }
 
     /**
      * The transaction aborted because the row or range at key changed, for the given reason.

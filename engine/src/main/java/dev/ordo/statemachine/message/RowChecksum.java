@@ -8,13 +8,19 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A checksum of the stored rows that a step has read, as its origin holds them. Certification compares only seqnos, so without
  * it an update would copy a row that is corrupt at its origin to all sites.
+ *
+ * <p>That of a step covers only rows whose change fails the certification of that step. Otherwise the verdict would depend on whether a site
+ * compares them before or after the change.
  */
 public final class RowChecksum {
     /** What a site finds when it computes the checksum on its own rows. */
@@ -30,7 +36,7 @@ public final class RowChecksum {
 
     private static final int COVERS_REPLACED_ROWS = 1;
 
-    /** Whether it also covers the rows that the step overwrites or deletes, because it has read them in a scan that is too large to repeat. */
+    /** Whether it also covers the rows that a chunk overwrites or deletes, because they were read in a scan that is too large to repeat. */
     private final boolean coversReplacedRows;
 
     private final int rowCount;
@@ -45,17 +51,27 @@ public final class RowChecksum {
         this.value = value;
     }
 
-    /** Returns the checksum of step on state, or null if it covers no row, or one that is newer than snapshotSeqno. */
+    /**
+     * Returns the checksum of step on state, or null if it covers no row, or one that is newer than snapshotSeqno.
+     *
+     * @param steps those of its commit, or none for a chunk. Of a watched range, it covers the rows that they overwrite or delete
+     */
     public static @Nullable RowChecksum compute(
-            Step step, boolean coversReplacedRows, StoreReader state, long snapshotSeqno) {
+            Step step, List<Step> steps, boolean coversReplacedRows, StoreReader state, long snapshotSeqno) {
         Accumulator rows = new Accumulator(state);
-        for (Read read : step.reads()) {
-            if (isCovered(read)) {
+        StepTrace trace = step.trace();
+        SortedSet<byte[]> writtenKeys = null;
+        for (int index = 0; index < step.reads().size(); index++) {
+            Read read = step.reads().get(index);
+            if (isCovered(read) && (trace == null || !trace.hasChecksumOf(index))) {
                 if (read.end() == null) {
                     rows.addRow(read.key());
                 } else {
                     rows.addRange(read);
                 }
+            } else if (read.kind() == Read.Kind.WATCHED_RANGE) {
+                writtenKeys = writtenKeys != null ? writtenKeys : collectWrittenKeys(steps);
+                writtenKeys.subSet(read.key(), read.end()).forEach(rows::addRow);
             }
         }
         for (Write write : coversReplacedRows ? step.writes() : List.<Write>of()) {
@@ -68,18 +84,24 @@ public final class RowChecksum {
                 : new RowChecksum(coversReplacedRows, rows.count, (int) rows.checksum.getValue());
     }
 
+    private static SortedSet<byte[]> collectWrittenKeys(List<Step> steps) {
+        SortedSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        steps.forEach(step -> step.writes().forEach(write -> keys.add(write.key())));
+        return keys;
+    }
+
     /** Returns a read that stands for the covered rows of step in a conflict. */
     public static Read getFirstCoveredRead(Step step) {
         return step.reads().stream()
-                .filter(RowChecksum::isCovered)
+                .filter(read -> isCovered(read) || read.kind() == Read.Kind.WATCHED_RANGE)
                 .findFirst()
                 .orElseGet(() ->
                         Read.ofKey(Read.Kind.VALUE, step.writes().getFirst().key()));
     }
 
     /** Compares the rows of step in state. */
-    public Verdict compareRows(Step step, StoreReader state, long snapshotSeqno) {
-        RowChecksum local = compute(step, coversReplacedRows, state, snapshotSeqno);
+    public Verdict compareRows(Step step, List<Step> steps, StoreReader state, long snapshotSeqno) {
+        RowChecksum local = compute(step, steps, coversReplacedRows, state, snapshotSeqno);
         return local == null || local.rowCount != rowCount
                 ? Verdict.OTHER_ROWS
                 : local.value == value ? Verdict.EQUAL : Verdict.DIFFERENT;

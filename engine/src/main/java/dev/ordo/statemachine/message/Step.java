@@ -14,19 +14,22 @@ import org.jspecify.annotations.Nullable;
  * @param invocation null if the step cannot be executed again, so that a change of its reads aborts the transaction
  * @param usesRequestId whether it ran DML, even of no row, under a request id. Always false below cluster version 4
  * @param checksum that of the rows that it has read, or null
+ * @param trace null unless it allows partial replay
  */
 public record Step(
         @Nullable Invocation invocation,
         List<Read> reads,
         List<Write> writes,
         boolean usesRequestId,
-        @Nullable RowChecksum checksum) {
+        @Nullable RowChecksum checksum,
+        @Nullable StepTrace trace) {
     private static final int HAS_INVOCATION = 1;
     private static final int USES_REQUEST_ID = 2;
     private static final int HAS_CHECKSUM = 4;
+    private static final int HAS_TRACE = 8;
 
     public Step(@Nullable Invocation invocation, List<Read> reads, List<Write> writes, boolean usesRequestId) {
-        this(invocation, reads, writes, usesRequestId, null);
+        this(invocation, reads, writes, usesRequestId, null, null);
     }
 
     public Step(@Nullable Invocation invocation, List<Read> reads, List<Write> writes) {
@@ -34,7 +37,7 @@ public record Step(
     }
 
     public Step withChecksum(@Nullable RowChecksum newChecksum) {
-        return new Step(invocation, reads, writes, usesRequestId, newChecksum);
+        return new Step(invocation, reads, writes, usesRequestId, newChecksum, trace);
     }
 
     /** Returns whether the encoded step has a checksum. */
@@ -56,7 +59,8 @@ public record Step(
     void encode(ByteWriter out) {
         out.writeByte((invocation != null ? HAS_INVOCATION : 0)
                 | (usesRequestId ? USES_REQUEST_ID : 0)
-                | (checksum != null ? HAS_CHECKSUM : 0));
+                | (checksum != null ? HAS_CHECKSUM : 0)
+                | (trace != null ? HAS_TRACE : 0));
         if (checksum != null) {
             checksum.encode(out);
         }
@@ -70,6 +74,9 @@ public record Step(
         out.writeVarInt(writes.size());
         for (Write write : writes) {
             write.encode(out);
+        }
+        if (trace != null) {
+            trace.encode(out);
         }
     }
 
@@ -101,7 +108,12 @@ public record Step(
             writes[i] = Write.decode(in);
         }
         return new Step(
-                invocation, Arrays.asList(reads), Arrays.asList(writes), (flags & USES_REQUEST_ID) != 0, checksum);
+                invocation,
+                Arrays.asList(reads),
+                Arrays.asList(writes),
+                (flags & USES_REQUEST_ID) != 0,
+                checksum,
+                (flags & HAS_TRACE) != 0 ? StepTrace.decode(in) : null);
     }
 
     private static @Nullable RowChecksum decodeChecksum(int flags, ByteReader in) {

@@ -60,5 +60,8 @@ public final class ClusterVersion {
     /** The catalog is certified by object, and sites reserve the ids of new objects. */
     public static final int CATALOG_CERTIFICATION = 5;
 
+    /** A step may carry its trace. */
+    public static final int PARTIAL_REPLAY = 5;
+
     private ClusterVersion() {}
 }

@@ -1,12 +1,16 @@
 package dev.ordo.transaction.commit;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import dev.ordo.changestream.recording.ChangeRecorder;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.trace.StatementTrace;
 import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.RecentConflicts;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.evaluation.StatementDictionary;
 import dev.ordo.statemachine.message.BufferedResult;
@@ -15,6 +19,7 @@ import dev.ordo.statemachine.message.Invocation;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.StatementDefinition;
 import dev.ordo.statemachine.message.Step;
+import dev.ordo.statemachine.message.StepTrace;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.transaction.escrow.EscrowReads;
 import dev.ordo.transaction.readset.BackfillScans;
@@ -44,6 +49,9 @@ public final class CommitEncoder {
     /** The limit of all statements of a transaction together. */
     private static final int MAX_TOTAL_INVOCATION_BYTES = 512 << 10;
 
+    /** A step with fewer reads and writes is cheap to execute, so its trace is worth its bytes only if a conflict is likely. */
+    private static final int MIN_TRACED_ELEMENT_COUNT = 6;
+
     /** Lease renewals wait behind a chunk, which takes a quarter of a second at 0.5 Mbit/s. */
     static final int CHUNK_BYTES = 16 << 10;
 
@@ -53,11 +61,17 @@ public final class CommitEncoder {
             .thenComparing((left, right) -> Arrays.compareUnsigned(left.end(), right.end()));
 
     private final StatementDictionary dictionary;
+    private final RecentConflicts conflicts;
     private final Submitter submitter;
     private final IntSupplier clusterVersion;
     private final ConcurrentHashMap<StatementDefinition, Integer> inlineUseCounts = new ConcurrentHashMap<>();
 
-    CommitEncoder(StatementDictionary dictionary, Submitter submitter, IntSupplier clusterVersion) {
+    CommitEncoder(
+            StatementDictionary dictionary,
+            RecentConflicts conflicts,
+            Submitter submitter,
+            IntSupplier clusterVersion) {
+        this.conflicts = conflicts;
         this.clusterVersion = clusterVersion;
         this.dictionary = dictionary;
         this.submitter = submitter;
@@ -88,16 +102,37 @@ public final class CommitEncoder {
                 invocation = null;
             }
             invocationBytes += invocation == null ? 0 : invocation.getByteCount();
+            List<Read> stepReads = dropRepeatedReads(reads.subList(readStart, end.readEnd()));
+            List<Write> stepWrites = transaction.getWrites(writeStart, end.writeEnd());
             steps.add(new Step(
                     invocation,
-                    dropRepeatedReads(reads.subList(readStart, end.readEnd())),
-                    transaction.getWrites(writeStart, end.writeEnd()),
-                    transaction.usesRequestId(steps.size())
-                            && clusterVersion.getAsInt() >= ClusterVersion.CORRECTIONS));
+                    stepReads,
+                    stepWrites,
+                    transaction.usesRequestId(steps.size()) && clusterVersion.getAsInt() >= ClusterVersion.CORRECTIONS,
+                    null,
+                    captured == null || invocation == null
+                            ? null
+                            : createTrace(captured, isReceived, stepReads, stepWrites)));
             readStart = end.readEnd();
             writeStart = end.writeEnd();
         }
         return steps;
+    }
+
+    private @Nullable StepTrace createTrace(
+            CapturedStatement captured, boolean isReceived, List<Read> reads, List<Write> writes) {
+        StatementTrace trace = captured.trace();
+        if (trace == null
+                || (reads.size() + writes.size() < MIN_TRACED_ELEMENT_COUNT && !conflicts.containsAny(reads))) {
+            return null;
+        }
+        // A new result replaces the held notices too.
+        boolean isResultFinal = isReceived || captured.hasNotices();
+        return StepTrace.create(
+                trace,
+                reads,
+                writes,
+                isResultFinal ? null : Lists.transform(captured.statement().getColumns(), ResultColumn::type));
     }
 
     /** Returns the whole transaction as one step for plain certification, with its reads in key order. */

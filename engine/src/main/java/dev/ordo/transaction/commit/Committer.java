@@ -39,8 +39,11 @@ public final class Committer {
                 database.stateMachine,
                 path.intents(),
                 state -> database.loadCatalog(state, BlockingMode.NON_BLOCKING));
-        this.encoder =
-                new CommitEncoder(database.stateMachine.getDictionary(), path.submitter(), database::getClusterVersion);
+        this.encoder = new CommitEncoder(
+                database.stateMachine.getDictionary(),
+                database.stateMachine.getRecentConflicts(),
+                path.submitter(),
+                database::getClusterVersion);
     }
 
     /** As {@link RangeValidation#requestWatches}. */

@@ -17,22 +17,22 @@ import java.util.List;
 record StepChecksums(LocalDatabase database, long snapshotSeqno, boolean hasLargeScans) {
     List<Step> addChecksums(List<Step> steps) {
         List<Step> result = new ArrayList<>(steps);
-        result.replaceAll(this::addChecksum);
+        result.replaceAll(step -> addChecksum(step, steps, false));
         return result;
     }
 
     byte[] encodeChunk(Step step) {
-        return RowVerifier.encodeChunk(addChecksum(step), snapshotSeqno);
+        return RowVerifier.encodeChunk(addChecksum(step, List.of(), hasLargeScans), snapshotSeqno);
     }
 
-    private Step addChecksum(Step step) {
+    private Step addChecksum(Step step, List<Step> steps, boolean coversReplacedRows) {
         if (database.getClusterVersion() < ClusterVersion.ROW_CHECKSUMS) {
             return step;
         }
         // The transaction's own snapshot may have been reclaimed. A row that is newer in this one fails certification
         // anyway.
         try (Snapshot latest = database.store.acquireSnapshot()) {
-            return step.withChecksum(RowChecksum.compute(step, hasLargeScans, latest, snapshotSeqno));
+            return step.withChecksum(RowChecksum.compute(step, steps, coversReplacedRows, latest, snapshotSeqno));
         }
     }
 }

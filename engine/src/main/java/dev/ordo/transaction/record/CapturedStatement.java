@@ -3,6 +3,7 @@ package dev.ordo.transaction.record;
 import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.trace.StatementTrace;
 import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
@@ -31,7 +32,8 @@ public record CapturedStatement(
         QueryResult result,
         EscrowWrites.@Nullable Recorder escrowRecorder,
         boolean hasNotices,
-        boolean isWriteForbidden) {
+        boolean isWriteForbidden,
+        @Nullable StatementTrace trace) {
     /** A statement with a larger text and parameters is certified but not replayed. */
     public static final int MAX_INVOCATION_BYTES = 64 << 10;
 

@@ -130,6 +130,6 @@ public final class QueryResult implements StatementResult {
     }
 
     public void setReplayed(BufferedResult replayed) {
-        this.replayed = replayed;
+        this.replayed = replayed.isPatch() ? buffered.withRows(replayed.rows()) : replayed;
     }
 }

@@ -9,6 +9,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.trace.StatementTrace;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
@@ -68,6 +69,9 @@ public class RecordingTransaction extends BufferedTransaction {
 
     private static final int LARGE_ROW_BYTES = 16 << 10;
 
+    /** The heap that the traces of all of its statements may take. */
+    private static final int MAX_TRACE_BYTES = 256 << 10;
+
     public final LocalDatabase database;
     public final TransactionFootprint footprint;
     public final ReadSet readSet;
@@ -110,6 +114,11 @@ public class RecordingTransaction extends BufferedTransaction {
     private boolean hasFoundRows;
     private boolean hasEverReadUnrecordedRows;
     private long largePointReadBytes;
+
+    /** That of the running statement, or null. */
+    private @Nullable StatementTrace trace;
+
+    private long traceByteCount;
 
     /** Whether the result of the current step depends on more than its recorded reads. */
     private boolean hasUnrecordedReads;
@@ -397,6 +406,47 @@ public class RecordingTransaction extends BufferedTransaction {
         return requestIdSteps != null && requestIdSteps.get(stepIndex);
     }
 
+    /** Starts the trace of the next statement, and returns it. Returns null if partial replay could not use one. */
+    public @Nullable StatementTrace beginTrace(boolean isReadOnly) {
+        // A first statement that only reads is usually the whole transaction.
+        if ((isReadOnly && steps.isEmpty())
+                || isWriteForbidden
+                || traceByteCount >= MAX_TRACE_BYTES
+                || !isReplayable()
+                || initialClusterVersion < ClusterVersion.PARTIAL_REPLAY
+                || getOpenCursorCount() > 0
+                || hasReadRowsSinceLastStep()) {
+            return null;
+        }
+        trace = new StatementTrace(database.updatedColumns, MAX_TRACE_BYTES - traceByteCount);
+        return trace;
+    }
+
+    /** Ends the trace of the running statement, and returns it if it is usable. */
+    public @Nullable StatementTrace endTrace() {
+        StatementTrace ended = trace;
+        trace = null;
+        if (ended == null || !ended.finishRecording()) {
+            return null;
+        }
+        traceByteCount += ended.getByteCount();
+        return ended;
+    }
+
+    public long getTraceByteCount() {
+        return traceByteCount;
+    }
+
+    private boolean hasReadRowsSinceLastStep() {
+        List<Read> reads = getReads();
+        for (int index = steps.isEmpty() ? 0 : steps.getLast().readEnd(); index < reads.size(); index++) {
+            if (!CatalogKeys.isVersionKey(reads.get(index).key())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Notes that the current step depends on more than its recorded reads. */
     public void markUnrecordedReads() {
         hasUnrecordedReads = true;
@@ -420,11 +470,7 @@ public class RecordingTransaction extends BufferedTransaction {
 
     /** Completes the steps before they are sent. Reads of rows since the last one, such as those of a prepare, get their own. */
     public void finishSteps() {
-        int readStart = steps.isEmpty() ? 0 : steps.getLast().readEnd();
-        if (steps.isEmpty()
-                || (readStart != getReads().size()
-                        && getReads().subList(readStart, getReads().size()).stream()
-                                .anyMatch(read -> !CatalogKeys.isVersionKey(read.key())))) {
+        if (steps.isEmpty() || hasReadRowsSinceLastStep()) {
             endStep(null, "it ran while a statement was prepared");
         }
         limitStepCount(steps.size(), MAX_REPLAYED_STEP_COUNT);
@@ -499,17 +545,29 @@ public class RecordingTransaction extends BufferedTransaction {
 
     void endAttempt() {
         holdsUnrecordedRows = false;
+        trace = null;
     }
 
     @Override
     public KeyValueCursor scanUnrecorded(byte[] start, byte[] end, boolean reverse) {
         hasUnrecordedReads |= start[0] != CATALOG_PREFIX;
         noteUnrecordedRead(start);
+        if (trace != null) {
+            trace.recordRangeRead(start, end);
+        }
         return super.scanUnrecorded(start, end, reverse);
     }
 
     @Override
     public byte @Nullable [] getUnrecorded(byte[] key) {
+        if (trace != null) {
+            trace.recordValueRead(key);
+        }
+        return getForUndo(key);
+    }
+
+    @Override
+    public byte @Nullable [] getForUndo(byte[] key) {
         noteUnrecordedRead(key);
         if (key[0] != CATALOG_PREFIX) {
             checkUnchangedAtGrant(Read.Kind.VALUE, key);
@@ -537,6 +595,13 @@ public class RecordingTransaction extends BufferedTransaction {
 
     @Override
     public void recordRead(Read.Kind kind, byte[] key) {
+        if (trace != null) {
+            switch (kind) {
+                case ABSENT, PRESENT, OWN_PRESENT ->
+                    trace.recordExistenceRead(key, kind != Read.Kind.ABSENT, kind == Read.Kind.OWN_PRESENT);
+                default -> trace.recordValueRead(key);
+            }
+        }
         hasReadRows |= key[0] != CATALOG_PREFIX;
         hasFoundRows |= key[0] != CATALOG_PREFIX && kind != Read.Kind.ABSENT;
         if (readSet.tryDeferRead(kind, key)) {
@@ -563,6 +628,9 @@ public class RecordingTransaction extends BufferedTransaction {
 
     @Override
     protected void recordRange(byte[] start, byte[] end, long rowCount) {
+        if (trace != null) {
+            trace.recordRangeRead(start, end);
+        }
         hasReadRows |= start[0] != CATALOG_PREFIX;
         hasFoundRows |= start[0] != CATALOG_PREFIX && rowCount > 0;
         if (rowCount == 0) {
@@ -590,6 +658,9 @@ public class RecordingTransaction extends BufferedTransaction {
     @Override
     protected void handleRollback(int writeCount) {
         footprint.handleRollback();
+        if (trace != null) {
+            trace.recordRollback();
+        }
         if (!isDiscarded) {
             participants.rollbackWrites(writeCount);
         }
@@ -625,5 +696,8 @@ public class RecordingTransaction extends BufferedTransaction {
         footprint.reserveWrite(write);
         hasStructuralWrites |= write.isStructural();
         readSet.addDeferredRead(write.key());
+        if (trace != null) {
+            trace.recordWrite(write.key(), write.value());
+        }
     }
 }

@@ -8,6 +8,7 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.trace.StatementTrace;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.evaluation.Replayer;
 import dev.ordo.statemachine.message.CapturedValues;
@@ -35,6 +36,9 @@ public final class StatementAttempt {
 
     /** Null unless it writes after the transaction has returned the value of an escrow column. */
     public EscrowWrites.@Nullable Recorder escrowRecorder;
+
+    /** Null unless it has completed with a trace. */
+    public @Nullable StatementTrace trace;
 
     /** Whether it has read the replication slots, whose positions are those of the latest state. */
     public boolean hasReadSlots;

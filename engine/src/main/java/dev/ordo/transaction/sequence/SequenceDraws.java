@@ -63,7 +63,7 @@ final class SequenceDraws implements TransactionParticipant {
         List<@Nullable BufferedResult> results = replay.outcome().results();
         for (int stepIndex = 0; stepIndex < results.size(); stepIndex++) {
             BufferedResult replayed = results.get(stepIndex);
-            if (replayed != null) {
+            if (replayed != null && !replayed.isPatch()) {
                 replayed.replayEffects()
                         .sequenceValues()
                         .forEach(draw -> session.showDraw(draw.sequenceOid(), draw.value()));

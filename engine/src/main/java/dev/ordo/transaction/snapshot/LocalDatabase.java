@@ -6,6 +6,7 @@ import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.trace.UpdatedColumns;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.evaluation.SqlEvaluator;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The site's copy of the replicated state, and the SQL engine that interprets it. Thread-safe. */
 public final class LocalDatabase {
+    public final UpdatedColumns updatedColumns = new UpdatedColumns();
     public final Store store;
     public final StateMachine stateMachine;
     public final SqlEngine sqlEngine;

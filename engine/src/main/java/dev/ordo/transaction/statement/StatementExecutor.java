@@ -5,6 +5,7 @@ import dev.ordo.sql.PlannedExecution;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.trace.StatementTrace;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.statemachine.message.BufferedResult;
 import dev.ordo.statemachine.message.CapturedValues;
@@ -150,10 +151,16 @@ public final class StatementExecutor {
             PlannedExecution planned, @Nullable Object[] parameters, RecordingTransaction current) {
         PreparedSql statement = planned.getStatement();
         checkBoundNames(statement, parameters, current);
+        StatementTrace trace = current.beginTrace(statement.isReadOnly());
+        if (trace != null) {
+            planned.setTrace(trace);
+        }
         StatementResult source = planned.execute(parameters);
         List<@Nullable Object[]> rows = statement.returnsRows() ? new ArrayList<>() : List.of();
         long byteCount = 0;
-        for (@Nullable Object[] row = source.nextRow(); row != null; row = source.nextRow()) {
+        for (@Nullable Object[] row = fetchRow(source, statement, trace);
+                row != null;
+                row = fetchRow(source, statement, trace)) {
             rows.add(row);
             byteCount += HeapEstimates.estimateRowBytes(row);
             if (rows.size() > MAX_BUFFERED_ROW_COUNT || byteCount > MAX_BUFFERED_BYTES) {
@@ -176,7 +183,17 @@ public final class StatementExecutor {
                 new BufferedResult(statement.getColumns(), rows, source.getRowCount(), source.getCommandTag());
         source.close();
         context.getAttempt().closeCursors();
+        context.getAttempt().trace = current.endTrace();
         return new QueryResult(statement, buffered, byteCount, null);
+    }
+
+    private static @Nullable Object @Nullable [] fetchRow(
+            StatementResult source, PreparedSql statement, @Nullable StatementTrace trace) {
+        if (trace == null) {
+            return source.nextRow();
+        }
+        @Nullable Object[] row = source.nextTracedRow();
+        return row == null ? null : trace.addResultRow(row, statement.getColumns());
     }
 
     private StreamingResult openStreamingResult(StatementResult source, RecordingTransaction current) {

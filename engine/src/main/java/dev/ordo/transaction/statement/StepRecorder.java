@@ -36,6 +36,7 @@ public final class StepRecorder {
     private final OriginContext context;
     private long retainedByteCount;
     private long capturedByteCount;
+    private long traceByteCount;
 
     /** The total duration of the captured statements. */
     private long executionNanos;
@@ -46,7 +47,9 @@ public final class StepRecorder {
 
     /** Returns an estimate of the heap that the statements' inputs and results take. */
     public long getHeldByteCount() {
-        return Math.min(retainedByteCount, MAX_RETAINED_BYTES) + Math.min(capturedByteCount, MAX_CAPTURED_BYTES);
+        return Math.min(retainedByteCount, MAX_RETAINED_BYTES)
+                + Math.min(capturedByteCount, MAX_CAPTURED_BYTES)
+                + traceByteCount;
     }
 
     /** Makes the client's statement that has just produced result a step of current. */
@@ -66,6 +69,7 @@ public final class StepRecorder {
 
     /** The same for a statement whose parameters are counted already. */
     void endStep(@Nullable Object[] parameters, QueryResult result, RecordingTransaction current) {
+        traceByteCount = current.getTraceByteCount();
         retainedByteCount += result.isBuffered() ? result.getBufferedBytes() : 0;
         if (retainedByteCount > MAX_RETAINED_BYTES) {
             current.disableReplay("the results exceed maxByteCount=" + MAX_RETAINED_BYTES);
@@ -153,6 +157,7 @@ public final class StepRecorder {
                 result,
                 context.getAttempt().escrowRecorder,
                 hasRaisedNotices(),
-                current.isWriteForbidden());
+                current.isWriteForbidden(),
+                context.getAttempt().trace);
     }
 }

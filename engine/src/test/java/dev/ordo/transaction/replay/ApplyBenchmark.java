@@ -12,14 +12,17 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreOptions;
+import dev.ordo.storage.WouldBlockException;
 import dev.ordo.storage.persistent.RocksStore;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.client.SystemClient;
 import dev.ordo.transaction.client.TransactionOptions;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +36,9 @@ import java.util.stream.IntStream;
  * Measures the time that each stage of the engine takes for a transaction, on one thread and a real store. Time is
  * virtual: 100,000 transactions arrive a second, and each is applied 120 ms after its submission.
  *
- * <p>Arguments: an empty directory; {@code storm}, {@code uniform} or {@code function}; the number of rounds.
+ * <p>Arguments: an empty directory; the number of rounds; workloads, which take turns. A workload is {@code storm},
+ * {@code uniform}, {@code function}, a constant of {@link Checkouts}, or {@code STATEMENTS} for a checkout as a block. Checkouts arrive at a fifth
+ * of that rate.
  */
 final class ApplyBenchmark implements Cluster, Scheduler {
     private static final long ARRIVAL_INTERVAL_NANOS = 10_000;
@@ -54,6 +59,7 @@ final class ApplyBenchmark implements Cluster, Scheduler {
             new PriorityQueue<>(Comparator.comparingLong(Task::timeNanos).thenComparingLong(Task::index));
     private final ArrayDeque<DecodedEntry> stableEntries = new ArrayDeque<>();
     private final Map<String, PreparedSql> statements = new HashMap<>();
+    private final Map<String, String> calls = new HashMap<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private final RocksStore store;
     private final Engine engine;
@@ -78,8 +84,8 @@ final class ApplyBenchmark implements Cluster, Scheduler {
         try (RocksStore store = RocksStore.open(Path.of(arguments[0]), StoreOptions.createDefault(1L << 30))) {
             ApplyBenchmark benchmark = new ApplyBenchmark(store);
             benchmark.createTables();
-            for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
-                benchmark.runRound(arguments[1]);
+            for (int round = 0; round < Integer.parseInt(arguments[1]); round++) {
+                Arrays.stream(arguments).skip(2).forEach(benchmark::runRound);
             }
         }
     }
@@ -100,6 +106,32 @@ final class ApplyBenchmark implements Cluster, Scheduler {
                 END $$ LANGUAGE plpgsql""");
         runToCompletion("INSERT INTO stock SELECT i, i / 3, 'first', 1000000000, 0 FROM generate_series(0, %d) i"
                 .formatted(ROW_COUNT));
+        Checkouts.listSchemaStatements(ROW_COUNT / 5).forEach(this::runToCompletion);
+        for (Checkouts checkout : Checkouts.values()) {
+            runToCompletion(checkout.getDefinition());
+        }
+        for (String table : List.of("tickets", "payments", "audit", "revenues")) {
+            growSequenceBlocks(table);
+        }
+    }
+
+    /** This thread runs the order too, so a later statement must never wait for a block. */
+    private void growSequenceBlocks(String table) {
+        for (int round = 0; round < 13; round++) {
+            Transaction transaction = connection.beginTransaction(TransactionOptions.DEFAULT);
+            PreparedSql statement = transaction.prepare(
+                    "SELECT nextval('%s_id_seq')".formatted(table), List.of(), BlockingMode.BLOCKING);
+            try {
+                for (int count = 0; count < 32 << round; count++) {
+                    transaction.execute(statement, new Object[0], BlockingMode.NON_BLOCKING);
+                }
+            } catch (WouldBlockException _) { // The next block is on its way.
+            }
+            transaction.rollback();
+            for (long endNanos = nowNanos + 2 * ORDER_DELAY_NANOS; nowNanos < endNanos; ) {
+                advanceTime();
+            }
+        }
     }
 
     private void runToCompletion(String sql) {
@@ -119,12 +151,16 @@ final class ApplyBenchmark implements Cluster, Scheduler {
         long originNanos = 0;
         EngineStatistics before = engine.getStatistics();
         long roundStartNanos = System.nanoTime();
-        for (int index = 0; index < ROUND_TRANSACTION_COUNT; index++) {
+        boolean isCheckout = Character.isUpperCase(workload.charAt(0));
+        int transactionCount = ROUND_TRANSACTION_COUNT / (isCheckout ? 5 : 1);
+        for (int index = 0; index < transactionCount; index++) {
             long stockId = random.nextInt(workload.equals("uniform") ? ROW_COUNT : HOT_ROW_COUNT);
             Object[] sale = {stockId, random.nextLong(), random.nextLong(1 << 24), notes.get(index % notes.size())};
             long startNanos = System.nanoTime();
             Transaction transaction = connection.beginTransaction(TransactionOptions.DEFAULT);
-            if (workload.equals("function")) {
+            if (isCheckout) {
+                runCheckout(transaction, workload, stockId);
+            } else if (workload.equals("function")) {
                 execute(transaction, "SELECT sell($1, $2, $3, $4)", sale);
             } else {
                 execute(transaction, "UPDATE stock SET sold = sold + 1 WHERE id = $1 AND sold < capacity", stockId);
@@ -133,22 +169,71 @@ final class ApplyBenchmark implements Cluster, Scheduler {
             }
             transaction.commit(BlockingMode.BLOCKING);
             originNanos += System.nanoTime() - startNanos;
-            advanceTime();
+            for (int tick = 0; tick < ROUND_TRANSACTION_COUNT / transactionCount; tick++) {
+                advanceTime();
+            }
         }
         long otherNanos = System.nanoTime() - roundStartNanos - originNanos - decodeNanos - applyNanos;
         EngineStatistics after = engine.getStatistics();
-        double scale = 1e-3 / ROUND_TRANSACTION_COUNT;
+        double scale = 1e-3 / transactionCount;
         System.out.printf(
-                "us a transaction: origin=%.2f batch+reply=%.2f decode+prefetch=%.2f apply=%.2f; bytes=%d"
-                        + " certified=%d replayed=%d aborted=%d%n",
+                "%s, us a transaction: origin=%.2f batch+reply=%.2f decode+prefetch=%.2f apply=%.2f; bytes=%d"
+                        + " certified=%d replayed=%d partial=%d aborted=%d%n",
+                workload,
                 originNanos * scale,
                 otherNanos * scale,
                 decodeNanos * scale,
                 applyNanos * scale,
-                payloadBytes / ROUND_TRANSACTION_COUNT,
+                payloadBytes / transactionCount,
                 after.certifiedCount() - before.certifiedCount(),
                 after.replayedCount() - before.replayedCount(),
+                after.partiallyReplayedCount() - before.partiallyReplayedCount(),
                 after.abortedCount() - before.abortedCount());
+    }
+
+    private void runCheckout(Transaction transaction, String workload, long hotLegId) {
+        long orderId = nowNanos;
+        long customerId = random.nextInt(ROW_COUNT / 5);
+        long coldLegId = random.nextInt(HOT_ROW_COUNT, ROW_COUNT / 10);
+        long[] legIds = {hotLegId, coldLegId, coldLegId + ROW_COUNT / 10};
+        if (!workload.equals("STATEMENTS")) {
+            execute(
+                    transaction,
+                    calls.computeIfAbsent(
+                            workload, _ -> Checkouts.valueOf(workload).getCall()),
+                    orderId,
+                    customerId,
+                    legIds[0],
+                    legIds[1],
+                    legIds[2]);
+            return;
+        }
+        execute(transaction, "SELECT discount FROM customers WHERE id = $1", customerId);
+        execute(
+                transaction,
+                "INSERT INTO orders VALUES ($1, $2, reverse($3), DEFAULT, 'paid')",
+                orderId,
+                customerId,
+                Long.toString(orderId));
+        for (long legId : legIds) {
+            execute(
+                    transaction,
+                    "UPDATE legs SET sold = sold + 1 WHERE id = $1 AND sold < capacity RETURNING price",
+                    legId);
+            execute(
+                    transaction,
+                    "INSERT INTO tickets (order_id, leg_id, price) VALUES ($1, $2, $3)",
+                    orderId,
+                    legId,
+                    BigDecimal.TEN);
+        }
+        execute(
+                transaction,
+                "INSERT INTO payments VALUES (DEFAULT, $1, $2, '{\"method\": \"card\"}')",
+                orderId,
+                BigDecimal.TEN);
+        execute(transaction, "UPDATE customers SET points = points + 1 WHERE id = $1", customerId);
+        transaction.markResultsReceived();
     }
 
     private String createNote() {

@@ -3,11 +3,8 @@ package dev.ordo.transaction.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
-import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.ddl.SchemaChangeDriver;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.SlotAction;
@@ -21,15 +18,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -91,7 +85,9 @@ class SerialEquivalenceTest {
         history.sort(Comparator.comparingLong(Committed::seqno).thenComparing(Committed::isReadOnly));
         assertThat(history).filteredOn(each -> !each.isReadOnly()).hasSizeGreaterThan(50);
         history.forEach(transaction -> runSerially(transaction, seed));
-        assertThat(Sets.symmetricDifference(dumpTables(cluster), dumpTables(serialCluster)))
+        assertThat(Sets.symmetricDifference(
+                        cluster.getSite(1).dumpTables(),
+                        serialCluster.getSite(1).dumpTables()))
                 .as("seed %d: the stored keys that differ", seed)
                 .isEmpty();
     }
@@ -157,24 +153,6 @@ class SerialEquivalenceTest {
                 client.getTransaction().rollbackToSavepoint(savepoint);
             }
         }
-    }
-
-    /** Returns the keys and values of all tables and indexes, with their names in place of their storage ids. */
-    private static Set<String> dumpTables(VirtualCluster source) {
-        VirtualCluster.VirtualSite site = source.getSite(1);
-        Map<Integer, String> namesByStorageId = new HashMap<>();
-        for (Table table : site.engine.getCatalog().getObjects(Table.class)) {
-            table.indexes().forEach(index -> namesByStorageId.put(index.storageId(), index.name()));
-            namesByStorageId.put(table.storageId(), table.name());
-        }
-        return site.dumpRows(site.store.getPublishedSeqno()).stream()
-                .filter(row -> row.compareTo("02") > 0)
-                .map(row -> {
-                    ByteReader key = new ByteReader(HexFormat.of().parseHex(row, 0, row.indexOf('=')));
-                    String name = Objects.requireNonNull(namesByStorageId.get(TableLayout.readStorageId(key)), row);
-                    return name + ":" + row.substring(2 * key.position(), row.indexOf('@'));
-                })
-                .collect(Collectors.toSet());
     }
 
     /** The only client of its site, so that no two commits share a seqno. */

@@ -135,6 +135,10 @@ public final class SiteMetrics {
                 "Committed by replay, of all sites",
                 site -> site.engine().replayedCount());
         metrics.addCounter(
+                "ordo_transactions_partially_replayed",
+                "Replayed without executing a statement again, of all sites",
+                site -> site.engine().partiallyReplayedCount());
+        metrics.addCounter(
                 "ordo_transactions_aborted",
                 "Aborted at delivery, of all sites",
                 site -> site.engine().abortedCount());

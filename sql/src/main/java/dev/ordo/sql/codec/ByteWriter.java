@@ -2,6 +2,7 @@ package dev.ordo.sql.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -12,6 +13,8 @@ import java.util.Objects;
 
 /** A growable byte buffer. Fixed-width integers are big-endian; varints are LEB128. Not thread-safe. */
 public final class ByteWriter {
+    private static final int DIGEST_BYTES = 16;
+
     static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -147,5 +150,12 @@ public final class ByteWriter {
         if (additionalBytes > buffer.length - size) {
             buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, additionalBytes), buffer.length * 2));
         }
+    }
+
+    /** Returns the bytes themselves if they are fewer than 16, else the first 128 bits of their SHA-256. */
+    public byte[] computeDigest() {
+        return size() < DIGEST_BYTES
+                ? toByteArray()
+                : Arrays.copyOf(Hashing.sha256().hashBytes(array(), 0, size()).asBytes(), DIGEST_BYTES);
     }
 }

@@ -26,6 +26,7 @@ public final class RowCodec {
     private static final int WIRE_SIZED = 2;
 
     private final Column[] columns;
+    private final List<Column> columnList;
 
     /**
      * One stored column.
@@ -40,6 +41,22 @@ public final class RowCodec {
     public RowCodec(List<Column> columns) {
         this.columns = columns.toArray(new Column[0]);
         Arrays.sort(this.columns, Comparator.comparingInt(Column::id));
+        this.columnList = List.of(this.columns);
+    }
+
+    /** Returns the columns in the order of their ids. */
+    public List<Column> getColumns() {
+        return columnList;
+    }
+
+    /** Starts a row, whose columns must follow in the order of their ids. */
+    public static ByteWriter beginRow(ByteWriter out) {
+        return out.writeByte(FORMAT_VERSION);
+    }
+
+    public static void encodeColumn(ByteWriter out, int columnId, SqlType type, Object value) {
+        out.writeVarInt((columnId << 2) | (ValueCodec.isVarint(type) ? WIRE_VARINT : WIRE_SIZED));
+        ValueCodec.encodeNonNull(out, type, value);
     }
 
     public byte[] encode(@Nullable Object[] row) {
@@ -49,12 +66,11 @@ public final class RowCodec {
     }
 
     public void encode(@Nullable Object[] row, ByteWriter out) {
-        out.writeByte(FORMAT_VERSION);
+        beginRow(out);
         for (Column column : columns) {
             Object value = row[column.rowIndex];
             if (value != null) {
-                out.writeVarInt((column.id << 2) | (ValueCodec.isVarint(column.type) ? WIRE_VARINT : WIRE_SIZED));
-                ValueCodec.encodeNonNull(out, column.type, value);
+                encodeColumn(out, column.id, column.type, value);
             } else if (column.missingValue != null) {
                 out.writeVarInt((column.id << 2) | WIRE_NULL);
             }
@@ -81,11 +97,6 @@ public final class RowCodec {
         }
     }
 
-    /** Returns the columns in the order of their ids. */
-    public List<Column> getColumns() {
-        return List.of(columns);
-    }
-
     /** Sets each element of offsets to the index in bytes of the value of that element of {@link #getColumns}. */
     public void locateValues(byte[] bytes, int[] offsets) {
         ByteReader in = new ByteReader(bytes);
@@ -98,10 +109,7 @@ public final class RowCodec {
     }
 
     private static int readFirstTag(ByteReader in) {
-        int version = in.readByte();
-        if (version != FORMAT_VERSION) {
-            throw new IllegalStateException("unknown row format version " + version + "; expected " + FORMAT_VERSION);
-        }
+        checkVersion(in);
         return readTag(in);
     }
 
@@ -109,11 +117,7 @@ public final class RowCodec {
     private static int skipToColumn(ByteReader in, int currentTag, int id) {
         int tag = currentTag;
         while (tag >> 2 < id) {
-            if ((tag & 3) == WIRE_VARINT) {
-                in.readVarLong();
-            } else if ((tag & 3) == WIRE_SIZED) {
-                in.skip(in.readVarInt());
-            }
+            skipValue(in, tag);
             tag = readTag(in);
         }
         return tag;
@@ -121,5 +125,72 @@ public final class RowCodec {
 
     private static int readTag(ByteReader in) {
         return in.hasRemaining() ? in.readVarInt() : Integer.MAX_VALUE;
+    }
+
+    private static void checkVersion(ByteReader in) {
+        int version = in.readByte();
+        if (version != FORMAT_VERSION) {
+            throw new IllegalStateException("unknown row format version " + version + "; expected " + FORMAT_VERSION);
+        }
+    }
+
+    private static void skipValue(ByteReader in, int tag) {
+        if ((tag & 3) == WIRE_VARINT) {
+            in.readVarLong();
+        } else if ((tag & 3) == WIRE_SIZED) {
+            in.skip(in.readVarInt());
+        }
+    }
+
+    /** Moves forward over the columns of an encoded row, without the definition of its table. */
+    public static final class ColumnCursor {
+        /** Above the id of every column. */
+        public static final int END_ID = Integer.MAX_VALUE >> 2;
+
+        private final ByteReader in;
+        private int tag;
+        private int tagOffset;
+        private int valueOffset;
+
+        public ColumnCursor(byte[] row) {
+            in = new ByteReader(row);
+            checkVersion(in);
+            readColumn();
+        }
+
+        private void readColumn() {
+            tagOffset = in.position();
+            tag = readTag(in);
+            valueOffset = in.position();
+            skipValue(in, tag);
+        }
+
+        /** Passes the columns below columnId, and returns whether the row has that column. */
+        public boolean seekColumn(int columnId) {
+            while (tag >> 2 < columnId) {
+                readColumn();
+            }
+            return tag >> 2 == columnId;
+        }
+
+        /** Passes the columns below columnId, and appends them to out. */
+        public void copyColumnsBefore(int columnId, ByteWriter out) {
+            int start = tagOffset;
+            var _ = seekColumn(columnId);
+            out.writeBytes(in.array(), start, tagOffset - start);
+        }
+
+        /** Appends the current column to out. */
+        public void copyColumn(ByteWriter out) {
+            out.writeBytes(in.array(), tagOffset, in.position() - tagOffset);
+        }
+
+        /** Returns the value of the current column. */
+        public @Nullable Object decodeValue(SqlType type) {
+            return (tag & 3) == WIRE_NULL
+                    ? null
+                    : ValueCodec.decodeNonNull(
+                            new ByteReader(in.array(), valueOffset, in.position() - valueOffset), type);
+        }
     }
 }

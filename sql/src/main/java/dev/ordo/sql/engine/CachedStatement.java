@@ -14,6 +14,7 @@ import dev.ordo.sql.executor.PlanVersion;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.executor.plan.DmlPlan;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.trace.StatementTrace;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -38,6 +39,11 @@ final class CachedStatement implements PreparedSql {
                                     .noneMatch(oid -> execution.getCatalog().findObject(oid) instanceof Routine)
                     ? query.dependencyOids()
                     : null;
+        }
+
+        @Override
+        public void setTrace(StatementTrace trace) {
+            execution.trace = trace;
         }
 
         @Override

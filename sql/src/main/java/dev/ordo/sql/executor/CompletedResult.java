@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a statement that has run to completion. */
-public final class CompletedResult implements StatementResult {
+public final class CompletedResult implements StatementResult.Traced {
     private final String tagPrefix;
     private final long rowCount;
     private final List<@Nullable Object[]> rows;
@@ -24,7 +24,7 @@ public final class CompletedResult implements StatementResult {
     }
 
     @Override
-    public @Nullable Object @Nullable [] nextRow() {
+    public @Nullable Object @Nullable [] nextTracedRow() {
         return nextRowIndex < rows.size() ? rows.get(nextRowIndex++) : null;
     }
 

@@ -24,6 +24,7 @@ import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.sql.replay.ValueCosts;
+import dev.ordo.sql.trace.StatementTrace;
 import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
@@ -89,6 +90,9 @@ public final class Execution implements CatalogContext, ExecutionContext {
     /** The number of trigger functions that are running. */
     public int triggerDepth;
 
+    /** Null unless this is a first execution whose dataflow is recorded for partial replay. */
+    public @Nullable StatementTrace trace;
+
     /** The root of the top-level plan, once it has started. */
     public @Nullable Operator rootOperator;
 
@@ -132,6 +136,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    /** Reads a row whose use the caller reports to the trace; see {@link StatementTrace#readRow}. */
+    public byte @Nullable [] readTracedRow(KeyValueTransaction reader, byte[] key) {
+        return trace == null ? reader.get(key) : trace.readRow(reader, key);
     }
 
     /** Takes over the catalog and the settings as later statements of the transaction have left them. */

@@ -3,6 +3,7 @@ package dev.ordo.sql.executor;
 import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.trace.TracedValue;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Objects;
@@ -16,6 +17,8 @@ public final class Frame {
 
     public final Execution execution;
     final @Nullable Object[] parameters;
+
+    /** Each may hold a {@link TracedValue}, and so may each parameter. */
     public final @Nullable Object[] slots;
 
     /** The view that the plan's table scans read. */
@@ -126,9 +129,11 @@ public final class Frame {
     }
 
     /** Returns whether the slots at indexes still hold values, so that a result computed from them is valid. */
+    @SuppressWarnings("ReferenceEquality")
     public boolean hasSlotValues(int[] indexes, @Nullable Object[] values) {
         for (int i = 0; i < indexes.length; i++) {
-            if (!Objects.equals(slots[indexes[i]], values[i])) {
+            Object value = slots[indexes[i]];
+            if (value != values[i] && !Objects.equals(TracedValue.guard(value), TracedValue.guard(values[i]))) {
                 return false;
             }
         }
@@ -136,9 +141,13 @@ public final class Frame {
     }
 
     public @Nullable Object[] evaluateAll(Scalar[] expressions) {
+        return TracedValue.guardAll(evaluateAllTraced(expressions));
+    }
+
+    public @Nullable Object[] evaluateAllTraced(Scalar[] expressions) {
         @Nullable Object[] values = new Object[expressions.length];
         for (int i = 0; i < expressions.length; i++) {
-            values[i] = expressions[i].evaluate(this);
+            values[i] = expressions[i].evaluateTraced(this);
         }
         return values;
     }

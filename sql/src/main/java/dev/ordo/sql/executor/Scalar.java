@@ -3,6 +3,7 @@ package dev.ordo.sql.executor;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.function.ConstantContext;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
 import java.util.ArrayList;
@@ -45,12 +46,17 @@ public abstract class Scalar {
      * consumer whose time is linear in its input: casts, comparisons, hashing, aggregates and most functions.
      */
     public final @Nullable Object evaluate(Frame frame) {
+        return TracedValue.guard(evaluateTraced(frame));
+    }
+
+    /** As {@link #evaluate}, for a consumer that handles a {@link TracedValue}. */
+    public final @Nullable Object evaluateTraced(Frame frame) {
         Object value = compute(frame);
         frame.execution.chargeValue(value);
         return value;
     }
 
-    /** As {@link #evaluate}, without the charge for this node. For a consumer that takes constant time. */
+    /** As {@link #evaluateTraced}, without the charge for this node. For a consumer that takes constant time. */
     public abstract @Nullable Object compute(Frame frame);
 
     public final boolean isTrue(Frame frame) {

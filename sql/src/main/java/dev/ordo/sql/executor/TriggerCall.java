@@ -4,11 +4,10 @@ import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.Trigger;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One call of a trigger function. Neither row is modified.
+ * One call of a trigger function. Each row is a record, which may be traced and is not modified.
  *
  * @param oldRow null for INSERT and for a statement trigger
  * @param newRow null for DELETE and for a statement trigger
@@ -19,5 +18,5 @@ public record TriggerCall(
         String schemaName,
         Trigger trigger,
         TriggerEvent event,
-        @Nullable List<@Nullable Object> oldRow,
-        @Nullable List<@Nullable Object> newRow) {}
+        @Nullable Object oldRow,
+        @Nullable Object newRow) {}

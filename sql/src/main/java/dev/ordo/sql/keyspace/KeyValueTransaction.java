@@ -48,6 +48,11 @@ public interface KeyValueTransaction {
     /** As {@link #get}, without a read set entry. Used only to find candidates for SKIP LOCKED. */
     byte @Nullable [] getUnrecorded(byte[] key);
 
+    /** As {@link #getUnrecorded}, for a caller that only keeps the value, and reads key again before it uses that. */
+    default byte @Nullable [] getForUndo(byte[] key) {
+        return getUnrecorded(key);
+    }
+
     /** As {@link #scan}, without a read set entry. Used only to find candidates for SKIP LOCKED. */
     KeyValueCursor scanUnrecorded(byte[] start, byte[] end, boolean reverse);
 

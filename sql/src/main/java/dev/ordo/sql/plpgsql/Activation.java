@@ -4,6 +4,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.MemoryAccount;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Values;
@@ -37,7 +38,7 @@ final class Activation {
     final SqlType resultType;
     final RowVariables rowVariables;
 
-    /** The value of each variable, which the routine's statements read as their parameters. */
+    /** The value of each variable, which the routine's statements read as their parameters. It may be traced. */
     final @Nullable Object[] values;
 
     /** The values of RETURN, RETURN NEXT and RETURN QUERY. */
@@ -81,9 +82,9 @@ final class Activation {
         TypedValue source = variable.isDynamic() ? assigned.resolveShape(execution) : assigned;
         rowVariables.prepareAssignment(variable);
         Object value = variable.isDynamic() && source.type().kind() == TypeKind.RECORD
-                ? source.value()
-                : source.convert(variable.isDynamic() ? variable.type() : types.get(variable.index()), execution);
-        if (value == null && variable.isNotNull()) {
+                ? source.tracedValue()
+                : source.convertTraced(variable.isDynamic() ? variable.type() : types.get(variable.index()), execution);
+        if (variable.isNotNull() && TracedValue.resolve(value) == null) {
             throw new SqlException(
                     SqlState.NULL_VALUE_NOT_ALLOWED,
                     "null value cannot be assigned to variable \"" + variable.name() + "\" declared NOT NULL");
@@ -114,7 +115,7 @@ final class Activation {
     Object collectOutputs() {
         List<@Nullable Object> fields = new ArrayList<>();
         outputs.forEach(output -> fields.add(values[output.index()]));
-        return fields.size() == 1 ? fields.getFirst() : fields;
+        return fields.size() == 1 ? fields.getFirst() : TracedValue.createRecord(fields.toArray());
     }
 
     /** Charges the rows that a loop iterates over, until {@link #releaseRows}. */

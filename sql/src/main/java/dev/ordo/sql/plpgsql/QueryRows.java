@@ -10,10 +10,10 @@ import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.IncrementalQuery;
 import dev.ordo.sql.executor.MemoryAccount;
 import dev.ordo.sql.executor.StatementPlan;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,7 @@ record QueryRows(
             MemoryAccount memory = new MemoryAccount(execution);
             try (StatementResult result = plan.execute(parameters, execution)) {
                 while (rows.size() < maxRowCount || readsAllRows) {
-                    @Nullable Object[] row = result.nextRow();
+                    @Nullable Object[] row = result.nextTracedRow();
                     if (row == null) {
                         break;
                     }
@@ -101,7 +101,7 @@ record QueryRows(
             return index < rows.size() ? getRow(index) : null;
         }
         @Nullable Object[] row = openQuery.fetchRow(prefetchCount);
-        return row == null ? null : new TypedValue(requireNonNull(rowType), Arrays.asList(row));
+        return row == null ? null : new TypedValue(requireNonNull(rowType), TracedValue.createRecord(row));
     }
 
     void closeQuery() {
@@ -123,7 +123,7 @@ record QueryRows(
         SqlType type = requireColumns(SqlState.SYNTAX_ERROR, "the command cannot return data");
         return new TypedValue(
                 type,
-                Arrays.asList(
+                TracedValue.createRecord(
                         index < rows.size()
                                 ? rows.get(index)
                                 : new Object[type.fields().size()]));
@@ -132,7 +132,7 @@ record QueryRows(
     /** Converts row to a result of a function. */
     @Nullable
     Object convertRow(@Nullable Object[] row, SqlType resultType, Execution execution) {
-        TypedValue record = new TypedValue(requireNonNull(rowType), Arrays.asList(row));
+        TypedValue record = new TypedValue(requireNonNull(rowType), TracedValue.createRecord(row));
         boolean isWhole = resultType.kind() == TypeKind.RECORD
                 && !(row.length == 1 && record.getField(0).type().kind() == TypeKind.RECORD);
         TypedValue value = isWhole ? record : record.getField(0);

@@ -8,6 +8,7 @@ import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.trace.TracedValue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -100,7 +101,7 @@ final class RowVariables {
     }
 
     private @Nullable Object convertValue(RowVariable row, Relation current) {
-        RowValue old = new RowValue(row.relation, activation.values[row.variable.index()]);
+        RowValue old = new RowValue(row.relation, TracedValue.guard(activation.values[row.variable.index()]));
         if (old.value == null) {
             return null;
         }

@@ -2,10 +2,12 @@ package dev.ordo.sql.plpgsql;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.function.SubscriptAssignments;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.GrowingArray;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 record Target(Variable variable, @Nullable String fieldName, List<EmbeddedSql> subscripts) {
     /** Returns the index of the field of recordType called name, or -1. */
     static int findField(SqlType recordType, String name) {
-        return recordType.fields().stream().map(SqlType.Field::name).toList().indexOf(name);
+        return Iterables.indexOf(recordType.fields(), field -> field.name().equals(name));
     }
 
     /** Assigns row to a single record variable, or its fields to targets in order. */
@@ -50,7 +52,7 @@ record Target(Variable variable, @Nullable String fieldName, List<EmbeddedSql> s
             activation.setValue(
                     variable,
                     SubscriptAssignments.assignMember(
-                            activation.values[variable.index()],
+                            TracedValue.guard(activation.values[variable.index()]),
                             path,
                             source.convert(Types.JSONB, activation.execution),
                             activation.execution));
@@ -59,17 +61,16 @@ record Target(Variable variable, @Nullable String fieldName, List<EmbeddedSql> s
         activation.rowVariables.refreshTypes();
         SqlType type = activation.types.get(variable.index());
         Object current = activation.values[variable.index()];
+        Execution execution = activation.execution;
+        if (subscripts.isEmpty()) {
+            assignField(source, type, current, activation);
+            return;
+        }
+        current = TracedValue.guard(current);
         List<@Nullable Object> members =
                 current == null ? Arrays.asList(new Object[type.fields().size()]) : Values.asList(current);
-        int index = !subscripts.isEmpty()
-                ? SubscriptAssignments.getElementIndex(
-                        subscripts.getFirst().evaluateAs(Types.INT4, activation), members)
-                : findField(type, requireNonNull(fieldName));
-        if (index < 0) {
-            throw new SqlException(
-                    SqlState.UNDEFINED_COLUMN, "record \"" + variable.name() + "\" has no field \"" + fieldName + "\"");
-        }
-        Execution execution = activation.execution;
+        int index =
+                SubscriptAssignments.getElementIndex(subscripts.getFirst().evaluateAs(Types.INT4, activation), members);
         execution.chargeWork(index == members.size() ? 0 : Math.max(index, members.size()));
         activation.setValue(
                 variable,
@@ -78,5 +79,18 @@ record Target(Variable variable, @Nullable String fieldName, List<EmbeddedSql> s
                         index,
                         source.convert(Values.getMemberType(type, index), execution),
                         execution.getStatementToken()));
+    }
+
+    private void assignField(TypedValue source, SqlType recordType, @Nullable Object record, Activation activation) {
+        int index = findField(recordType, requireNonNull(fieldName));
+        if (index < 0) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_COLUMN, "record \"" + variable.name() + "\" has no field \"" + fieldName + "\"");
+        }
+        @Nullable
+        Object[] fields = record == null ? new Object[recordType.fields().size()] : TracedValue.copyFields(record);
+        activation.execution.chargeWork(fields.length);
+        fields[index] = source.convertTraced(recordType.fields().get(index).type(), activation.execution);
+        activation.setValue(variable, TracedValue.createRecord(fields));
     }
 }

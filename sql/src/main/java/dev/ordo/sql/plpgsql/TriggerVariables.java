@@ -10,6 +10,7 @@ import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.TriggerCall;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.parser.TokenStream;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -99,8 +100,11 @@ final class TriggerVariables {
     @Nullable
     Object convertResult(TypedValue returned, Execution execution) {
         TypedValue result = returned.resolveShape(execution);
-        if (result.value() == null || result.type().equals(rowType)) {
-            return result.value();
+        if (result.type().equals(rowType)) {
+            return result.tracedValue();
+        }
+        if (TracedValue.resolve(result.tracedValue()) == null) {
+            return null;
         }
         if (result.type().kind() != TypeKind.RECORD
                 || !listFieldTypeOids(result.type()).equals(listFieldTypeOids(rowType))) {
@@ -108,7 +112,7 @@ final class TriggerVariables {
                     SqlState.DATATYPE_MISMATCH,
                     "returned row structure does not match the structure of the triggering table");
         }
-        return result.convert(rowType, execution);
+        return result.convertTraced(rowType, execution);
     }
 
     private static List<Integer> listFieldTypeOids(SqlType recordType) {

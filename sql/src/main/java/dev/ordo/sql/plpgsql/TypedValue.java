@@ -4,6 +4,8 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.replay.ValueCosts;
+import dev.ordo.sql.trace.TracedOperator;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
@@ -16,20 +18,27 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A value whose type is known only at run time. */
-record TypedValue(SqlType type, @Nullable Object value) {
+/** A value whose type is known only at run time. tracedValue may be a {@link TracedValue}. */
+record TypedValue(SqlType type, @Nullable Object tracedValue) {
     private static final String UNKNOWN_FIELDS = "a record whose fields are not declared";
+
+    /** Returns the plain value. */
+    @Nullable
+    Object value() {
+        return TracedValue.guard(tracedValue);
+    }
 
     /** Returns this value with the type of its fields, if it is the result of a function that returns record. */
     TypedValue resolveShape(Execution execution) {
-        return type.equals(Types.RECORD) && value instanceof ShapedRecord record
-                ? new TypedValue(record.getType(), value)
+        return type.equals(Types.RECORD) && tracedValue instanceof ShapedRecord record
+                ? new TypedValue(record.getType(), record)
                 : this;
     }
 
-    /** As {@link #convert}, for a result of a function. A record must have as many fields as target. */
+    /** As {@link #convertTraced}, for a result of a function. A record must have as many fields as target. */
     @Nullable
     Object convertResult(SqlType target, Execution execution) {
+        Object value = TracedValue.unwrap(tracedValue);
         if (value != null
                 && type.kind() == TypeKind.RECORD
                 && !target.fields().isEmpty()
@@ -40,12 +49,38 @@ record TypedValue(SqlType type, @Nullable Object value) {
                             .formatted(
                                     Values.asList(value).size(), target.fields().size()));
         }
-        return convert(target, execution);
+        return convertTraced(target, execution);
+    }
+
+    /** As {@link #convert}, but the result may be traced. */
+    @Nullable
+    Object convertTraced(SqlType target, Execution execution) {
+        if (!(tracedValue instanceof TracedValue traced) || target.equals(Types.RECORD)) {
+            return convert(target, execution);
+        }
+        if (type.equals(target)) {
+            return traced;
+        }
+        if (target.kind() == TypeKind.RECORD && !type.fields().isEmpty()) {
+            @Nullable Object[] fields = new Object[target.fields().size()];
+            for (int i = 0; i < fields.length; i++) {
+                fields[i] = getField(i).convertTraced(target.fields().get(i).type(), execution);
+            }
+            return TracedValue.createRecord(fields);
+        }
+        Cast cast = traced.getValue() == null || type.kind() == TypeKind.RECORD
+                ? null
+                : Casts.find(type, target, CastContext.ASSIGNMENT);
+        return cast == null
+                ? convert(target, execution)
+                : traced.applyCast(
+                        cast, () -> TracedOperator.findCast(type, target, CastContext.ASSIGNMENT), execution);
     }
 
     /** Converts as an assignment in PL/pgSQL does: by an assignment cast or, if there is none, through text. */
     @Nullable
     Object convert(SqlType target, Execution execution) {
+        Object value = value();
         if (value != null && target.equals(Types.RECORD) && !type.fields().isEmpty()) {
             return new ShapedRecord(type, Values.asList(value));
         }
@@ -75,31 +110,31 @@ record TypedValue(SqlType type, @Nullable Object value) {
 
     /** Returns whether this is a number or a time that has another value after a cast to target and back. */
     boolean isRoundedBy(SqlType target, Execution execution) {
-        if (value == null
-                || type.equals(target)
+        if (type.equals(target)
                 || type.category() != target.category()
                 || (type.category() != 'N' && type.category() != 'D')
                 || target.kind() == TypeKind.FLOAT
                 || (type.kind() == TypeKind.FLOAT && target.kind() == TypeKind.NUMERIC)) {
             return false;
         }
+        Object value = value();
         Object converted = convert(target, execution);
         Cast inverse = Casts.find(target, type, CastContext.ASSIGNMENT);
-        return converted != null
+        return value != null
+                && converted != null
                 && (inverse == null || Values.compare(type, value, inverse.apply(converted, execution)) != 0);
     }
 
     /** Returns a field of this record, or null if there is no such field. */
     TypedValue getField(int index) {
         return index < type.fields().size()
-                ? new TypedValue(
-                        type.fields().get(index).type(),
-                        value == null ? null : Values.asList(value).get(index))
+                ? new TypedValue(type.fields().get(index).type(), TracedValue.getField(tracedValue, index))
                 : new TypedValue(Types.TEXT, null);
     }
 
     @Nullable
     String format(Execution execution) {
+        Object value = value();
         if (value == null) {
             return null;
         }

@@ -79,8 +79,20 @@ public final class Values {
                 64
                         + estimateSizes(map.keySet().toArray())
                         + estimateSizes(map.values().toArray());
+            case WrappedValue wrapped -> estimateSize(wrapped.getValue());
             default -> 40;
         };
+    }
+
+    /** Returns the first of the greatest of values that is not null, or null. */
+    public static @Nullable Object findGreatest(@Nullable Object[] values, Comparator<Object> order) {
+        Object best = null;
+        for (Object value : values) {
+            if (value != null && (best == null || order.compare(value, best) > 0)) {
+                best = value;
+            }
+        }
+        return best;
     }
 
     /** Returns the elements of an array value or the fields of a record value. */

@@ -7,10 +7,13 @@ import dev.ordo.sql.function.FunctionContext;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.function.Volatility;
 import dev.ordo.sql.replay.FunctionCost;
+import dev.ordo.sql.trace.TracedOperator;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.TypeKind;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A call of a scalar function or of an operator. */
@@ -28,6 +31,7 @@ public final class Call extends Scalar {
     private final boolean hasStringArgument;
     private final boolean isAccessor;
     private final CallCost callCost;
+    private final Supplier<@Nullable TracedOperator> operator;
 
     public Call(ResolvedFunction function, List<Scalar> arguments) {
         super(
@@ -47,6 +51,7 @@ public final class Call extends Scalar {
                 && !(body instanceof RoutineBody)
                 && arguments.getFirst().getType().kind() != TypeKind.JSON;
         this.callCost = CallCost.of(function);
+        this.operator = TracedOperator.memoize(() -> TracedOperator.findFunction(function));
         this.binaryBody =
                 body instanceof FunctionBody.Binary binary && isStrict && callCost.cost() == FunctionCost.OPERANDS
                         ? binary
@@ -79,14 +84,16 @@ public final class Call extends Scalar {
     private @Nullable Object invoke(Frame frame) {
         if (binaryBody != null) {
             Object left = evaluateOperand(0, frame);
-            Object right = operands[1].evaluate(frame);
+            Object right = evaluateOperand(1, frame);
             if (left == null || right == null) {
                 return null;
             }
             if (hasStringArgument) {
                 frame.execution.chargeWork(estimateWork(left) + estimateWork(right));
             }
-            return binaryBody.applyBinary(frame.execution, left, right);
+            return left instanceof TracedValue || right instanceof TracedValue
+                    ? applyTraced(frame.execution, new @Nullable Object[] {left, right})
+                    : binaryBody.applyBinary(frame.execution, left, right);
         }
         @Nullable Object[] arguments = new Object[operands.length];
         for (int i = 0; i < arguments.length; i++) {
@@ -100,21 +107,30 @@ public final class Call extends Scalar {
         }
         return readsSnapshot
                 ? frame.execution.<@Nullable Object>runOnSnapshot(frame.reader, () -> apply(frame.execution, arguments))
-                : apply(frame.execution, arguments);
+                : applyTraced(frame.execution, arguments);
     }
 
     private @Nullable Object evaluateOperand(int index, Frame frame) {
-        return isAccessor && index == 0 ? operands[0].compute(frame) : operands[index].evaluate(frame);
+        return TracedValue.resolve(
+                isAccessor && index == 0 ? operands[0].compute(frame) : operands[index].evaluateTraced(frame));
     }
 
     /** Returns the part of the work on value that counts as rows, so that a first execution notices it too. */
     private static long estimateWork(@Nullable Object value) {
-        return switch (value) {
+        return switch (TracedValue.unwrap(value)) {
             case String text -> text.length();
             case byte[] bytes -> bytes.length;
             case BigDecimal number -> (long) number.precision() * number.precision() / 64;
             case null, default -> 0;
         };
+    }
+
+    /** As {@link #apply}, on resolved traced values. A routine takes them as they are. */
+    @Nullable
+    Object applyTraced(FunctionContext context, @Nullable Object[] arguments) {
+        return body instanceof RoutineBody || TracedValue.findTrace(arguments) == null
+                ? apply(context, arguments)
+                : TracedValue.apply(operator, arguments, plainArguments -> apply(context, plainArguments));
     }
 
     /** Calls the function on arguments. */

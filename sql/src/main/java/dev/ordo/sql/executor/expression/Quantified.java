@@ -6,6 +6,7 @@ import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.HashKey;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -81,7 +82,7 @@ public final class Quantified extends Scalar {
     @Override
     public @Nullable Object compute(Frame frame) {
         Object left = operands[0].evaluate(frame);
-        Object list = operands[1].compute(frame);
+        Object list = TracedValue.guard(operands[1].compute(frame));
         if (list == null) {
             return null;
         }

@@ -5,7 +5,10 @@ import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.MemoryAccount;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.replay.ValueCosts;
+import dev.ordo.sql.trace.TracedOperator;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.Cast;
+import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
@@ -17,6 +20,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -145,7 +149,7 @@ public final class SpecialFormExpression extends Scalar {
                 name,
                 Types.BOOL,
                 List.of(operand),
-                (operands, frame) -> (operands[0].evaluate(frame) == null) != isNegated);
+                (operands, frame) -> (TracedValue.resolve(operands[0].evaluateTraced(frame)) == null) != isNegated);
     }
 
     /** Creates IS DISTINCT FROM NULL, which is true for a record of nulls. */
@@ -169,10 +173,10 @@ public final class SpecialFormExpression extends Scalar {
     /** Creates IS DISTINCT FROM on the operands of equality. */
     public static Scalar createDistinctTest(Call equality) {
         return create("IS DISTINCT", Types.BOOL, equality.getOperands(), (operands, frame) -> {
-            @Nullable Object[] values = frame.evaluateAll(operands);
+            @Nullable Object[] values = TracedValue.resolveAll(frame.evaluateAllTraced(operands));
             return Call.hasNull(values)
                     ? (values[0] == null) != (values[1] == null)
-                    : Boolean.FALSE.equals(equality.apply(frame.execution, values));
+                    : Boolean.FALSE.equals(TracedValue.guard(equality.applyTraced(frame.execution, values)));
         });
     }
 
@@ -213,17 +217,17 @@ public final class SpecialFormExpression extends Scalar {
         return create("CASE", type, branches, (operands, frame) -> {
             for (int i = 0; i + 1 < operands.length; i += 2) {
                 if (operands[i].isTrue(frame)) {
-                    return operands[i + 1].evaluate(frame);
+                    return operands[i + 1].evaluateTraced(frame);
                 }
             }
-            return operands[operands.length - 1].evaluate(frame);
+            return operands[operands.length - 1].evaluateTraced(frame);
         });
     }
 
     public static Scalar createCoalesce(SqlType type, List<Scalar> values) {
         return create("COALESCE", type, values, (operands, frame) -> {
             for (Scalar operand : operands) {
-                Object value = operand.evaluate(frame);
+                Object value = TracedValue.resolve(operand.evaluateTraced(frame));
                 if (value != null) {
                     return value;
                 }
@@ -237,51 +241,63 @@ public final class SpecialFormExpression extends Scalar {
         Comparator<Object> order = isGreatest
                 ? Values.getComparator(type)
                 : Values.getComparator(type).reversed();
-        return create(isGreatest ? "GREATEST" : "LEAST", type, values, (operands, frame) -> {
-            Object best = null;
-            for (Object value : frame.evaluateAll(operands)) {
-                if (value != null && (best == null || order.compare(value, best) > 0)) {
-                    best = value;
-                }
-            }
-            return best;
-        });
+        Supplier<@Nullable TracedOperator> operator =
+                TracedOperator.memoize(() -> TracedOperator.findExtremum(type, values.size(), isGreatest));
+        return create(
+                isGreatest ? "GREATEST" : "LEAST",
+                type,
+                values,
+                (operands, frame) -> TracedValue.apply(
+                        operator,
+                        frame.evaluateAllTraced(operands),
+                        plainValues -> Values.findGreatest(plainValues, order)));
     }
 
-    public static Scalar createCast(Scalar operand, SqlType target, Cast cast) {
+    public static Scalar createCast(Scalar operand, SqlType target, Cast cast, CastContext castContext) {
+        SqlType source = operand.getType();
+        Supplier<@Nullable TracedOperator> operator =
+                TracedOperator.memoize(() -> TracedOperator.findCast(source, target, castContext));
         return create("::" + target, target, List.of(operand), (operands, frame) -> {
-            Object value = operands[0].evaluate(frame);
+            Object tracedValue = operands[0].evaluateTraced(frame);
+            Object value = TracedValue.unwrap(tracedValue);
             if (value == null) {
-                return null;
+                return TracedValue.guard(tracedValue);
             }
-            ValueCosts.chargeCast(value, operands[0].getType(), target, frame.execution);
-            return cast.apply(value, frame.execution);
+            ValueCosts.chargeCast(value, source, target, frame.execution);
+            return tracedValue instanceof TracedValue traced
+                    ? traced.applyCast(cast, operator, frame.execution)
+                    : cast.apply(value, frame.execution);
         });
     }
 
     /** Creates an array or, if type is a record type, a row. */
     public static Scalar createList(SqlType type, List<Scalar> members) {
         boolean isRow = type.kind() == TypeKind.RECORD;
+        Supplier<@Nullable TracedOperator> operator =
+                TracedOperator.memoize(() -> TracedOperator.findList(type, members.size()));
         return new SpecialFormExpression(
                 isRow ? Kind.ROW : Kind.OTHER, isRow ? "ROW" : "ARRAY", type, members, (operands, frame) -> {
-                    @Nullable Object[] values = frame.evaluateAll(operands);
+                    @Nullable Object[] values = frame.evaluateAllTraced(operands);
                     MemoryAccount.checkValueSize(values);
-                    return Arrays.asList(values);
+                    return isRow
+                            ? TracedValue.createRecord(values)
+                            : TracedValue.apply(operator, values, elements -> Arrays.asList(elements));
                 });
     }
 
     public static Scalar createFieldSelection(Scalar record, int fieldIndex) {
         SqlType.Field field = record.getType().fields().get(fieldIndex);
-        return create("." + field.name() + "#" + fieldIndex, field.type(), List.of(record), (operands, frame) -> {
-            Object value = operands[0].compute(frame);
-            return value == null ? null : Values.asList(value).get(fieldIndex);
-        });
+        return create(
+                "." + field.name() + "#" + fieldIndex,
+                field.type(),
+                List.of(record),
+                (operands, frame) -> TracedValue.getField(operands[0].compute(frame), fieldIndex));
     }
 
     public static Scalar createSubscript(Scalar array, Scalar subscript) {
         int lowerBound = array.getType().lowerBound();
         return create("SUBSCRIPT", array.getType().elementType(), List.of(array, subscript), (operands, frame) -> {
-            Object value = operands[0].compute(frame);
+            Object value = TracedValue.guard(operands[0].compute(frame));
             if (value == null || !(operands[1].evaluate(frame) instanceof Long index)) {
                 return null;
             }
@@ -317,7 +333,9 @@ public final class SpecialFormExpression extends Scalar {
                 "GUARD",
                 value.getType(),
                 List.of(guard, value),
-                (operands, frame) -> operands[0].evaluate(frame) == null ? null : operands[1].evaluate(frame));
+                (operands, frame) -> TracedValue.resolve(operands[0].evaluateTraced(frame)) == null
+                        ? null
+                        : operands[1].evaluateTraced(frame));
     }
 
     /** Creates the least text that can match a LIKE pattern or, if isUpper, a text above all that can. */
@@ -382,8 +400,8 @@ public final class SpecialFormExpression extends Scalar {
         Scalar body = bodyBuilder.apply(
                 create("VALUE", value.getType(), List.of(), (operands, frame) -> frame.getState(stateIndex)));
         return create("LET", body.getType(), List.of(value, body), (operands, frame) -> {
-            frame.setState(stateIndex, operands[0].evaluate(frame));
-            return operands[1].evaluate(frame);
+            frame.setState(stateIndex, operands[0].evaluateTraced(frame));
+            return operands[1].evaluateTraced(frame);
         });
     }
 

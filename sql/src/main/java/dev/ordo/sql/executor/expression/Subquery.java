@@ -92,7 +92,7 @@ public final class Subquery extends Scalar {
         if (!rows.next()) {
             return null;
         }
-        Object result = value.evaluate(frame);
+        Object result = value.evaluateTraced(frame);
         if (rows.next()) {
             throw new SqlException(
                     SqlState.CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression");

@@ -5,6 +5,7 @@ import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.MemoryAccount;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.RowMonitor;
+import dev.ordo.sql.trace.TracedValue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,6 +60,7 @@ public record AdaptiveOperator(Operator preferred, List<Alternative> alternative
                 members.stream()
                         .<@Nullable Object>map(AdaptiveOperator::toComparable)
                         .toList();
+            case TracedValue traced -> toComparable(TracedValue.guard(traced));
             case null, default -> value;
         };
     }

@@ -7,6 +7,7 @@ import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.HashKey;
 import dev.ordo.sql.executor.MemoryAccount;
 import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -157,7 +158,7 @@ public final class CommonTables {
                 public boolean next() {
                     while (true) {
                         while (current.next()) {
-                            @Nullable Object[] row = frame.saveSlots(slots);
+                            @Nullable Object[] row = TracedValue.guardAll(frame.saveSlots(slots));
                             if (isAll || seenKeys.add(HashKey.create(types, row))) {
                                 newRows.rows.add((isAll ? newRows.memory : memory).addRow(row));
                                 return true;

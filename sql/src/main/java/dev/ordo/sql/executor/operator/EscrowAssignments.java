@@ -6,6 +6,7 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.Modifiers;
 import dev.ordo.sql.type.Numerics;
 import dev.ordo.sql.type.SqlType;
@@ -27,7 +28,7 @@ final class EscrowAssignments {
         this.target = target;
         this.table = target.writer().getLayout().getTable();
         this.rowKey = rowKey;
-        this.oldRow = oldRow;
+        this.oldRow = TracedValue.guardAll(oldRow);
     }
 
     /** Returns the new row. The target's slots of frame hold the old one. */

@@ -16,6 +16,7 @@ import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.executor.table.TableTriggers;
 import dev.ordo.sql.executor.table.TableWriter;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.trace.TracedValue;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -29,6 +30,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Modifications {
     private Modifications() {}
+
+    /** Raises 27000 if a function or trigger has changed the row at key since it had the value stored. */
+    private static void checkUnchanged(byte[] key, byte @Nullable [] stored, Frame frame) {
+        if (frame.reader instanceof StatementSnapshot snapshot
+                && snapshot.hasWritten(key)
+                && !Arrays.equals(stored, frame.execution.getTransaction().get(key))) {
+            throw StatementSnapshot.createConcurrentChange();
+        }
+    }
 
     /**
      * The table to change.
@@ -70,13 +80,13 @@ public final class Modifications {
                 return newRow == null ? oldRow : newRow;
             }
             KeyValueTransaction transaction = frame.execution.getTransaction();
-            byte[] stored = transaction.get(key);
+            byte[] stored = frame.execution.readTracedRow(transaction, key);
             @Nullable Object[] row = triggers.fireBeforeRow(oldRow, newRow, frame.execution);
             writer.checkDefinitionIsCurrent(frame.execution);
             if (row == null) {
                 ((StatementSnapshot) frame.reader).cancelRowChange(key);
-            } else if (!Arrays.equals(stored, transaction.get(key))) {
-                throw StatementSnapshot.createConcurrentChange();
+            } else {
+                checkUnchanged(key, stored, frame);
             }
             return row;
         }
@@ -110,7 +120,8 @@ public final class Modifications {
                     triggers == null || !triggers.hasBeforeTriggers() ? null : frame.execution.getEscrowWrites();
             if (escrowWrites != null) {
                 new EscrowAssignments(escrowWrites, target, key, oldRow)
-                        .checkTriggerResult(assignedValues, newRow, frame.execution);
+                        .checkTriggerResult(
+                                TracedValue.guardAll(assignedValues), TracedValue.guardAll(newRow), frame.execution);
             }
             int firstEventIndex = StatementEvents.countPending(frame.execution);
             byte[] newKey = target.writer.updateRow(key, oldRow, newRow, keptColumns, frame.execution);
@@ -129,7 +140,7 @@ public final class Modifications {
             }
             @Nullable Object[] row = oldRow.clone();
             for (int i = 0; i < values.length; i++) {
-                row[columnIndexes[i]] = values[i].evaluate(frame);
+                row[columnIndexes[i]] = values[i].evaluateTraced(frame);
             }
             return row;
         }
@@ -177,12 +188,12 @@ public final class Modifications {
             @Nullable Object[] row = new Object[values.length];
             for (int i = 0; i < row.length; i++) {
                 if (!values[i].isVolatile()) {
-                    row[i] = values[i].evaluate(frame);
+                    row[i] = values[i].evaluateTraced(frame);
                 }
             }
             for (int i = 0; i < row.length; i++) {
                 if (values[i].isVolatile()) {
-                    row[i] = values[i].evaluate(frame);
+                    row[i] = values[i].evaluateTraced(frame);
                 }
             }
             return row;
@@ -242,17 +253,15 @@ public final class Modifications {
                         .withHint(
                                 "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
             }
-            byte[] stored = requireNonNull(transaction.get(key));
-            @Nullable Object[] oldRow = layout.decodeRow(key, stored, frame.execution);
+            byte[] stored = requireNonNull(frame.execution.readTracedRow(transaction, key));
+            @Nullable Object[] oldRow = layout.decodeTracedRow(key, stored, frame.execution);
             target.storeRow(frame, oldRow);
             System.arraycopy(proposed.slots, 0, frame.slots, action.firstExcludedSlot, target.columnCount);
             if (action.condition != null && !action.condition.isTrue(frame)) {
                 return false;
             }
             @Nullable Object[] newRow = requireNonNull(action.assignments).apply(target, key, oldRow, frame);
-            if (frame.reader instanceof StatementSnapshot && !Arrays.equals(stored, transaction.get(key))) {
-                throw StatementSnapshot.createConcurrentChange();
-            }
+            checkUnchanged(key, stored, frame);
             target.writer.checkDefinitionIsCurrent(frame.execution);
             byte[] newKey = action.assignments.writeRow(target, key, oldRow, newRow, frame);
             if (newKey == null) {

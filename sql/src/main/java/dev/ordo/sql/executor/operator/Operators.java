@@ -48,7 +48,7 @@ public final class Operators {
                     frame.execution.chargeRows(1);
                     Scalar[] row = rows[rowIndex++];
                     for (int i = 0; i < row.length; i++) {
-                        frame.slots[slots[i]] = row[i].evaluate(frame);
+                        frame.slots[slots[i]] = row[i].evaluateTraced(frame);
                     }
                     return true;
                 }
@@ -127,7 +127,7 @@ public final class Operators {
                         return false;
                     }
                     for (int i = 0; i < slots.length; i++) {
-                        frame.slots[slots[i]] = expressions[i].evaluate(frame);
+                        frame.slots[slots[i]] = expressions[i].evaluateTraced(frame);
                     }
                     return true;
                 }

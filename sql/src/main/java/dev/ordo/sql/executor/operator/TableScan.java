@@ -19,6 +19,7 @@ import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.sql.replay.ValueCosts;
+import dev.ordo.sql.trace.StatementTrace;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -192,7 +193,7 @@ public final class TableScan implements Operator {
 
     private boolean readPoint(byte[] key, Frame frame) {
         frame.execution.chargeRows(1);
-        byte[] value = read(key, frame);
+        byte[] value = isSecondary ? read(key, frame) : readRow(key, frame);
         if (!mode.isRecorded && !frame.execution.isReplay()) {
             frame.getCandidateReads().addRead(output.keySlot, skippedKeys -> recordPoint(key, skippedKeys, frame));
         }
@@ -212,6 +213,10 @@ public final class TableScan implements Operator {
         return mode.isRecorded ? frame.reader.get(key) : frame.reader.getUnrecorded(key);
     }
 
+    private byte @Nullable [] readRow(byte[] key, Frame frame) {
+        return mode.isRecorded ? frame.execution.readTracedRow(frame.reader, key) : read(key, frame);
+    }
+
     /** Decodes an entry into the slots, and returns whether it passes the filters. */
     private boolean acceptEntry(byte[] key, byte[] value, @Nullable KeyValueCursor entries, Frame frame) {
         if (output.rowDecoder == null) {
@@ -219,12 +224,14 @@ public final class TableScan implements Operator {
             return frame.areAllTrue(localFilters) && frame.areAllTrue(otherFilters);
         }
         byte[] rowKey = isSecondary ? IndexLayout.decodeRowKey(tablePrefix, key, value) : key;
-        byte[] rowValue = isSecondary ? read(rowKey, frame) : value;
+        byte[] rowValue = isSecondary ? readRow(rowKey, frame) : value;
         if (rowValue == null) {
             // The transaction deleted the row after this cursor was opened.
             return false;
         }
+        StatementTrace trace = mode.isRecorded && (isSecondary || entries == null) ? frame.execution.trace : null;
         decodeRow(output.rowDecoder, rowKey, rowValue, frame);
+        output.rowDecoder.traceColumns(rowKey, rowValue, frame.slots, trace);
         if (output.keySlot >= 0) {
             frame.slots[output.keySlot] = rowKey;
         }
@@ -242,6 +249,7 @@ public final class TableScan implements Operator {
         }
         if (output.matchDecoder != null) {
             decodeRow(output.matchDecoder, rowKey, rowValue, frame);
+            output.matchDecoder.traceColumns(rowKey, rowValue, frame.slots, trace);
         }
         return true;
     }

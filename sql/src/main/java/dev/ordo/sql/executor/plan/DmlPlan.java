@@ -116,11 +116,11 @@ public record DmlPlan(
         return root == Operators.ValuesScan.SINGLE_ROW && outputs.length == 1 && subqueries.isEmpty() && !isModifying;
     }
 
-    /** Evaluates a plan that {@link #isSimpleExpression}. */
+    /** Evaluates a plan that {@link #isSimpleExpression}. The result may be traced. */
     public @Nullable Object evaluateExpression(@Nullable Object[] parameters, Execution execution) {
         chargeStart(execution);
         try {
-            return outputs[0].evaluate(
+            return outputs[0].evaluateTraced(
                     new Frame(execution, execution.getTransaction(), parameters, new Object[slotCount]));
         } finally {
             execution.releaseDepth(depth);
@@ -230,7 +230,7 @@ public record DmlPlan(
             while (cursor.next()) {
                 rowCount++;
                 if (rows != null) {
-                    rows.add(new MemoryAccount(execution).addRow(frame.evaluateAll(outputs)));
+                    rows.add(new MemoryAccount(execution).addRow(frame.evaluateAllTraced(outputs)));
                 }
             }
         } finally {
@@ -284,7 +284,7 @@ public record DmlPlan(
         }
     }
 
-    private final class QueryResult implements StatementResult {
+    private final class QueryResult implements StatementResult.Traced {
         private final Frame frame;
         private Cursor cursor;
         private long rowCount;
@@ -300,14 +300,14 @@ public record DmlPlan(
         }
 
         @Override
-        public @Nullable Object @Nullable [] nextRow() {
+        public @Nullable Object @Nullable [] nextTracedRow() {
             try {
                 if (!cursor.next()) {
                     close();
                     return null;
                 }
                 rowCount++;
-                return frame.evaluateAll(outputs);
+                return frame.evaluateAllTraced(outputs);
             } catch (RuntimeException | Error e) {
                 frame.closeSpillFiles();
                 throw e;

@@ -47,6 +47,11 @@ public final class StatementSnapshot extends ForwardingTransaction {
     public KeyValueTransaction getWriter() {
         return new ForwardingTransaction(delegate) {
             @Override
+            public byte @Nullable [] getForUndo(byte[] key) {
+                return delegate.getForUndo(key);
+            }
+
+            @Override
             public void put(byte[] key, byte[] value) {
                 keepOriginal(key);
                 super.put(key, value);
@@ -96,7 +101,7 @@ public final class StatementSnapshot extends ForwardingTransaction {
     /** Keeps the current value of key for this view, unless it already has one. */
     public void keepOriginal(byte[] key) {
         originals.computeIfAbsent(key, _ -> {
-            byte[] value = delegate.getUnrecorded(key);
+            byte[] value = delegate.getForUndo(key);
             originalBytes += (long) ENTRY_BYTES + key.length + (value == null ? 0 : value.length);
             return new Original(value);
         });

@@ -3,6 +3,7 @@ package dev.ordo.sql.executor.sort;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.ValueCodec;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.Interval;
 import dev.ordo.sql.type.Jsonb;
 import dev.ordo.sql.type.SqlType;
@@ -36,7 +37,7 @@ final class SpillCodec {
 
     static void encodeValues(ByteWriter out, @Nullable Object[] values) {
         out.writeVarInt(values.length);
-        for (Object value : values) {
+        for (Object value : TracedValue.guardAll(values)) {
             if (value == null) {
                 out.writeByte(NULL_TAG);
             } else if (value instanceof List<?> members) {

@@ -14,6 +14,7 @@ import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.StatementEvents;
 import dev.ordo.sql.executor.expression.Call;
 import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -131,14 +132,15 @@ public final class ForeignKeyLink {
 
     void recordParentChange(@Nullable Object[] oldRow, @Nullable Object @Nullable [] newRow, Execution execution) {
         if (newRow == null || TableLayout.haveDifference(parentColumns, oldRow, newRow)) {
-            @Nullable Object[] values = Frame.selectValues(oldRow, parentColumns);
+            @Nullable Object[] values = selectParentValues(oldRow);
             if (!Call.hasNull(values)) {
-                addEvent(
-                        new Event(
-                                this, null, values, newRow == null ? null : Frame.selectValues(newRow, parentColumns)),
-                        execution);
+                addEvent(new Event(this, null, values, newRow == null ? null : selectParentValues(newRow)), execution);
             }
         }
+    }
+
+    private @Nullable Object[] selectParentValues(@Nullable Object[] row) {
+        return TracedValue.guardAll(Frame.selectValues(row, parentColumns));
     }
 
     /** Checks a stored row of the child table at once. */
@@ -180,7 +182,7 @@ public final class ForeignKeyLink {
 
     /** Returns the key that a child row refers to, or null if it refers to none. */
     private @Nullable Object @Nullable [] findReference(@Nullable Object[] row, Execution execution) {
-        @Nullable Object[] values = Frame.selectValues(row, childColumns);
+        @Nullable Object[] values = TracedValue.resolveAll(Frame.selectValues(row, childColumns));
         if (Call.hasNull(values)) {
             if (key.matchFull() && Arrays.stream(values).anyMatch(Objects::nonNull)) {
                 throw createChildViolation(
@@ -192,8 +194,15 @@ public final class ForeignKeyLink {
         return values;
     }
 
-    private void checkReference(byte[] childKey, @Nullable Object[] values, Execution execution) {
-        if (deferCheck(values, childKey, execution) || hasParent(values, execution)) {
+    private void checkReference(byte[] childKey, @Nullable Object[] tracedValues, Execution execution) {
+        if (!isDeferred(execution) && hasParent(tracedValues, execution)) {
+            return;
+        }
+        @Nullable Object[] values = TracedValue.guardAll(tracedValues);
+        if (execution.trace != null && !key.isValidated()) {
+            execution.trace.guardKey(childKey);
+        }
+        if (deferCheck(values, childKey, execution)) {
             return;
         }
         // The statement may have changed the child again. Reading it by key avoids a search in the usual case.

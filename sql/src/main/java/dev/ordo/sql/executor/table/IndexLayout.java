@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.Hasher;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.codec.ByteReader;
-import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -13,9 +12,13 @@ import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.trace.KeyWriter;
+import dev.ordo.sql.trace.StatementTrace;
+import dev.ordo.sql.trace.TracedValue;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,15 +66,32 @@ public final class IndexLayout {
     }
 
     /** Returns whether the entries of the rows could differ. */
+    @SuppressWarnings("ReferenceEquality")
     boolean isAffected(@Nullable Object[] oldRow, @Nullable Object[] newRow) {
+        for (int column : inputColumns) {
+            if (oldRow[column] != newRow[column]
+                    && !Objects.deepEquals(TracedValue.unwrap(oldRow[column]), TracedValue.unwrap(newRow[column]))) {
+                return true; // This needs no guard, because the caller then compares the entries.
+            }
+        }
         return TableLayout.haveDifference(inputColumns, oldRow, newRow);
     }
 
     /** Returns the entry of the row in rowFrame, or null if a partial index omits it. */
     @Nullable
     Entry createEntry(Frame rowFrame, byte[] rowKey) {
-        @Nullable Object[] values = evaluateKeys(rowFrame, predicate);
-        return values == null ? null : encodeEntry(values, rowKey);
+        @Nullable Object[] values = evaluateTracedKeys(rowFrame, predicate);
+        if (values == null) {
+            return null;
+        }
+        StatementTrace trace = rowFrame.execution.trace;
+        // The checks of these indexes inspect the entry's bytes.
+        if (trace != null
+                && (index.deferral() != null || index.state() == Index.State.OUTDATED || !index.isReadable())) {
+            trace.guardKey(rowKey);
+            values = TracedValue.guardAll(values);
+        }
+        return encodeEntry(TracedValue.resolveAll(values), rowKey, trace);
     }
 
     /** Returns the key values of the row in rowFrame, or null if a partial index omits it. */
@@ -79,11 +99,16 @@ public final class IndexLayout {
         return evaluateKeys(rowFrame, predicate);
     }
 
-    /** Returns null if filter rejects the row. An index's functions need no EXECUTE, because a deletion evaluates them too. */
     private @Nullable Object @Nullable [] evaluateKeys(Frame rowFrame, @Nullable Scalar filter) {
+        @Nullable Object[] values = evaluateTracedKeys(rowFrame, filter);
+        return values == null ? null : TracedValue.guardAll(values);
+    }
+
+    /** Returns null if filter rejects the row. An index's functions need no EXECUTE, because a deletion evaluates them too. */
+    private @Nullable Object @Nullable [] evaluateTracedKeys(Frame rowFrame, @Nullable Scalar filter) {
         rowFrame.execution.isMaintainingIndex = true;
         try {
-            return filter != null && !filter.isTrue(rowFrame) ? null : rowFrame.evaluateAll(keyExpressions);
+            return filter != null && !filter.isTrue(rowFrame) ? null : rowFrame.evaluateAllTraced(keyExpressions);
         } finally {
             rowFrame.execution.isMaintainingIndex = false;
         }
@@ -98,15 +123,15 @@ public final class IndexLayout {
     }
 
     /** Returns the entry with the given key values. */
-    Entry encodeEntry(@Nullable Object[] values, byte[] rowKey) {
-        ByteWriter key = encodeValues(prefix, index, values);
+    private Entry encodeEntry(@Nullable Object[] values, byte[] rowKey, @Nullable StatementTrace trace) {
+        KeyWriter key = encodeValues(prefix, index, values);
         int locatorStart = tableLayout.getPrefix().length;
         int locatorLength = rowKey.length - locatorStart;
-        ByteWriter value = new ByteWriter(locatorLength + 1);
+        KeyWriter value = new KeyWriter();
         boolean isUnique = index.isUnique() && !Call.hasNull(values);
         value.writeVarInt(isUnique ? 0 : locatorLength);
-        (isUnique ? value : key).writeBytes(rowKey, locatorStart, locatorLength);
-        checkKeyLength(key.size(), index.name());
+        (isUnique ? value : key).writeSuffix(rowKey, locatorStart, !isUnique, trace);
+        checkKeyLength(key.getSize(), index.name());
         return new Entry(
                 key.toByteArray(), value.toByteArray(), isUnique, index.deferral() != null && !Call.hasNull(values));
     }
@@ -132,8 +157,8 @@ public final class IndexLayout {
         return execution.getTransaction().exists(uniqueKey);
     }
 
-    static ByteWriter encodeValues(byte[] prefix, Index index, @Nullable Object[] values) {
-        ByteWriter key = new ByteWriter(40).writeBytes(prefix);
+    static KeyWriter encodeValues(byte[] prefix, Index index, @Nullable Object[] values) {
+        KeyWriter key = new KeyWriter().writeBytes(prefix);
         for (int i = 0; i < values.length; i++) {
             TableLayout.encodeKeyValue(key, index.keys().get(i), values[i]);
         }

@@ -12,6 +12,9 @@ import dev.ordo.sql.codec.RowCodec;
 import dev.ordo.sql.deparse.Deparser;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.function.ConstantContext;
+import dev.ordo.sql.trace.KeyWriter;
+import dev.ordo.sql.trace.StatementTrace;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.Types;
@@ -99,9 +102,9 @@ public final class TableLayout {
     }
 
     byte[] encodeNewKey(@Nullable Object[] row, Execution execution) {
-        ByteWriter key = new ByteWriter(32).writeBytes(prefix);
+        KeyWriter key = new KeyWriter().writeBytes(prefix);
         if (clusteredColumns.length == 0) {
-            KeyCodec.encode(key, Types.INT8, execution.nextRowId());
+            key.writeValue(Types.INT8, execution.nextRowId(), false, false);
         }
         for (int i = 0; i < clusteredColumns.length; i++) {
             encodeKeyValue(key, clusteredKeys.get(i), row[clusteredColumns[i]]);
@@ -114,9 +117,11 @@ public final class TableLayout {
         return haveDifference(clusteredColumns, oldRow, newRow);
     }
 
+    @SuppressWarnings("ReferenceEquality") // A traced value equals itself without a guard.
     static boolean haveDifference(int[] columnIndexes, @Nullable Object[] oldRow, @Nullable Object[] newRow) {
         for (int index : columnIndexes) {
-            if (!Objects.deepEquals(oldRow[index], newRow[index])) {
+            if (oldRow[index] != newRow[index]
+                    && !Objects.deepEquals(TracedValue.guard(oldRow[index]), TracedValue.guard(newRow[index]))) {
                 return true;
             }
         }
@@ -127,8 +132,20 @@ public final class TableLayout {
         KeyCodec.encode(out, key.type(), value, key.descending(), key.nullsFirst());
     }
 
+    static void encodeKeyValue(KeyWriter out, Index.Key key, @Nullable Object value) {
+        out.writeValue(key.type(), value, key.descending(), key.nullsFirst());
+    }
+
     public byte[] encodeValue(@Nullable Object[] row) {
         return codec.encode(row);
+    }
+
+    /** Stores row, whose values may be traced, under key. oldRow is the row that it replaces there, or null. */
+    void putRow(byte[] key, @Nullable Object @Nullable [] oldRow, @Nullable Object[] row, Execution execution) {
+        StatementTrace trace = execution.trace;
+        execution
+                .getTransaction()
+                .put(key, trace == null ? codec.encode(row) : trace.encodeRow(key, codec, oldRow, row));
     }
 
     /** Returns all columns of a stored row. */
@@ -138,7 +155,14 @@ public final class TableLayout {
         return row;
     }
 
-    /** As the other overload, for a reader that is never a replay. */
+    /** As {@link #decodeRow}, for a result of {@link Execution#readTracedRow}. */
+    public @Nullable Object[] decodeTracedRow(byte[] key, byte[] value, Execution execution) {
+        @Nullable Object[] row = decodeRow(key, value, execution);
+        fullDecoder.traceColumns(key, value, row, execution.trace);
+        return row;
+    }
+
+    /** As {@link #decodeRow(byte[], byte[], ValueContext)}, for a reader that is never a replay. */
     public @Nullable Object[] decodeRow(byte[] key, byte[] value) {
         return decodeRow(key, value, ConstantContext.INSTANCE);
     }
@@ -222,6 +246,13 @@ public final class TableLayout {
 
         public Decoder withKeyOnly() {
             return new Decoder(keyDecoder, null, null, false, false);
+        }
+
+        /** Follows {@link #decode} of a result of {@link Execution#readTracedRow}. */
+        public void traceColumns(byte[] key, byte[] value, @Nullable Object[] target, @Nullable StatementTrace trace) {
+            if (trace != null) {
+                trace.traceColumns(key, value, valueCodec, target);
+            }
         }
 
         public void decode(byte[] key, byte[] value, @Nullable Object[] target, ValueContext context) {

@@ -10,8 +10,8 @@ import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.StatementEvents;
 import dev.ordo.sql.executor.TriggerCall;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.Values;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -130,11 +130,11 @@ public final class TableTriggers {
                 clearGeneratedColumns(currentRow);
                 TriggerCall call = prepareCall(bound, TriggerTiming.BEFORE, oldRow, currentRow, execution);
                 if (call != null) {
-                    Object result = callFunction(call, execution);
+                    Object result = TracedValue.resolve(callFunction(call, execution));
                     if (result == null) {
                         return null;
                     }
-                    currentRow = newRow == null ? null : Values.asList(result).toArray();
+                    currentRow = newRow == null ? null : TracedValue.copyFields(result);
                 }
             }
             return newRow == null ? oldRow : currentRow;
@@ -188,8 +188,8 @@ public final class TableTriggers {
                     schemaName,
                     bound.trigger,
                     event,
-                    oldRow == null ? null : Arrays.asList(oldRow),
-                    newRow == null ? null : Arrays.asList(newRow));
+                    oldRow == null ? null : TracedValue.createRecord(oldRow),
+                    newRow == null ? null : TracedValue.createRecord(newRow));
             return bound.condition == null || isConditionTrue(bound.condition.get(), call, execution) ? call : null;
         }
     }

@@ -11,6 +11,7 @@ import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.SqlType;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -156,7 +157,7 @@ public final class TableWriter {
 
     /** Computes the generated columns of row, checks NOT NULL and CHECK, and returns the frame of row. */
     public Frame completeRow(@Nullable Object[] row, Execution execution) {
-        return completeRow(row, Set.of(), execution);
+        return completeRow(TracedValue.resolveAll(row), Set.of(), execution);
     }
 
     private Frame completeRow(@Nullable Object[] row, Set<Integer> keptColumns, Execution execution) {
@@ -169,8 +170,9 @@ public final class TableWriter {
                     throw table.columns().get(generation.columnIndex).createGeneratedAlwaysError();
                 }
                 isRestored = true;
-            } else if (row[generation.columnIndex] == null || !keptColumns.contains(generation.columnIndex)) {
-                row[generation.columnIndex] = generation.expression.evaluate(frame);
+            } else if (!keptColumns.contains(generation.columnIndex)
+                    || TracedValue.guard(row[generation.columnIndex]) == null) {
+                row[generation.columnIndex] = TracedValue.resolve(generation.expression.evaluateTraced(frame));
             }
         }
         return isRestored ? checkRestoredRow(frame) : checkRow(frame);
@@ -196,7 +198,8 @@ public final class TableWriter {
         @Nullable Object[] row = frame.slots;
         Execution execution = frame.execution;
         for (int columnIndex : notNullColumns) {
-            if (row[columnIndex] == null) {
+            // An unresolved value is one that an update keeps, and every writer of the stored row has checked it.
+            if (TracedValue.unwrap(row[columnIndex]) == null) {
                 String name = table.columns().get(columnIndex).name();
                 throw createRowViolation(
                                 SqlState.NOT_NULL_VIOLATION,
@@ -228,7 +231,7 @@ public final class TableWriter {
         Execution execution = row.execution;
         byte[] key = layout.encodeNewKey(row.slots, execution);
         checkKeyIsFree(key, row);
-        execution.getTransaction().put(key, layout.encodeValue(row.slots));
+        layout.putRow(key, null, row.slots, execution);
         for (IndexLayout index : secondaryIndexes) {
             putEntry(index, index.createEntry(row, key), row);
         }
@@ -239,22 +242,30 @@ public final class TableWriter {
     }
 
     /** Replaces oldRow, which is stored under oldKey, and returns the key of newRow. */
+    @SuppressWarnings("ReferenceEquality")
     public byte[] updateRow(
             byte[] oldKey,
             @Nullable Object[] oldRow,
             @Nullable Object[] newRow,
             Set<Integer> keptColumns,
             Execution execution) {
+        for (int i = 0; i < newRow.length; i++) {
+            if (newRow[i] != oldRow[i]) {
+                newRow[i] = TracedValue.resolve(newRow[i]);
+            }
+        }
         Frame row = completeRow(newRow, keptColumns, execution);
 
         KeyValueTransaction transaction = execution.getTransaction();
-        byte[] key = layout.hasKeyChanged(oldRow, newRow) ? layout.encodeNewKey(newRow, execution) : oldKey;
+        byte[] key = layout.hasKeyChanged(oldRow, newRow)
+                ? layout.encodeNewKey(TracedValue.guardAll(newRow), execution)
+                : oldKey;
         boolean hasMoved = !Arrays.equals(key, oldKey);
         if (hasMoved) {
             checkKeyIsFree(key, row);
             transaction.delete(oldKey);
         }
-        transaction.put(key, layout.encodeValue(newRow));
+        layout.putRow(key, hasMoved ? null : oldRow, newRow, execution);
         if (hasMoved) {
             transaction.markRowMove();
         }
@@ -268,6 +279,9 @@ public final class TableWriter {
                         || !Arrays.equals(oldEntry.key(), newEntry.key())) {
                     deleteEntry(index, oldEntry, transaction);
                     putEntry(index, newEntry, row);
+                } else if (execution.trace != null) {
+                    execution.trace.guardKey(oldEntry.key());
+                    execution.trace.guardKey(newEntry.key());
                 }
             }
         }
@@ -348,7 +362,8 @@ public final class TableWriter {
 
     private SqlException createRowViolation(SqlState state, String message, Frame row) {
         List<SqlType> types = table.columns().stream().map(Column::type).toList();
-        String detail = "Failing row contains " + TableLayout.describeValues(types, row.slots, row.execution) + ".";
+        String detail = "Failing row contains "
+                + TableLayout.describeValues(types, TracedValue.guardAll(row.slots), row.execution) + ".";
         return createViolation(state, message, table, detail, row.execution);
     }
 

@@ -68,7 +68,7 @@ public final class ScalarFactory {
         context.isImmutable &= Casts.isImmutable(source, target);
         context.parsesInterval |=
                 source.scalarType().category() == 'S' && target.scalarType().kind() == TypeKind.INTERVAL;
-        return evaluateOnce(SpecialFormExpression.createCast(value, target, cast));
+        return evaluateOnce(SpecialFormExpression.createCast(value, target, cast, castContext));
     }
 
     private Scalar castFields(Scalar record, SqlType target, CastContext castContext) {
