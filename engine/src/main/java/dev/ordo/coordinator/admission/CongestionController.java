@@ -60,7 +60,7 @@ final class CongestionController {
     /** While a peer lags, an overloaded site keeps to {@link #HEADROOM_UTILIZATION} for this long after each queue. */
     private static final long HEADROOM_NANOS = 10 * TARGET_DELAY_NANOS;
 
-    private static final double HEADROOM_UTILIZATION = 0.88;
+    private static final double HEADROOM_UTILIZATION = 0.84;
 
     private final long initialWindowBytes;
     private final LinkDelayEstimator links = new LinkDelayEstimator();
