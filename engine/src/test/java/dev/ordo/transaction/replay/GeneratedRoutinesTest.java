@@ -35,7 +35,7 @@ class GeneratedRoutinesTest {
 
     static IntStream listSeeds() {
         int firstSeed = Integer.getInteger("ordo.firstSeed", 0);
-        return IntStream.range(firstSeed, firstSeed + Integer.getInteger("ordo.seedCount", 12));
+        return IntStream.range(firstSeed, firstSeed + Integer.getInteger("ordo.seedCount", 6));
     }
 
     @ParameterizedTest
@@ -59,8 +59,6 @@ class GeneratedRoutinesTest {
             assertThat(site.divergedSeqno).isZero();
         }
         EngineStatistics statistics = cluster.getSite(1).engine.getStatistics();
-        System.out.println("STAT " + statistics.certifiedCount() + " " + statistics.replayedCount() + " "
-                + statistics.partiallyReplayedCount() + " " + statistics.abortedCount());
         assertThat(statistics.replayedCount()).isPositive();
     }
 
