@@ -1,8 +1,10 @@
 package dev.ordo.transaction.statement;
 
+import com.google.common.collect.Lists;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.PlannedExecution;
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.trace.StatementTrace;
@@ -193,7 +195,9 @@ public final class StatementExecutor {
             return source.nextRow();
         }
         @Nullable Object[] row = source.nextTracedRow();
-        return row == null ? null : trace.addResultRow(row, statement.getColumns());
+        return row == null
+                ? null
+                : trace.addResultRow(row, Lists.transform(statement.getColumns(), ResultColumn::type));
     }
 
     private StreamingResult openStreamingResult(StatementResult source, RecordingTransaction current) {

@@ -1,8 +1,8 @@
 package dev.ordo.sql.trace;
 
-import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.codec.RowCodec;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -268,10 +268,10 @@ public final class StatementTrace {
     }
 
     /** Records a row of the statement's result, and returns its plain values. */
-    public @Nullable Object[] addResultRow(@Nullable Object[] row, List<ResultColumn> columns) {
+    public @Nullable Object[] addResultRow(@Nullable Object[] row, List<SqlType> types) {
         @Nullable Object[] values = row.clone();
         for (int i = 0; i < values.length; i++) {
-            values[i] = TracedValue.toNode(row[i], columns.get(i).type());
+            values[i] = TracedValue.toNode(row[i], types.get(i));
         }
         if (tryReserve(0)) {
             resultRows.add(values);
