@@ -68,3 +68,12 @@ No limit, duration or seed of an existing test in the reviewed files has changed
 | `keepsTheAllowList`, `ReplayableSyntaxTest` | Deleted in 7dd2b589 | Less strict. Both are restored in fdf48fa3, with their original expected values |
 | `RestoredDiskTest`, `SiteFaultTest`, `VolatileWatermarkTest` | The verdict on a disk comes from the start-up planner | As strict, with the same faults and expected results |
 | `OfflineSiteTest` | Calls follow the methods that moved to `StoreWithLog` | As strict |
+
+## The differences since cc88ac5e
+
+A model that wrote none of these changes reviewed them.
+
+| File | Change | Verdict |
+| --- | --- | --- |
+| The checker's `AvailabilityChecks` | `CUT_OFF_SERVICE` accepts 57P01, with which a cut-off site now ends sessions | As strict. It does so only for a session outside `stale` mode that received no row |
+| `ReplicaTest` | An open session at a removed replica is ended instead of refused | As strict. A new session must still get the original refusal |
