@@ -19,7 +19,10 @@ public interface Feature {
                 new NameResolution(),
                 new ConstraintChanges(),
                 new EnumChanges(),
-                new Privileges());
+                new Privileges(),
+                new SetStatements(),
+                new EscrowColumns(),
+                new TransactionState());
     }
 
     /** Returns the statements that create the feature's objects in the current schema, each ending in a semicolon. */
