@@ -1,5 +1,6 @@
 package dev.ordo.pgwire;
 
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import dev.ordo.sql.error.SqlException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -53,7 +54,19 @@ abstract class ConnectionHandler extends ChannelInboundHandlerAdapter {
         processInput();
     }
 
-    @Override
+    /** Called when the client has closed its sending direction, or the whole connection. */
+void handleEndOfInput() {
+close();
+}
+
+@Override
+public final void userEventTriggered(ChannelHandlerContext context, Object event) {
+if (event instanceof ChannelInputShutdownEvent) {
+handleEndOfInput();
+}
+}
+
+@Override
     public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         closeAfterFailure(cause);
     }
@@ -69,7 +82,7 @@ abstract class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
     /** Sends the released messages. */
     final void sendOutput() {
-        ByteBuf output = writer.takeReleased(channel.alloc());
+        ByteBuf output = writer.takeReleased(OutputProgress.hasPendingOutput(channel));
         if (output != null) {
             channel.writeAndFlush(output, channel.voidPromise());
         }

@@ -13,13 +13,13 @@ final class LoopCountController {
     private static final long AVERAGING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A loop is removed if the others then stay below this utilization. */
-    private static final double LOW_UTILIZATION = 0.25;
+    private static final double LOW_UTILIZATION = 0.4;
 
     /** A loop is added above this mean utilization. */
-    private static final double HIGH_UTILIZATION = 0.3;
+    private static final double HIGH_UTILIZATION = 0.5;
 
     /** One report above this utilization doubles the count. */
-    private static final double SATURATED_UTILIZATION = 0.75;
+    private static final double SATURATED_UTILIZATION = 0.9;
 
     private final int maxLoopCount;
     private volatile int loopCount;

@@ -45,15 +45,15 @@ public final class MessageWriter implements ResponseWriter {
         this.errorCount = errorCount;
     }
 
-    /** Removes the released messages from the buffer. Returns null if there are none. */
+    /** Removes the released messages from the buffer. Returns null if there are none. With isQueued, they will wait behind earlier output. */
     @Nullable
-    ByteBuf takeReleased(ByteBufAllocator allocator) {
+    ByteBuf takeReleased(boolean isQueued) {
         if (releasedLength == 0) {
             return null;
         }
         byte[] bytes = buffer.array();
         int heldLength = buffer.size() - releasedLength;
-        ByteBuf released = allocator.ioBuffer(releasedLength).writeBytes(bytes, 0, releasedLength);
+        ByteBuf released = (isQueued ? ByteBufAllocator.DEFAULT.ioBuffer(releasedLength) : ReusedBuffers.OUTPUT.acquireBuffer(releasedLength)).writeBytes(bytes, 0, releasedLength);
         if (bytes.length > 4 * FULL_BYTES) {
             buffer = new ByteWriter(INITIAL_CAPACITY);
         }
@@ -261,7 +261,13 @@ public final class MessageWriter implements ResponseWriter {
         endMessage(start);
     }
 
-    @Override
+    static byte[] encodeParameterStatus(String name, String value) {
+MessageWriter writer = new MessageWriter(new LongAdder());
+writer.writeParameterStatus(name, value);
+return writer.buffer.toByteArray();
+}
+
+@Override
     public void writeReadyForQuery(char status) {
         buffer.writeByte('Z').writeInt(Integer.BYTES + 1).writeByte(status);
     }

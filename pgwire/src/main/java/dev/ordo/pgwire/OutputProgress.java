@@ -8,7 +8,12 @@ import io.netty.channel.nio.AbstractNioChannel;
 final class OutputProgress {
     private OutputProgress() {}
 
-    /** Writes what the socket accepts now, and returns whether that is anything. Call it on the channel's event loop. */
+    static boolean hasPendingOutput(Channel channel) {
+ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
+return output != null && output.totalPendingWriteBytes() > 0;
+}
+
+/** Writes what the socket accepts now, and returns whether that is anything. Call it on the channel's event loop. */
     static boolean tryWritePendingOutput(Channel channel) {
         ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
         if (output == null || !(channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket)) {

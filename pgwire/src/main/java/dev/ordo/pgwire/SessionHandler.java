@@ -1,5 +1,7 @@
 package dev.ordo.pgwire;
 
+import io.netty.channel.ChannelFutureListener;
+import io.netty.buffer.Unpooled;
 import dev.ordo.changestream.pgoutput.ChangeSender;
 import dev.ordo.session.ClientSession;
 import dev.ordo.session.output.Suspension;
@@ -57,6 +59,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     private State state = State.READY;
     private volatile boolean isDraining;
     private boolean isReadingPaused;
+private boolean isInputEnded;
 
     /** Whether the session waits among the event loop's deferred tasks. */
     private boolean isDeferred;
@@ -154,7 +157,17 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         }
     }
 
-    @Override
+    /** The messages that have arrived are still answered, unless the client has gone. */
+@Override
+void handleEndOfInput() {
+if (!isInputEnded && !isClosing) {
+isInputEnded = true;
+processInput();
+DisconnectProbe.startProbing(channel);
+}
+}
+
+@Override
     void processInput() {
         if (state != State.ON_WORKER && !isClosing && session.getChangeSender() != null) {
             handleStreamInput(session.getChangeSender());
@@ -179,8 +192,10 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
             while (!sender.isEndRequested() && reader.nextMessage(MAX_WAITING_INPUT_BYTES)) {
                 MessageDispatcher.dispatchDuringStream(reader, sender);
                 startIdleTimeout();
-            }
-            if (isDraining) {
+}
+if (isInputEnded) {
+close();
+} else if (isDraining) {
                 throw createShutdownError();
             }
         } catch (SqlException e) {
@@ -250,6 +265,11 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         session.recordEndOfInput();
         uploadTimeout.startIfUploading();
         sendOutput();
+if (isInputEnded) {
+channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+startIdleTimeout();
+return;
+}
         if (isDraining && session.isIdle()) {
             throw createShutdownError();
         }

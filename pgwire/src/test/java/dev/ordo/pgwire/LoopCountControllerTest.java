@@ -20,7 +20,7 @@ class LoopCountControllerTest {
 
     @Test
     void countFollowsTheLoadWithHysteresis() {
-        assertThat(runSeconds(0.45, 0.45, 0.45, 0.55, 0.7, 0.55, 0.45, 1.2)).containsExactly(3, 2, 2, 2, 3, 3, 2, 4);
+        assertThat(runSeconds(0.7, 0.7, 0.7, 0.9, 1.2, 0.9, 0.7, 1.9)).containsExactly(3, 2, 2, 2, 3, 3, 2, 4);
     }
 
     @Test
