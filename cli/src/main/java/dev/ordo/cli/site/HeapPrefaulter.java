@@ -1,5 +1,10 @@
 package dev.ordo.cli.site;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.FunctionDescriptor;
+import dev.ordo.storage.platform.CLibrary;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
@@ -18,12 +23,19 @@ import org.slf4j.LoggerFactory;
  * <p>A first touch takes up to 5 s per GB on a virtual machine, and ZGC commits memory on one thread: before {@code
  * main} for {@code -Xms}, and otherwise inside an allocation, which delays safepoints. On Linux its heap is a memory
  * file that it uses from offset 0. Reading a page of that file allocates it and changes no byte, so ZGC later finds its
- * pages present. See journal/decisions/cold-start.md.
+ * pages present. Huge pages then replace them, which a memory file does not get by default. See journal/decisions/cold-start.md.
  */
 final class HeapPrefaulter {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeapPrefaulter.class);
     private static final Path DESCRIPTOR_DIRECTORY = Path.of("/proc/self/fd");
     private static final long SLICE_BYTES = 32 << 20;
+private static final long HUGE_PAGE_BYTES = 2 << 20;
+private static final int PROT_NONE = 0;
+private static final int PROT_READ = 1;
+private static final int MAP_SHARED_FIXED = 0x11;
+private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
+private static final long MAP_FAILED = -1;
+private static final int MADV_COLLAPSE = 25;
 
     private HeapPrefaulter() {}
 
@@ -61,16 +73,32 @@ final class HeapPrefaulter {
             long limitOffset = Math.min(endOffset, channel.size());
             for (long offset = firstOffset; offset < limitOffset; offset += strideSlices * SLICE_BYTES) {
                 try (Arena arena = Arena.ofConfined()) {
-                    channel.map(
-                                    FileChannel.MapMode.READ_ONLY,
-                                    offset,
-                                    Math.min(SLICE_BYTES, limitOffset - offset),
-                                    arena)
-                            .load();
+                    MemorySegment slice = channel.map(FileChannel.MapMode.READ_ONLY, offset, Math.min(SLICE_BYTES, limitOffset - offset), arena);
+slice.load();
+collapsePages(Integer.parseInt(heapFile.getFileName().toString()), offset, slice.byteSize());
                 }
             }
         } catch (IOException exception) {
             LOGGER.warn("Cannot allocate the heap in advance, so it grows under load: {}", exception.toString());
         }
     }
+
+/** Moves a range of the file to huge pages. It has no effect before Linux 6.1, if they are denied, or if none is free. */
+private static void collapsePages(int descriptor, long offset, long byteCount) {
+// The kernel needs a mapping that is aligned like the file, which FileChannel cannot create.
+long reservedBytes = byteCount + HUGE_PAGE_BYTES;
+long reservation = mapMemory(0, reservedBytes, PROT_NONE, MAP_PRIVATE_ANONYMOUS, -1, 0);
+if (reservation == MAP_FAILED) {
+return;
+}
+long address = Math.ceilDiv(reservation, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
+if (mapMemory(address, byteCount, PROT_READ, MAP_SHARED_FIXED, descriptor, offset) != MAP_FAILED) {
+CLibrary.callFunction("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT), address, byteCount, MADV_COLLAPSE);
+}
+CLibrary.callFunction("munmap", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG), reservation, reservedBytes);
+}
+
+private static long mapMemory(long address, long byteCount, int protection, int flags, int descriptor, long offset) {
+return (long) CLibrary.callFunction("mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG), address, byteCount, protection, flags, descriptor, offset);
+}
 }

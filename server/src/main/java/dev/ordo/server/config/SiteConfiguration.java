@@ -277,11 +277,11 @@ public final class SiteConfiguration {
                 .orElseGet(() -> Math.min(MAX_AUTOMATIC_HEAP_BYTES, getMemoryBudgetBytes() * 2 / 5));
     }
 
-    /** Returns how much heap to allocate in advance: the working heap, or a quarter of it at a small site that shares its machine. */
+    /** Returns how much heap to allocate in advance: the working heap and what a late collection exceeds it by, or a quarter of the heap at a small site that shares its machine. */
     public long getPrefaultedHeapBytes() {
         boolean isSmallShare = getHeapBytes() < MAX_WORKING_HEAP_BYTES
                 && get(Setting.MEMORY_BUDGET).isPresent();
-        return isSmallShare ? getHeapBytes() / 4 : getWorkingHeapBytes();
+        return isSmallShare ? getHeapBytes() / 4 : Math.min(getHeapBytes(), getWorkingHeapBytes() * 5 / 4);
     }
 
     /** Returns the heap that stays resident, and that the page cache therefore lacks. */
@@ -304,6 +304,8 @@ public final class SiteConfiguration {
         return List.of(
                 "-XX:+UseZGC",
                 "-XX:+UseCompactObjectHeaders",
+// For the compiled code. ZGC would warn that its heap gets none, but the prefaulter supplies those.
+"-XX:+UseTransparentHugePages", "-Xlog:pagesize=off",
                 "-Xmx%dm".formatted(heapMebibytes),
                 "-Xms%dm".formatted(Math.min(INITIAL_HEAP_MEBIBYTES, heapMebibytes / 4)),
                 "-XX:SoftMaxHeapSize=%dm".formatted(getWorkingHeapBytes() >> 20),
