@@ -1,5 +1,9 @@
 package dev.ordo.transaction;
 
+import java.util.List;
+import dev.ordo.statemachine.message.SessionEffects;
+import dev.ordo.statemachine.message.BufferedResult;
+import java.util.ArrayList;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.storage.BlockingMode;
@@ -18,6 +22,9 @@ final class RepeatableStatement implements RepeatableWork {
     private final long startNanos;
     private final SchemaChangeQueue.@Nullable Ticket ticket;
     private @Nullable QueryResult latestResult;
+
+/** Those of the latest attempt. They must precede its result, so they replace the held response together with it. */
+private List<SessionEffects.Notice> latestNotices = List.of();
 
     RepeatableStatement(Transaction first, Transaction.SoleStatement statement) {
         services = first.state.services;
@@ -42,7 +49,10 @@ final class RepeatableStatement implements RepeatableWork {
 
     @Override
     public boolean runAgain(Transaction aborted, Supplier<Transaction> successor) {
-        latestResult = successor.get().execute(call, BlockingMode.BLOCKING);
+        Transaction attempt = successor.get();
+latestNotices = new ArrayList<>();
+attempt.state.context.collectNotices(latestNotices);
+latestResult = attempt.execute(call, BlockingMode.BLOCKING);
         return latestResult.isBuffered();
     }
 
@@ -67,8 +77,9 @@ final class RepeatableStatement implements RepeatableWork {
     @Override
     public void handleCommit() {
         if (latestResult != null) {
-            heldResult.setReplayed(Objects.requireNonNullElse(latestResult.getReplayedResult(), latestResult)
-                    .getBuffered());
+            QueryResult replayed = latestResult.getReplayedResult();
+BufferedResult rows = latestResult.getBuffered();
+heldResult.setReplayed(replayed != null ? replayed.getBuffered() : new BufferedResult(rows.columns(), rows.rows(), rows.rowCount(), rows.commandTag(), new SessionEffects(latestNotices, List.of())));
         }
     }
 }

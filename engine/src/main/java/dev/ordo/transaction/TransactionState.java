@@ -124,7 +124,7 @@ final class TransactionState {
     /** Refuses the request id in the middle of the statement that has set it. */
     void checkNewRequestId() {
         if (recording != null && mayBeUpdate()) {
-            checkRequestUnused(recording, BlockingMode.BLOCKING);
+            checkRequestUnused(recording, context.getAttempt().getMode());
         }
     }
 

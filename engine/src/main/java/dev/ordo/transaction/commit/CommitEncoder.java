@@ -55,7 +55,10 @@ public final class CommitEncoder {
     /** Lease renewals wait behind a chunk, which takes a quarter of a second at 0.5 Mbit/s. */
     static final int CHUNK_BYTES = 16 << 10;
 
-    private static final Comparator<Read> READ_ORDER = Comparator.<Read, byte[]>comparing(
+    /** Up to this count, a linear search finds repeated reads faster than a tree. */
+private static final int MAX_SEARCHED_READ_COUNT = 64;
+
+private static final Comparator<Read> READ_ORDER = Comparator.<Read, byte[]>comparing(
                     Read::key, Arrays::compareUnsigned)
             .thenComparing(Read::kind)
             .thenComparing((left, right) -> Arrays.compareUnsigned(left.end(), right.end()));
@@ -63,6 +66,7 @@ public final class CommitEncoder {
     private final StatementDictionary dictionary;
     private final RecentConflicts conflicts;
     private final Submitter submitter;
+private final DefinitionCache definitions = new DefinitionCache();
     private final IntSupplier clusterVersion;
     private final ConcurrentHashMap<StatementDefinition, Integer> inlineUseCounts = new ConcurrentHashMap<>();
 
@@ -187,12 +191,11 @@ public final class CommitEncoder {
     /** Drops each read that equals an earlier one, unless it has the candidates for replay. */
     private static List<Read> dropRepeatedReads(List<Read> reads) {
         List<Read> distinct = new ArrayList<>(reads.size());
-        boolean isSorted = Comparators.isInOrder(reads, READ_ORDER);
-        Set<Read> earlierReads = new TreeSet<>(READ_ORDER);
-        for (Read read : reads) {
-            boolean isNew = isSorted
-                    ? distinct.isEmpty() || READ_ORDER.compare(distinct.getLast(), read) != 0
-                    : earlierReads.add(read);
+        boolean isFew = reads.size() <= MAX_SEARCHED_READ_COUNT;
+boolean isSorted = !isFew && Comparators.isInOrder(reads, READ_ORDER);
+Set<Read> earlierReads = isFew || isSorted ? Set.of() : new TreeSet<>(READ_ORDER);
+for (Read read : reads) {
+boolean isNew = isFew ? !containsRead(distinct, read) : isSorted ? distinct.isEmpty() || READ_ORDER.compare(distinct.getLast(), read) != 0 : earlierReads.add(read);
             if (isNew || read.candidateKeys() != null) {
                 distinct.add(read);
             }
@@ -200,7 +203,16 @@ public final class CommitEncoder {
         return distinct;
     }
 
-    private @Nullable Invocation createInvocation(
+    private static boolean containsRead(List<Read> reads, Read expected) {
+for (Read read : reads) {
+if (read.kind() == expected.kind() && Arrays.equals(read.key(), expected.key()) && Arrays.equals(read.end(), expected.end())) {
+return true;
+}
+}
+return false;
+}
+
+private @Nullable Invocation createInvocation(
             CapturedStatement captured,
             boolean isReceived,
             boolean hasUnrecordedReads,
@@ -209,7 +221,7 @@ public final class CommitEncoder {
             return null; // The digest does not cover what the notices have shown.
         }
         PreparedSql statement = captured.statement();
-        StatementDefinition definition = captured.createDefinition();
+        StatementDefinition definition = definitions.getDefinition(captured);
         if (definition.getByteCount() > CapturedStatement.MAX_INVOCATION_BYTES) {
             return null;
         }

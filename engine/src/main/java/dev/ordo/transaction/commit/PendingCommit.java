@@ -76,7 +76,7 @@ final class PendingCommit {
             List<byte[]> chunks) {
         this.path = path;
         this.chunks = chunks;
-        this.chunkBytes = chunks.stream()
+        this.chunkBytes = chunks.isEmpty() ? 0 : chunks.stream()
                 .mapToLong(chunk -> Math.max(chunk.length, CommitEncoder.CHUNK_BYTES))
                 .sum();
         this.transaction = transaction;

@@ -39,11 +39,15 @@ public final class ReadSetCheck {
     public void checkSteps(List<Step> steps, CatalogReads catalogReads) {
         List<Read> sentReads = new ArrayList<>();
         steps.forEach(step -> sentReads.addAll(step.reads()));
-        sentReads.sort(READ_ORDER);
+        List<Read> unmatchedReads = listUnmatchedReads(sentReads);
+if (unmatchedReads.isEmpty()) {
+return;
+}
+sentReads.sort(READ_ORDER);
         BackfillScans backfills = transaction.participants.find(BackfillScans.class);
         FilteredScans filteredScans = transaction.participants.find(FilteredScans.class);
         Predicate<Read> isExempt = backfills == null ? _ -> false : backfills.createExemptionTest();
-        for (Read read : recordedReads) {
+        for (Read read : unmatchedReads) {
             if ((read.isPointRead() || read.end() != null)
                     && Collections.binarySearch(sentReads, read, READ_ORDER) < 0
                     && !catalogReads.isReplaced(read)
@@ -55,7 +59,22 @@ public final class ReadSetCheck {
         }
     }
 
-    private static SqlException createError(String omission) {
+    /** Most commits send the recorded objects themselves, in their order. Returns the reads for which that does not hold. */
+@SuppressWarnings("ReferenceEquality")
+private List<Read> listUnmatchedReads(List<Read> sentReads) {
+List<Read> unmatched = new ArrayList<>();
+int sentIndex = 0;
+for (Read read : recordedReads) {
+if (sentIndex < sentReads.size() && sentReads.get(sentIndex) == read) {
+sentIndex++;
+} else {
+unmatched.add(read);
+}
+}
+return unmatched;
+}
+
+private static SqlException createError(String omission) {
         return new SqlException(
                 SqlState.INTERNAL_ERROR, "transaction aborted: its commit would not certify " + omission);
     }

@@ -1,5 +1,6 @@
 package dev.ordo.transaction.statement;
 
+import dev.ordo.statemachine.message.SessionEffects;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.changestream.recording.ChangeRecorder;
@@ -152,7 +153,12 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
         return known != null ? known : participants.add(new StatementNotices(client));
     }
 
-    /** Runs work with the timestamps of statement, and within its limit on notices. */
+    /** Adds the transaction's notices to target instead of sending them. */
+public void collectNotices(List<SessionEffects.Notice> target) {
+getNotices().collectedNotices = target;
+}
+
+/** Runs work with the timestamps of statement, and within its limit on notices. */
     public <T extends @Nullable Object> T continueStatement(ContinuedStatement statement, Supplier<T> work) {
         if (statement.transactionTimestamp == 0) {
             statement.transactionTimestamp = getTransactionTimestamp();

@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What the running statement's calls of site functions mean for its restart and its replay. */
 final class SiteFunctionEffects implements TransactionParticipant {
-    private static final Pattern REPEATABLE_FUNCTION_NAMES = Pattern.compile(
-            "pg_(try_)?advisory_lock(_shared)?|set_config|current_setting|session_user|version|pg_backend_pid|pg_current_xact_id|pg_sleep");
+    /** These never block, and change at most the session's settings, which an undone attempt restores. */
+private static final Set<String> SESSION_FUNCTION_NAMES = Set.of("set_config", "current_setting", "session_user", "version", "pg_backend_pid");
+
+private static final Pattern REPEATABLE_FUNCTION_NAMES = Pattern.compile("pg_(try_)?advisory_lock(_shared)?|pg_current_xact_id|pg_sleep");
 
     private final ClientContext client;
 
@@ -34,8 +36,10 @@ final class SiteFunctionEffects implements TransactionParticipant {
 
     /** Call it before the function called name runs. */
     void beginCall(String name, StatementAttempt attempt) {
-        // Even a function that never blocks runs on a worker, where its side effect is not repeated.
-        attempt.requireWorker();
+        boolean isSessionFunction = SESSION_FUNCTION_NAMES.contains(name);
+if (!isSessionFunction || !attempt.isInStatementLoop()) {
+attempt.requireWorker(); // There its side effect is not repeated.
+}
         if (!name.equals(CapturedSettings.FUNCTION_NAME)) {
             attempt.checkEffectsAllowed();
         }
@@ -43,7 +47,7 @@ final class SiteFunctionEffects implements TransactionParticipant {
         if (attempt.isInStatementLoop() && settingsRestoration == null) {
             settingsRestoration = client.saveSettingsForRetry();
         }
-        if (!REPEATABLE_FUNCTION_NAMES.matcher(name).matches()) {
+        if (!isSessionFunction && !REPEATABLE_FUNCTION_NAMES.matcher(name).matches()) {
             attempt.forbidRestart();
         }
     }

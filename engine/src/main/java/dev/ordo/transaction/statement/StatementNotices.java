@@ -1,5 +1,6 @@
 package dev.ordo.transaction.statement;
 
+import org.jspecify.annotations.Nullable;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.message.SessionEffects;
@@ -31,7 +32,10 @@ final class StatementNotices implements TransactionParticipant {
     /** What the attempts of the statement have sent. A later attempt must begin with the same. */
     private final List<String> sentMessages = new ArrayList<>();
 
-    // What the running attempt has raised.
+    /** Unless it is null, it takes the notices in place of the client. */
+@Nullable List<SessionEffects.Notice> collectedNotices;
+
+// What the running attempt has raised.
     private int raisedCount;
     long byteCount;
 
@@ -77,9 +81,17 @@ final class StatementNotices implements TransactionParticipant {
                 sentMessages.add(String.valueOf(notice.getMessage()));
                 raisedCount++;
             }
-            client.sendNotice(severity, notice);
-        }
-    }
+            sendNotice(new SessionEffects.Notice(severity, notice));
+}
+}
+
+private void sendNotice(SessionEffects.Notice raised) {
+if (collectedNotices != null) {
+collectedNotices.add(raised);
+} else {
+client.sendNotice(raised.severity(), raised.notice());
+}
+}
 
     /** Aborts a completed attempt that has not repeated all notices that were sent. */
     void checkNoticesRepeated() {
@@ -93,7 +105,7 @@ final class StatementNotices implements TransactionParticipant {
     }
 
     void sendHeldNotices() {
-        heldNotices.forEach(held -> client.sendNotice(held.severity(), held.notice()));
+        heldNotices.forEach(this::sendNotice);
         heldNotices.clear();
     }
 
