@@ -12,19 +12,19 @@ import dev.ordo.transaction.retry.TransactionRequired;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of a query that runs without a transaction straight to the session's output buffer. */
-final class AutocommitOutput implements RowOutput {
+final class AutocommitOutput extends SettingsValueContext implements RowOutput {
     /** A transaction sends a larger result in parts, at the pace of its client. */
     private static final int MAX_RESULT_BYTES = 256 << 10;
 
-    private static final int MAX_UNRESERVED_VALUE_BYTES = 32 << 10;
+    
 
-    private final SettingValues settings;
+    
     private final ResponseWriter writer;
     private final Formats formats;
     private final long startPosition;
 
     AutocommitOutput(SettingValues settings, ResponseWriter writer, Formats formats) {
-        this.settings = settings;
+        super(settings);
         this.writer = writer;
         this.formats = formats;
         this.startPosition = writer.getPosition();
@@ -52,35 +52,5 @@ final class AutocommitOutput implements RowOutput {
         }
     }
 
-    @Override
-    public void reserveResult(long byteCount) {
-        if (byteCount > MAX_UNRESERVED_VALUE_BYTES) {
-            throw TransactionRequired.INSTANCE;
-        }
-    }
-
-    @Override
-    public SqlTimeZone getTimeZone() {
-        return settings.getTimeZone();
-    }
-
-    @Override
-    public IntervalStyle getIntervalStyle() {
-        return settings.getIntervalStyle();
-    }
-
-    @Override
-    public int getExtraFloatDigits() {
-        return settings.getExtraFloatDigits();
-    }
-
-    @Override
-    public long getTransactionTimestamp() {
-        throw TransactionRequired.INSTANCE;
-    }
-
-    @Override
-    public @Nullable String findObjectName(SqlType type, long oid) {
-        throw TransactionRequired.INSTANCE;
-    }
+    
 }

@@ -1,5 +1,6 @@
 package dev.ordo.session;
 
+import dev.ordo.statemachine.request.ChainLink;
 import dev.ordo.changestream.pgoutput.ChangeSender;
 import dev.ordo.session.block.SessionValueContext;
 import dev.ordo.session.block.TransactionBlock;
@@ -88,7 +89,13 @@ public final class ClientSession implements AutoCloseable {
 
     private final Operation syncOperation = this::endRequest;
 
-    private @Nullable Operation suspendedOperation;
+    /** Null until the client first sends a request behind an update. */
+private @Nullable CommitPipeline pipeline;
+
+/** Whether another request had begun to arrive behind the current one. */
+private boolean hasNextRequest;
+
+private @Nullable Operation suspendedOperation;
     private @Nullable Suspension suspension;
 
     /** Whether the current operation ends with ReadyForQuery, even after an error. */
@@ -161,18 +168,11 @@ public final class ClientSession implements AutoCloseable {
         });
     }
 
-    /**
-     * Handles Bind. parameters has their count and then each one's length and bytes, as in the message. isFollowedByExecute ignores
-     * Describe, and may be false if that message has not arrived.
-     */
-    public void bind(
-            String portalName,
-            String statementName,
-            Formats parameterFormats,
-            byte[] parameters,
-            Formats resultFormats,
-            boolean isFollowedByExecute) {
-        start(false, mode -> {
+    /** Handles Bind. isFollowedByExecute ignores Describe, and may be false if that message has not arrived. */
+public void bind(BindMessage message, boolean isFollowedByExecute) {
+start(false, mode -> {
+String statementName = message.statementName();
+Formats resultFormats = message.resultFormats();
             PreparedStatement statement = objects.getStatement(statementName);
             block.checkNotFailed(statement.command());
             boolean allowsNewColumns = statementName.isEmpty()
@@ -193,63 +193,37 @@ public final class ClientSession implements AutoCloseable {
                 catalog = block.refreshCatalog(mode);
             }
             @Nullable
-            Object[] values = decodeParameters(statement.parameterTypes(), parameterFormats, parameters, catalog, mode);
+            Object[] values = decodeParameters(message, statement.parameterTypes(), catalog, mode);
             if (catalog != null && ParameterLabels.hasEnum(statement.parameterTypes())) {
                 block.recordParameterLabels(statement.parameterTypes(), values, catalog);
             }
             Portal portal = preparer.createPortal(statement, values, resultFormats);
-            if (portal.columns != null && !resultFormats.covers(portal.columns.size())) {
-                throw new SqlException(
-                        SqlState.PROTOCOL_VIOLATION,
-                        "bind message has %d result formats but query has %d columns"
-                                .formatted(resultFormats.binaryFlags().length, portal.columns.size()));
-            }
+            message.checkResultFormats(portal.columns);
             portal.allowsNewColumns = allowsNewColumns;
             isUnnamedStatementUnused &= !statementName.isEmpty();
-            objects.addPortal(portalName, portal);
+            objects.addPortal(message.portalName(), portal);
             runner.boundQueries.add(portal);
             portal.writeBindComplete(writer);
             return null;
         });
     }
 
-    private @Nullable Object[] decodeParameters(
-            List<SqlType> types, Formats formats, byte[] parameters, @Nullable Catalog catalog, BlockingMode mode) {
-        ByteReader in = new ByteReader(parameters);
-        int parameterCount = Short.toUnsignedInt(in.readShort());
-        if (parameterCount != types.size() || !formats.covers(parameterCount)) {
-            throw new SqlException(
-                    SqlState.PROTOCOL_VIOLATION,
-                    "bind message supplies %d parameters and %d formats, but the prepared statement requires %d"
-                            .formatted(parameterCount, formats.binaryFlags().length, types.size()));
-        }
-        @Nullable Object[] values = parameterCount == 0 ? Portal.NO_PARAMETERS : new Object[parameterCount];
-        for (int index = 0; index < values.length; index++) {
-            int length = in.readInt();
-            try {
-                if (length >= 0) {
-                    StatementPreparer.checkInlineLength(length, mode);
-                    values[index] = WireFormat.decode(
-                            catalog == null
-                                    ? types.get(index)
-                                    : SessionValueContext.refreshLabels(types.get(index), catalog),
-                            formats.isBinary(index),
-                            parameters,
-                            in.skip(length),
-                            length,
-                            block.valueContext);
-                    context.memory.keepValue();
-                }
-            } catch (SqlException e) {
-                SqlType type = types.get(index).scalarType();
-                if (catalog != null && type.kind() == TypeKind.ENUM) {
-                    block.getTransaction().recordLookup(new NameLookups.LabelLookup(type.oid()), catalog);
-                }
-                throw e.withContext("parameter $" + (index + 1));
-            }
-        }
-        return values;
-    }
+    private @Nullable Object[] decodeParameters(BindMessage message, List<SqlType> types, @Nullable Catalog catalog, BlockingMode mode) {
+return message.decodeParameters(types, (type, isBinary, bytes, offset, length) -> {
+try {
+StatementPreparer.checkInlineLength(length, mode);
+SqlType currentType = catalog == null ? type : SessionValueContext.refreshLabels(type, catalog);
+Object value = WireFormat.decode(currentType, isBinary, bytes, offset, length, block.valueContext);
+context.memory.keepValue();
+return value;
+} catch (SqlException e) {
+if (catalog != null && type.scalarType().kind() == TypeKind.ENUM) {
+block.getTransaction().recordLookup(new NameLookups.LabelLookup(type.scalarType().oid()), catalog);
+}
+throw e;
+}
+});
+}
 
     /** Handles Describe of a prepared statement. */
     public void describeStatement(String statementName) {
@@ -334,7 +308,28 @@ public final class ClientSession implements AutoCloseable {
         start(true, syncOperation);
     }
 
-    /** Handles CopyData while {@link #isCopyingIn}. It copies the bytes. */
+    /** Notes that more input has arrived behind the Query or Sync that is handled next. */
+public void expectNextRequest() {
+hasNextRequest = true;
+}
+
+/** Returns null unless the client has sent a request behind an update. */
+public @Nullable CommitPipeline findPipeline() {
+return pipeline;
+}
+
+/** Returns whether the next request in the input has been submitted by the pipeline, and needs {@link #answerSubmittedRequest}. */
+public boolean hasSubmittedRequest() {
+return pipeline != null && pipeline.hasSubmittedRequest();
+}
+
+/** Handles that request in place of its messages. If it has not committed, they remain to be handled. */
+public void answerSubmittedRequest() {
+CommitPipeline submitted = Objects.requireNonNull(pipeline);
+start(true, _ -> submitted.answerRequest(this::writeReadyForQuery));
+}
+
+/** Handles CopyData while {@link #isCopyingIn}. It copies the bytes. */
     public void copyData(byte[] data, int offset, int length) {
         context.setWorking(false); // It restarts the idle time.
 
@@ -424,7 +419,7 @@ public final class ClientSession implements AutoCloseable {
 
     /** Returns whether the last request is answered and no transaction is open. */
     public boolean isIdle() {
-        return isBetweenRequests && !block.isOpen();
+        return isBetweenRequests && !block.isOpen() && !hasSubmittedRequest();
     }
 
     /** Returns whether a site that cannot serve should end the session now. A session that isOlderThanFault needs no refusal first. */
@@ -451,6 +446,9 @@ public final class ClientSession implements AutoCloseable {
 
     /** Returns the error with which to end the connection because of cause. It is 40003 if a commit is not acknowledged yet. */
     public SqlException convertFatalError(SqlException cause) {
+if (pipeline != null && !block.commitReport.isUnacknowledged()) {
+pipeline.reportSubmission();
+}
         return block.commitReport.convertError(cause, true);
     }
 
@@ -480,7 +478,10 @@ public final class ClientSession implements AutoCloseable {
         if (replication != null) {
             replication.close();
         }
-        copyCommands.endLoad();
+        if (pipeline != null) {
+pipeline.discardRequests();
+}
+copyCommands.endLoad();
         block.close();
         context.memory.releaseText();
         context.memory.releaseValues();
@@ -492,7 +493,7 @@ public final class ClientSession implements AutoCloseable {
         Portal running = runner.getRunningPortal();
         long simpleQueryBytes = running == null || objects.containsPortal(running) ? 0 : running.estimateBytes();
         context.memory.reportBytes(bufferBytes
-                + simpleQueryBytes
+                + simpleQueryBytes + (pipeline == null ? 0 : pipeline.getByteCount())
                 + objects.estimateBytes()
                 + block.estimateBytes()
                 + context.settings.getByteCount());
@@ -563,6 +564,12 @@ public final class ClientSession implements AutoCloseable {
     }
 
     private @Nullable Suspension endRequest(BlockingMode mode) {
+ChainLink link = hasNextRequest ? block.tryBeginChain() : null;
+hasNextRequest = false;
+if (link != null) {
+pipeline = pipeline != null ? pipeline : new CommitPipeline(context, block, runner.statementCount);
+pipeline.beginChain(link);
+}
         Suspension pending = block.getState() == TransactionBlock.State.IMPLICIT ? block.commit(mode) : null;
         if (pending == null) {
             pending = block.awaitCleanup();
@@ -610,6 +617,10 @@ public final class ClientSession implements AutoCloseable {
         block.releaseOutput();
         block.commitReport.reset();
         isBetweenRequests = true;
+hasNextRequest = false;
+if (pipeline != null) {
+pipeline.endRequest();
+}
         isUnnamedStatementUnused = false;
         context.tracker.endRequest(block.getState().indicator);
     }

@@ -41,7 +41,7 @@ final class PortalRunner {
     private final ResponseWriter writer;
     private final TransactionBlock block;
     private final SessionCommands commands;
-    private final LongAdder statementCount;
+    final LongAdder statementCount;
 
     /** The position from which the running portal's response is still held. */
     private long responseStart;

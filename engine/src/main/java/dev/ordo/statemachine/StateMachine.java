@@ -1,5 +1,6 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.statemachine.request.ChainLink;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.OrderState;
@@ -359,7 +360,11 @@ public final class StateMachine {
     }
 
     private Outcome applyCommit(int originSiteId, Message.Commit commit, @Nullable SqlException refusal) {
-        Outcome outcome = transactions.process(originSiteId, commit, refusal);
+        ChainLink link = ChainLink.findLink(commit);
+Outcome outcome = transactions.process(originSiteId, commit, refusal == null && link != null ? link.findRefusal(writer) : refusal);
+if (link != null && outcome.isCommitted()) {
+link.recordCommit(writer);
+}
         locks.release(getOrderState().getSeqno(), commit.guards().releasedLockTickets());
 
         return outcome;

@@ -106,11 +106,13 @@ public final class CommitLoop {
             complete(
                     outcome == null
                             ? CommitResult.Discarded.ROLLED_BACK
-                            : outcome.getNow(new CommitResult.Unknown(new SqlException(
-                                    SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                                    "the session has ended during its commit"))));
-        }
-    }
+                            : getResultNow(outcome));
+}
+}
+
+static CommitResult getResultNow(CompletableFuture<CommitResult> outcome) {
+return outcome.isDone() ? outcome.resultNow() : new CommitResult.Unknown(new SqlException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "the session has ended during its commit"));
+}
 
     /** Returns null once the attempt's commit has its result. */
     private @Nullable CompletableFuture<?> awaitResult(BlockingMode mode) {

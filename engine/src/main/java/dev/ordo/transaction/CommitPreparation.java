@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.statemachine.request.ChainLink;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.coordinator.commit.Futures;
@@ -115,6 +116,9 @@ final class CommitPreparation {
         CommitBuilder commit =
                 new CommitBuilder(context.getTransactionTimestamp(), context.getClusterVersion(), isReexecutable);
         context.participants.prepareCommit(commit);
+if (state.chainLink != null) {
+commit.setSection(ChainLink.SECTION_TAG, state.chainLink.encode());
+}
         if (state.isFence()) {
             commit.markFence();
         }

@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.statemachine.request.ChainLink;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.error.SqlException;
@@ -49,7 +50,10 @@ final class TransactionState {
     @Nullable
     RecordingTransaction submitted;
 
-    boolean isEnded;
+    /** Null unless later commits of the session may be in flight together with this one. */
+@Nullable ChainLink chainLink;
+
+boolean isEnded;
     boolean hasSavepoints;
     boolean expectsUpdate;
 

@@ -77,7 +77,7 @@ final class SessionBenchmark {
                             .putInt(digits.length)
                             .put(digits)
                             .array();
-                    session.bind("", name, Formats.TEXT, parameters, Formats.TEXT, true);
+                    session.bind(new BindMessage("", name, Formats.TEXT, parameters, Formats.TEXT), true);
                     session.execute("", Long.MAX_VALUE, name.equals(statementNames.getLast()), PipelineEnd.OPEN);
                 });
             }

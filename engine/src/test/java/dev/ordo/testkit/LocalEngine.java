@@ -1,5 +1,6 @@
 package dev.ordo.testkit;
 
+import java.util.function.Consumer;
 import com.google.common.reflect.Reflection;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
@@ -51,6 +52,9 @@ public final class LocalEngine implements AutoCloseable {
 
     /** Emulates a partition that the site has not detected yet. */
     public volatile boolean dropsPayloads;
+
+/** Gets each message before it is applied. */
+public volatile Consumer<Message> messageListener = _ -> {};
 
     /** Null, or the holder of the exception that reads of the next snapshots throw. */
     private volatile AtomicReference<RuntimeException> snapshotFailure;
@@ -206,7 +210,8 @@ public final class LocalEngine implements AutoCloseable {
             barrierCount.addAndGet((int) decoded.getMessages().stream()
                     .filter(Message.Barrier.class::isInstance)
                     .count());
-            engine.prefetch(decoded);
+            decoded.getMessages().forEach(messageListener);
+engine.prefetch(decoded);
             engine.awaitAdmission(decoded);
             engine.applyEntry(decoded);
             engine.publish(0);

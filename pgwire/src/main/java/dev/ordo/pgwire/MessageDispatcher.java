@@ -1,5 +1,6 @@
 package dev.ordo.pgwire;
 
+import dev.ordo.session.BindMessage;
 import static dev.ordo.pgwire.MessageReader.createProtocolError;
 
 import dev.ordo.changestream.pgoutput.ChangeSender;
@@ -93,20 +94,22 @@ final class MessageDispatcher {
     }
 
     private static void dispatchRequest(char type, MessageReader reader, ClientSession session) {
+if ((type == 'S' || type == 'Q') && reader.getBufferedLength() > 0 && !reader.isFollowedBy('X')) {
+session.expectNextRequest();
+}
         switch (type) {
-            case 'B' -> dispatchBind(reader, session);
+            case 'B' -> session.bind(readBind(reader), reader.peekTypeAfter('D') == 'E');
             case 'E' -> {
                 String portalName = reader.readString();
-                int maxRowCount = reader.readInt();
-                reader.checkMessageEnd();
+                
                 session.execute(
                         portalName,
-                        maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE,
+                        readMaxRowCount(reader),
                         reader.peekTypeAfter('C') == 'S',
                         reader.lookahead.findEnd(reader, session));
             }
             case 'S' -> session.sync();
-            case 'P' -> dispatchParse(reader, session);
+            case 'P' -> session.parse(reader.readString(), reader.readString(), readParameterOids(reader));
             case 'D' -> {
                 if (readIsPortal(reader)) {
                     session.describePortal(readLastString(reader));
@@ -145,31 +148,31 @@ final class MessageDispatcher {
         }
     }
 
-    private static void dispatchParse(MessageReader reader, ClientSession session) {
-        String statementName = reader.readString();
-        String text = reader.readString();
+    /** Reads the last field of Execute. */
+static long readMaxRowCount(MessageReader reader) {
+int maxRowCount = reader.readInt();
+reader.checkMessageEnd();
+return maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE;
+}
+
+/** Reads the last field of Parse. */
+static int[] readParameterOids(MessageReader reader) {
         int[] parameterOids = new int[reader.readUnsignedShort()];
         for (int index = 0; index < parameterOids.length; index++) {
             parameterOids[index] = reader.readInt();
         }
         reader.checkMessageEnd();
-        session.parse(statementName, text, parameterOids);
+        return parameterOids;
     }
 
-    private static void dispatchBind(MessageReader reader, ClientSession session) {
+    static BindMessage readBind(MessageReader reader) {
         String portalName = reader.readString();
         String statementName = reader.readString();
         Formats parameterFormats = reader.readFormats();
         byte[] parameters = reader.readValueList();
         Formats resultFormats = reader.readFormats();
         reader.checkMessageEnd();
-        session.bind(
-                portalName,
-                statementName,
-                parameterFormats,
-                parameters,
-                resultFormats,
-                reader.peekTypeAfter('D') == 'E');
+        return new BindMessage(portalName, statementName, parameterFormats, parameters, resultFormats);
     }
 
     private static boolean readIsPortal(MessageReader reader) {

@@ -1,5 +1,6 @@
 package dev.ordo.pgwire;
 
+import dev.ordo.session.CommitPipeline;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.buffer.Unpooled;
 import dev.ordo.changestream.pgoutput.ChangeSender;
@@ -179,14 +180,37 @@ DisconnectProbe.startProbing(channel);
                 endSession(e);
             }
         }
-        boolean shouldPauseReading = state != State.READY && reader.getBufferedLength() > MAX_WAITING_INPUT_BYTES;
+        if (session.findPipeline() != null) {
+submitPipelinedRequests();
+}
+boolean shouldPauseReading = state != State.READY && reader.getBufferedLength() > MAX_WAITING_INPUT_BYTES;
         if (shouldPauseReading != isReadingPaused) {
             isReadingPaused = shouldPauseReading;
             channel.config().setAutoRead(!shouldPauseReading);
         }
     }
 
-    /** A consumer confirms positions while it is sent changes, and also while it does not read them. */
+    /** Runs the requests that wait behind a commit, for one time slice. */
+private void submitPipelinedRequests() {
+CommitPipeline pipeline = session.findPipeline();
+if (pipeline == null || state != State.AWAITING_CALLBACK || isClosing || isDraining || terminationError != null) {
+return;
+}
+eventLoop.startSlice();
+try {
+while (pipeline.acceptsRequest() && PipelineLookahead.offerNextRequest(reader, pipeline)) {
+if (eventLoop.isSliceOver()) {
+eventLoop.deferTask(() -> submitTask(this::submitPipelinedRequests));
+break;
+}
+}
+} catch (RuntimeException | Error e) {
+closeAfterFailure(e);
+}
+reportMemory();
+}
+
+/** A consumer confirms positions while it is sent changes, and also while it does not read them. */
     private void handleStreamInput(ChangeSender sender) {
         try {
             while (!sender.isEndRequested() && reader.nextMessage(MAX_WAITING_INPUT_BYTES)) {
@@ -216,7 +240,15 @@ close();
                 suspend(suspension);
                 return;
             }
-            if (!reader.nextMessage(server.config.maxMessageBytes())) {
+            CommitPipeline pipeline = session.findPipeline();
+if (pipeline != null) {
+reader.skipToOffset(pipeline.getAnsweredOffset());
+if (session.hasSubmittedRequest()) {
+session.answerSubmittedRequest();
+continue;
+}
+}
+if (!reader.nextMessage(server.config.maxMessageBytes())) {
                 awaitInput();
                 return;
             }
@@ -241,7 +273,7 @@ close();
 
     /** A commit's response is completed first, unless that depends on the client. */
     private boolean defersTermination(@Nullable Suspension suspension) {
-        return suspension instanceof Suspension.Completion
+        return suspension instanceof Suspension.Completion || (suspension == null && session.hasSubmittedRequest())
                 || (session.isReportingCommit()
                         && (suspension == null
                                 ? reader.isFollowedBy('S') && reader.getBufferedLength() > Integer.BYTES

@@ -25,7 +25,7 @@ public final class CommitReport {
     /** That of the last submitted commit. */
     private @Nullable RequestReceipt receipt;
 
-    void recordSubmission(RequestReceipt submitted) {
+    public void recordSubmission(RequestReceipt submitted) {
         receipt = submitted;
         state = State.SUBMITTED;
     }

@@ -113,9 +113,7 @@ public final class HeldResults {
                 checkColumnNames(entry, replayed);
                 settings.restore(entry.settings());
                 writer.replace(entry.start(), entry.end(), () -> {
-                    replayed.getReplayNotices().forEach(held -> client.sendNotice(held.severity(), held.notice()));
-                    writeReplayed(entry, replayed, context);
-                });
+                    writeResult(replayed, entry.formats(), entry.maxRowCount(), context, client); });
                 if (entry.allowsNewColumns() && entry.descriptionStart() >= 0) {
                     writer.replace(
                             entry.descriptionStart(),
@@ -137,15 +135,16 @@ public final class HeldResults {
         }
     }
 
-    private void writeReplayed(Entry entry, QueryResult replayed, ValueContext context) {
-
-        for (long rowCount = 0; rowCount < entry.maxRowCount(); rowCount++) {
+    /** Writes the whole response to the Execute of a statement that has committed. */
+public void writeResult(QueryResult replayed, Formats formats, long maxRowCount, ValueContext context, ClientContext client) {
+replayed.getReplayNotices().forEach(held -> client.sendNotice(held.severity(), held.notice()));
+for (long rowCount = 0; rowCount < maxRowCount; rowCount++) {
             @Nullable Object[] row = replayed.nextRow();
             if (row == null) {
                 writer.writeCommandComplete(replayed.getCommandTag());
                 return;
             }
-            writer.writeDataRow(replayed.getColumns(), entry.formats(), row, context);
+            writer.writeDataRow(replayed.getColumns(), formats, row, context);
         }
         writer.writePortalSuspended();
     }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The context in which a session decodes parameters and encodes results. */
 public final class SessionValueContext implements ValueContext {
     /** Numbers in parameters and COPY fields reserve no memory, so their size must be in proportion to the message. */
-    private static final int MAX_IMPLIED_DIGITS = 400;
+    public static final int MAX_IMPLIED_DIGITS = 400;
 
     private final SessionContext context;
     private final TransactionBlock block;

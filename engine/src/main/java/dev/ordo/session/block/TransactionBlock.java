@@ -1,5 +1,7 @@
 package dev.ordo.session.block;
 
+import dev.ordo.statemachine.request.ChainLink;
+import dev.ordo.transaction.ChainedCommit;
 import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.memory.MemoryAccount;
@@ -428,7 +430,18 @@ public final class TransactionBlock {
         beginBlock();
     }
 
-    /** Commits. Call it again after each suspension. If it throws {@link SqlException}, the transaction has ended. */
+    /** Lets later commits be submitted behind that of the implicit transaction, which is about to begin. Returns null if none may. */
+public @Nullable ChainLink tryBeginChain() {
+return state == State.IMPLICIT && transaction != null && commitLoop == null && repeatableWork == null && !context.settings.hasUncommittedChanges() && !context.hasProvisionalDefaults()
+? ChainedCommit.tryBeginChain(transaction) : null;
+}
+
+/** Returns a transaction for a later request, which the caller ends. */
+public Transaction beginSeparateTransaction() {
+return connection.beginTransaction(createOptions());
+}
+
+/** Commits. Call it again after each suspension. If it throws {@link SqlException}, the transaction has ended. */
     public @Nullable Suspension commit(BlockingMode mode) {
         return commit(mode, true);
     }

@@ -1,5 +1,6 @@
 package dev.ordo.session.command;
 
+import java.util.function.IntFunction;
 import dev.ordo.session.block.TransactionBlock;
 import dev.ordo.session.context.SessionContext;
 import dev.ordo.session.output.Formats;
@@ -50,10 +51,15 @@ public final class StatementPreparer {
 
     /** Returns the type of each OID, or null where it is to be inferred. */
     public List<@Nullable SqlType> resolveTypes(int[] oids, BlockingMode mode) {
+return resolveTypes(oids, oid -> block.refreshCatalog(mode).findType(oid));
+}
+
+/** The same with userTypes for the types that are not built in. */
+public static List<@Nullable SqlType> resolveTypes(int[] oids, IntFunction<@Nullable SqlType> userTypes) {
         List<@Nullable SqlType> types = new ArrayList<>(oids.length);
         for (int oid : oids) {
             SqlType type = oid == 0 ? Types.UNKNOWN : Types.findByOid(oid);
-            type = type != null ? type : block.refreshCatalog(mode).findType(oid);
+            type = type != null ? type : userTypes.apply(oid);
             if (type == null) {
                 throw SqlException.unsupported("the parameter type with OID " + Integer.toUnsignedString(oid));
             }

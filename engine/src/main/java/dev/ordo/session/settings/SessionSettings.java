@@ -151,7 +151,11 @@ public final class SessionSettings {
         }
     }
 
-    public Checkpoint createCheckpoint() {
+    public boolean hasUncommittedChanges() {
+return !currentValues.equals(committedValues) || !sessionValues.equals(committedValues);
+}
+
+public Checkpoint createCheckpoint() {
         return new Checkpoint(currentValues, sessionValues, customNames);
     }
 

@@ -22,6 +22,7 @@ final class SequenceDraws implements TransactionParticipant {
 
     private final Map<Integer, @Nullable Long> initialValuesByOid = new HashMap<>();
     private int initialLastOid;
+private boolean arePostponed;
 
     SequenceDraws(SessionSequences session) {
         this.session = session;
@@ -39,7 +40,12 @@ final class SequenceDraws implements TransactionParticipant {
         draws.add(new Draw(stepIndex, sequenceOid, value));
     }
 
-    /** Only a restart takes draws back. Otherwise they belong to the one step that replaces the undone ones. */
+    void postponeDraws() {
+arePostponed = true;
+initialValuesByOid.clear();
+}
+
+/** Only a restart takes draws back. Otherwise they belong to the one step that replaces the undone ones. */
     @Override
     public void rollbackTo(Savepoint savepoint, RollbackCause cause) {
         int stepCount = savepoint.stepCount();
@@ -53,7 +59,10 @@ final class SequenceDraws implements TransactionParticipant {
     /** After a replay, undoes all draws in the session, and repeats those of each step's last execution. */
     @Override
     public void complete(CommitResult result) {
-        if (!(result instanceof CommitResult.Replayed replay)) {
+        if (arePostponed && result instanceof CommitResult.Certified) {
+draws.forEach(draw -> session.showDraw(draw.sequenceOid, draw.value));
+}
+if (!(result instanceof CommitResult.Replayed replay)) {
             return;
         }
         initialValuesByOid.forEach((oid, value) -> {

@@ -32,7 +32,7 @@ public final class SequenceParticipant implements TransactionParticipant {
     private static final int MAX_DRAW_ATTEMPT_COUNT = 8;
 
     /** The session's {@code currval} and {@code lastval} before attempt changed them. */
-    private record SavedValues(StatementAttempt attempt, Map<Integer, Long> currentValuesByOid, int lastOid) {}
+    private record SavedValues(StatementAttempt attempt, Runnable restoration) {}
 
     private final SessionSequences session;
     private final RangeReservations reservations;
@@ -71,7 +71,12 @@ public final class SequenceParticipant implements TransactionParticipant {
         getDraws(recording);
     }
 
-    /** Returns whether the last statement has reserved a range of values. */
+    /** Makes {@code currval} and {@code lastval} follow recording at its commit. The caller has taken its draws back until then. */
+public void postponeDraws(RecordingTransaction recording) {
+getDraws(recording).postponeDraws();
+}
+
+/** Returns whether the last statement has reserved a range of values. */
     public boolean hasClaimedRange() {
         return reservations.hasClaims();
     }
@@ -238,7 +243,7 @@ public final class SequenceParticipant implements TransactionParticipant {
 
     private void saveValues(StatementAttempt attempt) {
         if (savedValues == null) {
-            savedValues = new SavedValues(attempt, Map.copyOf(session.currentValuesByOid), session.lastOid);
+            savedValues = new SavedValues(attempt, session.saveValues());
         }
     }
 
@@ -275,9 +280,7 @@ public final class SequenceParticipant implements TransactionParticipant {
         if (saved == null || cause != RollbackCause.STATEMENT_RESTART) {
             return;
         }
-        session.currentValuesByOid.clear();
-        session.currentValuesByOid.putAll(saved.currentValuesByOid());
-        session.lastOid = saved.lastOid();
+        saved.restoration().run();
         long[] values = saved.attempt().copyCapturedValues();
         for (int index = values.length - 2; index >= 0; index -= 2) {
             if (CapturedValues.isSequenceTag(values[index])) {

@@ -30,7 +30,7 @@ public final class SessionState {
         return sequences;
     }
 
-    SessionSequences getSequences() {
+    public SessionSequences getSequences() {
         sequences = sequences != null ? sequences : new SessionSequences(siteSequences, visibility);
         return sequences;
     }

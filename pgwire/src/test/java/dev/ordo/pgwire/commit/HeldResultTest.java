@@ -61,6 +61,22 @@ class HeldResultTest extends ServerFixture {
     }
 
     @Test
+void noticeOfARetryPrecedesItsResult() throws IOException {
+client.queryRows("""
+    CREATE FUNCTION sell() RETURNS text LANGUAGE plpgsql AS $$
+    DECLARE total int;
+    BEGIN
+        UPDATE seats SET sold = sold + 1 RETURNING sold INTO total;
+        IF total > 100 THEN RAISE NOTICE 'nearly full'; END IF;
+        RETURN to_char(total, 'FM999');
+    END $$
+    """);
+client.pipeline("SELECT sell()");
+commitConflictAfter(1);
+assertThat(client.sync()).containsExactly("1", "2", "N:00000", "D:101", "C:SELECT 1", "Z:I");
+}
+
+@Test
     void originRetriesAnAutocommitStatementThatCannotBeReplayed() throws IOException {
         String sale = "UPDATE seats SET sold = sold + 1 RETURNING to_char(sold, 'FM999'), 1 / (202 - sold)";
         client.pipeline(sale);
