@@ -69,6 +69,9 @@ class StatusReportTest {
             Measurement client = measurements.get(site - 1).get();
             LocalCluster sites = cluster.getCluster();
             assertThat(sites.fetchMetric(site, "ordo_client_aborts_total")).isEqualTo(client.abortCount());
+            assertThat(sites.fetchMetric(site, "ordo_cpu_steal_seconds_total")).isNotNegative();
+            assertThat(sites.fetchMetric(site, "ordo_run_queue_wait_seconds_total"))
+                    .isNotNegative();
             double reportedMillis = 1e3 * sites.fetchMetric(site, "ordo_client_commit_duration_seconds_sum");
             long commitCount = client.commitMillis().getCount() - client.abortCount();
             double waitMillis = 1e3 * sites.fetchMetric(site, "ordo_attachment_wait_seconds_total");

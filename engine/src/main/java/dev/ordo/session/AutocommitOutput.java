@@ -5,20 +5,13 @@ import dev.ordo.session.output.ResponseWriter;
 import dev.ordo.session.settings.SettingValues;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.RowOutput;
-import dev.ordo.sql.type.IntervalStyle;
-import dev.ordo.sql.type.SqlTimeZone;
-import dev.ordo.sql.type.SqlType;
 import dev.ordo.transaction.retry.TransactionRequired;
-import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of a query that runs without a transaction straight to the session's output buffer. */
 final class AutocommitOutput extends SettingsValueContext implements RowOutput {
     /** A transaction sends a larger result in parts, at the pace of its client. */
     private static final int MAX_RESULT_BYTES = 256 << 10;
 
-    
-
-    
     private final ResponseWriter writer;
     private final Formats formats;
     private final long startPosition;
@@ -51,6 +44,4 @@ final class AutocommitOutput extends SettingsValueContext implements RowOutput {
             throw TransactionRequired.INSTANCE;
         }
     }
-
-    
 }

@@ -94,7 +94,8 @@ public final class BoundQueries {
     /** Returns null unless query is short and has no side effects. Unlike a lazy cursor, its result leaves the transaction replayable. */
     private @Nullable QueryResult tryShortExecution(PreparedSql query, Portal portal) {
         try {
-            QueryResult result = block.beginStatement().tryExecuteWithoutEffects(query, portal.parameters, false, BlockingMode.NON_BLOCKING);
+            QueryResult result = block.beginStatement()
+                    .tryExecuteWithoutEffects(query, portal.parameters, false, BlockingMode.NON_BLOCKING);
             block.markResultsReceived();
             return result;
         } catch (WouldBlockException _) {

@@ -1,6 +1,5 @@
 package dev.ordo.session;
 
-import dev.ordo.statemachine.request.ChainLink;
 import dev.ordo.changestream.pgoutput.ChangeSender;
 import dev.ordo.session.block.SessionValueContext;
 import dev.ordo.session.block.TransactionBlock;
@@ -19,12 +18,12 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.WireFormat;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
+import dev.ordo.statemachine.request.ChainLink;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.activity.SessionActivity;
@@ -90,12 +89,12 @@ public final class ClientSession implements AutoCloseable {
     private final Operation syncOperation = this::endRequest;
 
     /** Null until the client first sends a request behind an update. */
-private @Nullable CommitPipeline pipeline;
+    private @Nullable CommitPipeline pipeline;
 
-/** Whether another request had begun to arrive behind the current one. */
-private boolean hasNextRequest;
+    /** Whether another request had begun to arrive behind the current one. */
+    private boolean hasNextRequest;
 
-private @Nullable Operation suspendedOperation;
+    private @Nullable Operation suspendedOperation;
     private @Nullable Suspension suspension;
 
     /** Whether the current operation ends with ReadyForQuery, even after an error. */
@@ -169,10 +168,10 @@ private @Nullable Operation suspendedOperation;
     }
 
     /** Handles Bind. isFollowedByExecute ignores Describe, and may be false if that message has not arrived. */
-public void bind(BindMessage message, boolean isFollowedByExecute) {
-start(false, mode -> {
-String statementName = message.statementName();
-Formats resultFormats = message.resultFormats();
+    public void bind(BindMessage message, boolean isFollowedByExecute) {
+        start(false, mode -> {
+            String statementName = message.statementName();
+            Formats resultFormats = message.resultFormats();
             PreparedStatement statement = objects.getStatement(statementName);
             block.checkNotFailed(statement.command());
             boolean allowsNewColumns = statementName.isEmpty()
@@ -192,8 +191,7 @@ Formats resultFormats = message.resultFormats();
                 }
                 catalog = block.refreshCatalog(mode);
             }
-            @Nullable
-            Object[] values = decodeParameters(message, statement.parameterTypes(), catalog, mode);
+            @Nullable Object[] values = decodeParameters(message, statement.parameterTypes(), catalog, mode);
             if (catalog != null && ParameterLabels.hasEnum(statement.parameterTypes())) {
                 block.recordParameterLabels(statement.parameterTypes(), values, catalog);
             }
@@ -208,22 +206,27 @@ Formats resultFormats = message.resultFormats();
         });
     }
 
-    private @Nullable Object[] decodeParameters(BindMessage message, List<SqlType> types, @Nullable Catalog catalog, BlockingMode mode) {
-return message.decodeParameters(types, (type, isBinary, bytes, offset, length) -> {
-try {
-StatementPreparer.checkInlineLength(length, mode);
-SqlType currentType = catalog == null ? type : SessionValueContext.refreshLabels(type, catalog);
-Object value = WireFormat.decode(currentType, isBinary, bytes, offset, length, block.valueContext);
-context.memory.keepValue();
-return value;
-} catch (SqlException e) {
-if (catalog != null && type.scalarType().kind() == TypeKind.ENUM) {
-block.getTransaction().recordLookup(new NameLookups.LabelLookup(type.scalarType().oid()), catalog);
-}
-throw e;
-}
-});
-}
+    private @Nullable Object[] decodeParameters(
+            BindMessage message, List<SqlType> types, @Nullable Catalog catalog, BlockingMode mode) {
+        return message.decodeParameters(types, (type, isBinary, bytes, offset, length) -> {
+            try {
+                StatementPreparer.checkInlineLength(length, mode);
+                SqlType currentType = catalog == null ? type : SessionValueContext.refreshLabels(type, catalog);
+                Object value = WireFormat.decode(currentType, isBinary, bytes, offset, length, block.valueContext);
+                context.memory.keepValue();
+                return value;
+            } catch (SqlException e) {
+                if (catalog != null && type.scalarType().kind() == TypeKind.ENUM) {
+                    block.getTransaction()
+                            .recordLookup(
+                                    new NameLookups.LabelLookup(
+                                            type.scalarType().oid()),
+                                    catalog);
+                }
+                throw e;
+            }
+        });
+    }
 
     /** Handles Describe of a prepared statement. */
     public void describeStatement(String statementName) {
@@ -309,27 +312,27 @@ throw e;
     }
 
     /** Notes that more input has arrived behind the Query or Sync that is handled next. */
-public void expectNextRequest() {
-hasNextRequest = true;
-}
+    public void expectNextRequest() {
+        hasNextRequest = true;
+    }
 
-/** Returns null unless the client has sent a request behind an update. */
-public @Nullable CommitPipeline findPipeline() {
-return pipeline;
-}
+    /** Returns null unless the client has sent a request behind an update. */
+    public @Nullable CommitPipeline findPipeline() {
+        return pipeline;
+    }
 
-/** Returns whether the next request in the input has been submitted by the pipeline, and needs {@link #answerSubmittedRequest}. */
-public boolean hasSubmittedRequest() {
-return pipeline != null && pipeline.hasSubmittedRequest();
-}
+    /** Returns whether the next request in the input has been submitted by the pipeline, and needs {@link #answerSubmittedRequest}. */
+    public boolean hasSubmittedRequest() {
+        return pipeline != null && pipeline.hasSubmittedRequest();
+    }
 
-/** Handles that request in place of its messages. If it has not committed, they remain to be handled. */
-public void answerSubmittedRequest() {
-CommitPipeline submitted = Objects.requireNonNull(pipeline);
-start(true, _ -> submitted.answerRequest(this::writeReadyForQuery));
-}
+    /** Handles that request in place of its messages. If it has not committed, they remain to be handled. */
+    public void answerSubmittedRequest() {
+        CommitPipeline submitted = Objects.requireNonNull(pipeline);
+        start(true, _ -> submitted.answerRequest(this::writeReadyForQuery));
+    }
 
-/** Handles CopyData while {@link #isCopyingIn}. It copies the bytes. */
+    /** Handles CopyData while {@link #isCopyingIn}. It copies the bytes. */
     public void copyData(byte[] data, int offset, int length) {
         context.setWorking(false); // It restarts the idle time.
 
@@ -446,9 +449,9 @@ start(true, _ -> submitted.answerRequest(this::writeReadyForQuery));
 
     /** Returns the error with which to end the connection because of cause. It is 40003 if a commit is not acknowledged yet. */
     public SqlException convertFatalError(SqlException cause) {
-if (pipeline != null && !block.commitReport.isUnacknowledged()) {
-pipeline.reportSubmission();
-}
+        if (pipeline != null && !block.commitReport.isUnacknowledged()) {
+            pipeline.reportSubmission();
+        }
         return block.commitReport.convertError(cause, true);
     }
 
@@ -479,9 +482,9 @@ pipeline.reportSubmission();
             replication.close();
         }
         if (pipeline != null) {
-pipeline.discardRequests();
-}
-copyCommands.endLoad();
+            pipeline.discardRequests();
+        }
+        copyCommands.endLoad();
         block.close();
         context.memory.releaseText();
         context.memory.releaseValues();
@@ -493,7 +496,8 @@ copyCommands.endLoad();
         Portal running = runner.getRunningPortal();
         long simpleQueryBytes = running == null || objects.containsPortal(running) ? 0 : running.estimateBytes();
         context.memory.reportBytes(bufferBytes
-                + simpleQueryBytes + (pipeline == null ? 0 : pipeline.getByteCount())
+                + simpleQueryBytes
+                + (pipeline == null ? 0 : pipeline.getByteCount())
                 + objects.estimateBytes()
                 + block.estimateBytes()
                 + context.settings.getByteCount());
@@ -564,12 +568,12 @@ copyCommands.endLoad();
     }
 
     private @Nullable Suspension endRequest(BlockingMode mode) {
-ChainLink link = hasNextRequest ? block.tryBeginChain() : null;
-hasNextRequest = false;
-if (link != null) {
-pipeline = pipeline != null ? pipeline : new CommitPipeline(context, block, runner.statementCount);
-pipeline.beginChain(link);
-}
+        ChainLink link = hasNextRequest ? block.tryBeginChain() : null;
+        hasNextRequest = false;
+        if (link != null) {
+            pipeline = pipeline != null ? pipeline : new CommitPipeline(context, block, runner.statementCount);
+            pipeline.beginChain(link);
+        }
         Suspension pending = block.getState() == TransactionBlock.State.IMPLICIT ? block.commit(mode) : null;
         if (pending == null) {
             pending = block.awaitCleanup();
@@ -617,10 +621,10 @@ pipeline.beginChain(link);
         block.releaseOutput();
         block.commitReport.reset();
         isBetweenRequests = true;
-hasNextRequest = false;
-if (pipeline != null) {
-pipeline.endRequest();
-}
+        hasNextRequest = false;
+        if (pipeline != null) {
+            pipeline.endRequest();
+        }
         isUnnamedStatementUnused = false;
         context.tracker.endRequest(block.getState().indicator);
     }

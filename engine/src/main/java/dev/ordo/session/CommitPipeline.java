@@ -1,30 +1,32 @@
 package dev.ordo.session;
 
-import dev.ordo.statemachine.request.ChainLink;
-import dev.ordo.storage.WouldBlockException;
-import java.util.ArrayDeque;
-import dev.ordo.transaction.ChainedCommit;
-import dev.ordo.sql.codec.WireFormat;
-import dev.ordo.session.block.TransactionBlock;
-import dev.ordo.session.command.StatementPreparer;
-import dev.ordo.transaction.participant.CommitResult;
-import dev.ordo.sql.type.ValueContext;
-import dev.ordo.session.command.ScriptStatement;
-import dev.ordo.sql.error.SqlException;
-import dev.ordo.session.output.Suspension;
-import dev.ordo.coordinator.commit.RequestReceipt;
-import dev.ordo.session.context.SessionContext;
-import java.util.List;
-import dev.ordo.transaction.retry.TransactionRequired;
-import java.util.Deque;
-import dev.ordo.transaction.Transaction;
-import dev.ordo.storage.BlockingMode;
-import org.jspecify.annotations.Nullable;
-import dev.ordo.transaction.record.QueryResult;
-import java.util.concurrent.atomic.LongAdder;
-import dev.ordo.sql.PreparedSql;
-import dev.ordo.session.portal.PreparedStatement;
 import static java.util.Objects.requireNonNull;
+
+import dev.ordo.coordinator.commit.RequestReceipt;
+import dev.ordo.session.block.TransactionBlock;
+import dev.ordo.session.command.ScriptStatement;
+import dev.ordo.session.command.StatementPreparer;
+import dev.ordo.session.context.SessionContext;
+import dev.ordo.session.output.Suspension;
+import dev.ordo.session.portal.PreparedStatement;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.codec.WireFormat;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.ValueContext;
+import dev.ordo.statemachine.request.ChainLink;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.ChainedCommit;
+import dev.ordo.transaction.Transaction;
+import dev.ordo.transaction.participant.CommitResult;
+import dev.ordo.transaction.record.QueryResult;
+import dev.ordo.transaction.retry.TransactionRequired;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Overlaps the commits of the autocommit updates that a client has sent without waiting for answers. A request that runs ahead stays in
  * the input buffer until it is answered. If it does not commit, neither do its successors, and they are all handled again in order. See
@@ -35,7 +37,12 @@ public final class CommitPipeline {
     private static final int MAX_WINDOW_SIZE = 512;
     private static final int MAX_BYTES = 1 << 20;
 
-    private record Entry(PipelinedRequest request, PreparedStatement statement, ChainedCommit commit, long startNanos, long submissionNanos) {}
+    private record Entry(
+            PipelinedRequest request,
+            PreparedStatement statement,
+            ChainedCommit commit,
+            long startNanos,
+            long submissionNanos) {}
 
     private final SessionContext context;
     private final TransactionBlock block;
@@ -124,14 +131,21 @@ public final class CommitPipeline {
         context.checkInterrupted();
         long startNanos = System.nanoTime();
         Transaction transaction = block.beginSeparateTransaction();
-        PreparedStatement statement = request.text() == null ? getStatement(request.bind().statementName()) : prepareStatement(request, transaction);
+        PreparedStatement statement = request.text() == null
+                ? getStatement(request.bind().statementName())
+                : prepareStatement(request, transaction);
         PreparedSql sql = statement.sql();
         if (sql == null || sql.isReadOnly() || statement.command() != null || statement.hasCatalogParameters()) {
             return null;
         }
         request.bind().checkResultFormats(sql.returnsRows() ? sql.getColumns() : null);
         ValueContext settings = new SettingsValueContext(context.settings.getValues());
-        @Nullable Object[] parameters = request.bind().decodeParameters(statement.parameterTypes(), (type, isBinary, bytes, offset, length) -> WireFormat.decode(type, isBinary, bytes, offset, length, settings));
+        @Nullable
+        Object[] parameters = request.bind()
+                .decodeParameters(
+                        statement.parameterTypes(),
+                        (type, isBinary, bytes, offset, length) ->
+                                WireFormat.decode(type, isBinary, bytes, offset, length, settings));
         ChainedCommit commit = ChainedCommit.trySubmit(transaction, sql, parameters, predecessor);
         return commit == null ? null : new Entry(request, statement, commit, startNanos, System.nanoTime());
     }
@@ -149,12 +163,22 @@ public final class CommitPipeline {
         if (script.size() != 1 || script.getFirst().command() != null) {
             return PreparedStatement.EMPTY;
         }
-        PreparedSql sql = transaction.prepare(script.getFirst().text(), StatementPreparer.resolveTypes(request.parameterOids(), _ -> null), BlockingMode.NON_BLOCKING);
-        return new PreparedStatement(sql, null, sql.getParameterTypes(), script.getFirst().offset(), sql.getText(), context.tracker.getEntry(sql));
+        PreparedSql sql = transaction.prepare(
+                script.getFirst().text(),
+                StatementPreparer.resolveTypes(request.parameterOids(), _ -> null),
+                BlockingMode.NON_BLOCKING);
+        return new PreparedStatement(
+                sql,
+                null,
+                sql.getParameterTypes(),
+                script.getFirst().offset(),
+                sql.getText(),
+                context.tracker.getEntry(sql));
     }
 
     /** Answers the first submitted request and runs requestEnd, unless that request has aborted. Call it again after each suspension. */
-    @Nullable Suspension answerRequest(Runnable requestEnd) {
+    @Nullable
+    Suspension answerRequest(Runnable requestEnd) {
         Entry entry = entries.getFirst();
         if (!entry.commit.outcome.isDone()) {
             return new Suspension.Completion(entry.commit.outcome);
@@ -174,14 +198,16 @@ public final class CommitPipeline {
 
         QueryResult result = entry.commit.getResult();
         statementCount.increment();
-        context.tracker.recordSubmittedUpdate(entry.statement, result.getRowCount(), entry.startNanos, entry.submissionNanos);
+        context.tracker.recordSubmittedUpdate(
+                entry.statement, result.getRowCount(), entry.startNanos, entry.submissionNanos);
         context.tracker.endCommit(outcome instanceof CommitResult.Success, outcome instanceof CommitResult.Replayed);
         context.tracker.endTransaction();
         answerPreparation(entry, result);
         if (outcome instanceof CommitResult.Unknown unknown) {
             throw unknown.error();
         }
-        block.heldResults.writeResult(result, entry.request.bind().resultFormats(), entry.request.maxRowCount(), block.valueContext, context);
+        block.heldResults.writeResult(
+                result, entry.request.bind().resultFormats(), entry.request.maxRowCount(), block.valueContext, context);
         requestEnd.run();
         return null;
     }
@@ -199,7 +225,8 @@ public final class CommitPipeline {
             context.writer.writeBindComplete();
         }
         if (request.isDescribed() && result.getStatement().returnsRows()) {
-            context.writer.writeRowDescription(result.getColumns(), request.bind().resultFormats());
+            context.writer.writeRowDescription(
+                    result.getColumns(), request.bind().resultFormats());
         } else if (request.isDescribed() && !request.isSimpleQuery()) {
             context.writer.writeNoData();
         }
@@ -207,7 +234,8 @@ public final class CommitPipeline {
 
     /** Makes an error say that the first submitted request, if there is one, may have committed. */
     void reportSubmission() {
-        RequestReceipt receipt = entries.isEmpty() ? null : entries.getFirst().commit.findReceipt();
+        RequestReceipt receipt =
+                entries.isEmpty() ? null : entries.getFirst().commit.findReceipt();
         if (receipt != null) {
             block.commitReport.recordSubmission(receipt);
         }

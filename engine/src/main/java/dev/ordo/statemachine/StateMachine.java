@@ -1,6 +1,5 @@
 package dev.ordo.statemachine;
 
-import dev.ordo.statemachine.request.ChainLink;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.OrderState;
@@ -35,6 +34,7 @@ import dev.ordo.statemachine.message.GeneratedRequestId;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.message.ReplicaHeader;
+import dev.ordo.statemachine.request.ChainLink;
 import dev.ordo.statemachine.request.GeneratedRequestTable;
 import dev.ordo.statemachine.request.RequestTable;
 import dev.ordo.statemachine.version.ClusterVersion;
@@ -361,10 +361,11 @@ public final class StateMachine {
 
     private Outcome applyCommit(int originSiteId, Message.Commit commit, @Nullable SqlException refusal) {
         ChainLink link = ChainLink.findLink(commit);
-Outcome outcome = transactions.process(originSiteId, commit, refusal == null && link != null ? link.findRefusal(writer) : refusal);
-if (link != null && outcome.isCommitted()) {
-link.recordCommit(writer);
-}
+        Outcome outcome = transactions.process(
+                originSiteId, commit, refusal == null && link != null ? link.findRefusal(writer) : refusal);
+        if (link != null && outcome.isCommitted()) {
+            link.recordCommit(writer);
+        }
         locks.release(getOrderState().getSeqno(), commit.guards().releasedLockTickets());
 
         return outcome;

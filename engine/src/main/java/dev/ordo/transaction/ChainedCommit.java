@@ -1,20 +1,22 @@
 package dev.ordo.transaction;
 
-import dev.ordo.statemachine.request.ChainLink;
-import dev.ordo.transaction.retry.StatementSuspension;
-import dev.ordo.storage.WouldBlockException;
-import java.util.Objects;
-import dev.ordo.statemachine.version.ClusterVersion;
-import dev.ordo.transaction.participant.CommitResult;
-import java.util.concurrent.CompletableFuture;
-import dev.ordo.sql.error.SqlException;
+import static java.util.Objects.requireNonNull;
+
 import dev.ordo.coordinator.commit.RequestReceipt;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.statemachine.request.ChainLink;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
-import org.jspecify.annotations.Nullable;
+import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.record.RecordingTransaction;
-import dev.ordo.sql.PreparedSql;
-import static java.util.Objects.requireNonNull;
+import dev.ordo.transaction.retry.StatementSuspension;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An autocommit statement that has run, and whose commit is submitted, before the outcome of its session's previous commit is known. Its
  * snapshot may lack that commit, as it may lack any other, so certification and replay give it the result of its position in the order.
@@ -47,7 +49,8 @@ public final class ChainedCommit {
     public static @Nullable ChainLink tryBeginChain(Transaction first) {
         TransactionState state = first.state;
         if (state.services.getDatabase().getClusterVersion() >= ClusterVersion.COMMIT_CHAINS && isChainable(state)) {
-            state.chainLink = new ChainLink(state.services.environment().random().nextLong(), 0);
+            state.chainLink =
+                    new ChainLink(state.services.environment().random().nextLong(), 0);
         }
         return state.chainLink;
     }
@@ -65,15 +68,17 @@ public final class ChainedCommit {
      * Runs statement in the new transaction, and submits its commit as the successor of predecessor. Returns null, and leaves no trace, if it fails,
      * writes nothing or needs a wait: each of these may be due to the missing writes of its predecessors.
      */
-    public static @Nullable ChainedCommit trySubmit(Transaction transaction, PreparedSql statement, @Nullable Object[] parameters, ChainLink predecessor) {
+    public static @Nullable ChainedCommit trySubmit(
+            Transaction transaction, PreparedSql statement, @Nullable Object[] parameters, ChainLink predecessor) {
         TransactionState state = transaction.state;
         // The end of a transaction releases its session's locks, which a retry of the first commit may hold.
-if (state.context.session.holdsLocks() || !state.gate.isOpenWithoutWait(state.options)) {
-return null;
-}
-Runnable sequenceRestoration = state.context.session.getSequences().saveValues();
+        if (state.context.session.holdsLocks() || !state.gate.isOpenWithoutWait(state.options)) {
+            return null;
+        }
+        Runnable sequenceRestoration = state.context.session.getSequences().saveValues();
         try {
-            QueryResult result = transaction.execute(new StatementCall(statement, parameters, false, true, false), BlockingMode.NON_BLOCKING);
+            QueryResult result = transaction.execute(
+                    new StatementCall(statement, parameters, false, true, false), BlockingMode.NON_BLOCKING);
             RecordingTransaction recording = requireNonNull(state.recording);
             if (transaction.findSoleStatement() == null
                     || !isChainable(state)

@@ -103,16 +103,16 @@ public final class CommitLoop {
     /** Ends the transaction without waiting for a submitted commit, unless it has ended. */
     public void abandon() {
         if (!attempt.state.isEnded) {
-            complete(
-                    outcome == null
-                            ? CommitResult.Discarded.ROLLED_BACK
-                            : getResultNow(outcome));
-}
-}
+            complete(outcome == null ? CommitResult.Discarded.ROLLED_BACK : getResultNow(outcome));
+        }
+    }
 
-static CommitResult getResultNow(CompletableFuture<CommitResult> outcome) {
-return outcome.isDone() ? outcome.resultNow() : new CommitResult.Unknown(new SqlException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "the session has ended during its commit"));
-}
+    static CommitResult getResultNow(CompletableFuture<CommitResult> outcome) {
+        return outcome.isDone()
+                ? outcome.resultNow()
+                : new CommitResult.Unknown(new SqlException(
+                        SqlState.STATEMENT_COMPLETION_UNKNOWN, "the session has ended during its commit"));
+    }
 
     /** Returns null once the attempt's commit has its result. */
     private @Nullable CompletableFuture<?> awaitResult(BlockingMode mode) {

@@ -1,12 +1,12 @@
 package dev.ordo.transaction;
 
-import dev.ordo.statemachine.request.ChainLink;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.request.ChainLink;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.WouldBlockException;
@@ -116,9 +116,9 @@ final class CommitPreparation {
         CommitBuilder commit =
                 new CommitBuilder(context.getTransactionTimestamp(), context.getClusterVersion(), isReexecutable);
         context.participants.prepareCommit(commit);
-if (state.chainLink != null) {
-commit.setSection(ChainLink.SECTION_TAG, state.chainLink.encode());
-}
+        if (state.chainLink != null) {
+            commit.setSection(ChainLink.SECTION_TAG, state.chainLink.encode());
+        }
         if (state.isFence()) {
             commit.markFence();
         }

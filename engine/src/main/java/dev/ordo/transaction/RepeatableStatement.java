@@ -1,15 +1,14 @@
 package dev.ordo.transaction;
 
-import java.util.List;
-import dev.ordo.statemachine.message.SessionEffects;
-import dev.ordo.statemachine.message.BufferedResult;
-import java.util.ArrayList;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.contention.SchemaChangeQueue;
+import dev.ordo.statemachine.message.BufferedResult;
+import dev.ordo.statemachine.message.SessionEffects;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.retry.RetryPolicy;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +22,8 @@ final class RepeatableStatement implements RepeatableWork {
     private final SchemaChangeQueue.@Nullable Ticket ticket;
     private @Nullable QueryResult latestResult;
 
-/** Those of the latest attempt. They must precede its result, so they replace the held response together with it. */
-private List<SessionEffects.Notice> latestNotices = List.of();
+    /** Those of the latest attempt. They must precede its result, so they replace the held response together with it. */
+    private List<SessionEffects.Notice> latestNotices = List.of();
 
     RepeatableStatement(Transaction first, Transaction.SoleStatement statement) {
         services = first.state.services;
@@ -50,9 +49,9 @@ private List<SessionEffects.Notice> latestNotices = List.of();
     @Override
     public boolean runAgain(Transaction aborted, Supplier<Transaction> successor) {
         Transaction attempt = successor.get();
-latestNotices = new ArrayList<>();
-attempt.state.context.collectNotices(latestNotices);
-latestResult = attempt.execute(call, BlockingMode.BLOCKING);
+        latestNotices = new ArrayList<>();
+        attempt.state.context.collectNotices(latestNotices);
+        latestResult = attempt.execute(call, BlockingMode.BLOCKING);
         return latestResult.isBuffered();
     }
 
@@ -78,8 +77,16 @@ latestResult = attempt.execute(call, BlockingMode.BLOCKING);
     public void handleCommit() {
         if (latestResult != null) {
             QueryResult replayed = latestResult.getReplayedResult();
-BufferedResult rows = latestResult.getBuffered();
-heldResult.setReplayed(replayed != null ? replayed.getBuffered() : new BufferedResult(rows.columns(), rows.rows(), rows.rowCount(), rows.commandTag(), new SessionEffects(latestNotices, List.of())));
+            BufferedResult rows = latestResult.getBuffered();
+            heldResult.setReplayed(
+                    replayed != null
+                            ? replayed.getBuffered()
+                            : new BufferedResult(
+                                    rows.columns(),
+                                    rows.rows(),
+                                    rows.rowCount(),
+                                    rows.commandTag(),
+                                    new SessionEffects(latestNotices, List.of())));
         }
     }
 }

@@ -1,10 +1,10 @@
 package dev.ordo.transaction;
 
-import dev.ordo.statemachine.request.ChainLink;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.request.ChainLink;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
@@ -51,9 +51,10 @@ final class TransactionState {
     RecordingTransaction submitted;
 
     /** Null unless later commits of the session may be in flight together with this one. */
-@Nullable ChainLink chainLink;
+    @Nullable
+    ChainLink chainLink;
 
-boolean isEnded;
+    boolean isEnded;
     boolean hasSavepoints;
     boolean expectsUpdate;
 

@@ -1,6 +1,5 @@
 package dev.ordo.testkit;
 
-import java.util.function.Consumer;
 import com.google.common.reflect.Reflection;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
@@ -29,6 +28,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
 /**
  * A single site without a log or a network, for tests of the layers above the engine. Its order is immediate, and
@@ -53,8 +53,8 @@ public final class LocalEngine implements AutoCloseable {
     /** Emulates a partition that the site has not detected yet. */
     public volatile boolean dropsPayloads;
 
-/** Gets each message before it is applied. */
-public volatile Consumer<Message> messageListener = _ -> {};
+    /** Gets each message before it is applied. */
+    public volatile Consumer<Message> messageListener = _ -> {};
 
     /** Null, or the holder of the exception that reads of the next snapshots throw. */
     private volatile AtomicReference<RuntimeException> snapshotFailure;
@@ -211,7 +211,7 @@ public volatile Consumer<Message> messageListener = _ -> {};
                     .filter(Message.Barrier.class::isInstance)
                     .count());
             decoded.getMessages().forEach(messageListener);
-engine.prefetch(decoded);
+            engine.prefetch(decoded);
             engine.awaitAdmission(decoded);
             engine.applyEntry(decoded);
             engine.publish(0);

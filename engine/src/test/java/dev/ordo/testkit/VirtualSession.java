@@ -8,15 +8,19 @@ import dev.ordo.session.ClientSessionFactory;
 import dev.ordo.session.output.ResponseWriter;
 import dev.ordo.session.output.Suspension;
 import dev.ordo.session.tracking.OutcomeListener;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.transaction.activity.SessionActivity;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,6 +45,7 @@ public final class VirtualSession implements AutoCloseable {
     public VirtualSession(VirtualCluster cluster, int siteId, Map<String, String> parameters, String clientAddress) {
         this.cluster = cluster;
         this.siteId = siteId;
+        ByteWriter encodedRow = new ByteWriter();
         ResponseWriter writer = Reflection.newProxy(ResponseWriter.class, (_, method, arguments) -> {
             switch (method.getName()) {
                 case "writeError" -> errors.add((SqlException) arguments[0]);
@@ -49,6 +54,17 @@ public final class VirtualSession implements AutoCloseable {
                     rows.add(Arrays.stream((Object[]) arguments[2])
                             .map(String::valueOf)
                             .collect(Collectors.joining("|")));
+                case "beginDataRow" -> {
+                    encodedRow.truncate(0);
+                    return encodedRow;
+                }
+                case "endDataRow" -> rows.add(decodeRow(new ByteReader(encodedRow.toByteArray())));
+                case "getPosition" -> {
+                    return (long) rows.size();
+                }
+                case "truncate" ->
+                    rows.subList(Math.toIntExact((Long) arguments[0]), rows.size())
+                            .clear();
                 default -> {}
             }
             return Defaults.defaultValue(method.getReturnType());
@@ -60,6 +76,15 @@ public final class VirtualSession implements AutoCloseable {
                         LAST_PROCESS_ID.incrementAndGet(),
                         writer,
                         Reflection.newProxy(SessionActivity.Control.class, (_, _, _) -> null));
+    }
+
+    private static String decodeRow(ByteReader in) {
+        StringJoiner fields = new StringJoiner("|");
+        while (in.hasRemaining()) {
+            int length = in.readInt();
+            fields.add(length < 0 ? "null" : new String(in.readBytes(length), StandardCharsets.UTF_8));
+        }
+        return fields.toString();
     }
 
     /** Sends a Query message. The future yields its errors. */

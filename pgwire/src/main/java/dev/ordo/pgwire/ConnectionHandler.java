@@ -1,6 +1,5 @@
 package dev.ordo.pgwire;
 
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import dev.ordo.sql.error.SqlException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -8,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
@@ -55,18 +55,18 @@ abstract class ConnectionHandler extends ChannelInboundHandlerAdapter {
     }
 
     /** Called when the client has closed its sending direction, or the whole connection. */
-void handleEndOfInput() {
-close();
-}
+    void handleEndOfInput() {
+        close();
+    }
 
-@Override
-public final void userEventTriggered(ChannelHandlerContext context, Object event) {
-if (event instanceof ChannelInputShutdownEvent) {
-handleEndOfInput();
-}
-}
+    @Override
+    public final void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            handleEndOfInput();
+        }
+    }
 
-@Override
+    @Override
     public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         closeAfterFailure(cause);
     }

@@ -1,8 +1,9 @@
 package dev.ordo.pgwire;
 
-import java.util.concurrent.TimeUnit;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import java.util.concurrent.TimeUnit;
+
 /**
  * Tells a closed connection from a half-closed one, which look the same until the site sends. A closed socket answers a message with
  * a reset, so that the next write fails and closes the channel.
@@ -23,13 +24,17 @@ final class DisconnectProbe {
 
     @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
     private static void scheduleProbe(Channel channel, long delayMillis) {
-        channel.eventLoop().schedule(() -> {
-            if (channel.isActive()) {
-                if (!OutputProgress.hasPendingOutput(channel)) {
-                    channel.writeAndFlush(Unpooled.wrappedBuffer(MESSAGE), channel.voidPromise());
-                }
-                scheduleProbe(channel, Math.min(2 * delayMillis, MAX_DELAY_MILLIS));
-            }
-        }, delayMillis, TimeUnit.MILLISECONDS);
+        channel.eventLoop()
+                .schedule(
+                        () -> {
+                            if (channel.isActive()) {
+                                if (!OutputProgress.hasPendingOutput(channel)) {
+                                    channel.writeAndFlush(Unpooled.wrappedBuffer(MESSAGE), channel.voidPromise());
+                                }
+                                scheduleProbe(channel, Math.min(2 * delayMillis, MAX_DELAY_MILLIS));
+                            }
+                        },
+                        delayMillis,
+                        TimeUnit.MILLISECONDS);
     }
 }

@@ -1,9 +1,9 @@
 package dev.ordo.pgwire;
 
-import dev.ordo.session.BindMessage;
 import static dev.ordo.pgwire.MessageReader.createProtocolError;
 
 import dev.ordo.changestream.pgoutput.ChangeSender;
+import dev.ordo.session.BindMessage;
 import dev.ordo.session.ClientSession;
 import dev.ordo.session.output.Formats;
 import dev.ordo.sql.error.SqlException;
@@ -94,14 +94,14 @@ final class MessageDispatcher {
     }
 
     private static void dispatchRequest(char type, MessageReader reader, ClientSession session) {
-if ((type == 'S' || type == 'Q') && reader.getBufferedLength() > 0 && !reader.isFollowedBy('X')) {
-session.expectNextRequest();
-}
+        if ((type == 'S' || type == 'Q') && reader.getBufferedLength() > 0 && !reader.isFollowedBy('X')) {
+            session.expectNextRequest();
+        }
         switch (type) {
             case 'B' -> session.bind(readBind(reader), reader.peekTypeAfter('D') == 'E');
             case 'E' -> {
                 String portalName = reader.readString();
-                
+
                 session.execute(
                         portalName,
                         readMaxRowCount(reader),
@@ -149,14 +149,14 @@ session.expectNextRequest();
     }
 
     /** Reads the last field of Execute. */
-static long readMaxRowCount(MessageReader reader) {
-int maxRowCount = reader.readInt();
-reader.checkMessageEnd();
-return maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE;
-}
+    static long readMaxRowCount(MessageReader reader) {
+        int maxRowCount = reader.readInt();
+        reader.checkMessageEnd();
+        return maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE;
+    }
 
-/** Reads the last field of Parse. */
-static int[] readParameterOids(MessageReader reader) {
+    /** Reads the last field of Parse. */
+    static int[] readParameterOids(MessageReader reader) {
         int[] parameterOids = new int[reader.readUnsignedShort()];
         for (int index = 0; index < parameterOids.length; index++) {
             parameterOids[index] = reader.readInt();

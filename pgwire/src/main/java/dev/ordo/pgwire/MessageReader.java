@@ -186,25 +186,25 @@ final class MessageReader {
         MessageReader later = new MessageReader(new Semaphore(0));
         later.buffer = buffer;
         later.end = end;
-later.receivedByteCount = receivedByteCount;
+        later.receivedByteCount = receivedByteCount;
         later.messageEnd = messageEnd;
         return later;
     }
 
     /** Returns the offset in the connection's input at which the current message ends. */
-long getMessageEndOffset() {
-return receivedByteCount - getBufferedLength();
-}
+    long getMessageEndOffset() {
+        return receivedByteCount - getBufferedLength();
+    }
 
-/** Skips the messages up to offset in the connection's input, if there are any. */
-void skipToOffset(long offset) {
-if (offset > getMessageEndOffset()) {
-messageEnd += (int) (offset - getMessageEndOffset());
-position = messageEnd;
-}
-}
+    /** Skips the messages up to offset in the connection's input, if there are any. */
+    void skipToOffset(long offset) {
+        if (offset > getMessageEndOffset()) {
+            messageEnd += (int) (offset - getMessageEndOffset());
+            position = messageEnd;
+        }
+    }
 
-char getMessageType() {
+    char getMessageType() {
         return messageType;
     }
 

@@ -53,7 +53,10 @@ public final class MessageWriter implements ResponseWriter {
         }
         byte[] bytes = buffer.array();
         int heldLength = buffer.size() - releasedLength;
-        ByteBuf released = (isQueued ? ByteBufAllocator.DEFAULT.ioBuffer(releasedLength) : ReusedBuffers.OUTPUT.acquireBuffer(releasedLength)).writeBytes(bytes, 0, releasedLength);
+        ByteBuf released = (isQueued
+                        ? ByteBufAllocator.DEFAULT.ioBuffer(releasedLength)
+                        : ReusedBuffers.OUTPUT.acquireBuffer(releasedLength))
+                .writeBytes(bytes, 0, releasedLength);
         if (bytes.length > 4 * FULL_BYTES) {
             buffer = new ByteWriter(INITIAL_CAPACITY);
         }
@@ -262,12 +265,12 @@ public final class MessageWriter implements ResponseWriter {
     }
 
     static byte[] encodeParameterStatus(String name, String value) {
-MessageWriter writer = new MessageWriter(new LongAdder());
-writer.writeParameterStatus(name, value);
-return writer.buffer.toByteArray();
-}
+        MessageWriter writer = new MessageWriter(new LongAdder());
+        writer.writeParameterStatus(name, value);
+        return writer.buffer.toByteArray();
+    }
 
-@Override
+    @Override
     public void writeReadyForQuery(char status) {
         buffer.writeByte('Z').writeInt(Integer.BYTES + 1).writeByte(status);
     }

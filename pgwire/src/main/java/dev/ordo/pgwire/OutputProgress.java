@@ -9,11 +9,11 @@ final class OutputProgress {
     private OutputProgress() {}
 
     static boolean hasPendingOutput(Channel channel) {
-ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
-return output != null && output.totalPendingWriteBytes() > 0;
-}
+        ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
+        return output != null && output.totalPendingWriteBytes() > 0;
+    }
 
-/** Writes what the socket accepts now, and returns whether that is anything. Call it on the channel's event loop. */
+    /** Writes what the socket accepts now, and returns whether that is anything. Call it on the channel's event loop. */
     static boolean tryWritePendingOutput(Channel channel) {
         ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
         if (output == null || !(channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket)) {

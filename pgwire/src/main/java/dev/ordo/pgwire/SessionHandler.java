@@ -1,14 +1,14 @@
 package dev.ordo.pgwire;
 
-import dev.ordo.session.CommitPipeline;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.buffer.Unpooled;
 import dev.ordo.changestream.pgoutput.ChangeSender;
 import dev.ordo.session.ClientSession;
+import dev.ordo.session.CommitPipeline;
 import dev.ordo.session.output.Suspension;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.transaction.activity.SessionActivity;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -60,7 +60,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     private State state = State.READY;
     private volatile boolean isDraining;
     private boolean isReadingPaused;
-private boolean isInputEnded;
+    private boolean isInputEnded;
 
     /** Whether the session waits among the event loop's deferred tasks. */
     private boolean isDeferred;
@@ -159,16 +159,16 @@ private boolean isInputEnded;
     }
 
     /** The messages that have arrived are still answered, unless the client has gone. */
-@Override
-void handleEndOfInput() {
-if (!isInputEnded && !isClosing) {
-isInputEnded = true;
-processInput();
-DisconnectProbe.startProbing(channel);
-}
-}
+    @Override
+    void handleEndOfInput() {
+        if (!isInputEnded && !isClosing) {
+            isInputEnded = true;
+            processInput();
+            DisconnectProbe.startProbing(channel);
+        }
+    }
 
-@Override
+    @Override
     void processInput() {
         if (state != State.ON_WORKER && !isClosing && session.getChangeSender() != null) {
             handleStreamInput(session.getChangeSender());
@@ -181,9 +181,9 @@ DisconnectProbe.startProbing(channel);
             }
         }
         if (session.findPipeline() != null) {
-submitPipelinedRequests();
-}
-boolean shouldPauseReading = state != State.READY && reader.getBufferedLength() > MAX_WAITING_INPUT_BYTES;
+            submitPipelinedRequests();
+        }
+        boolean shouldPauseReading = state != State.READY && reader.getBufferedLength() > MAX_WAITING_INPUT_BYTES;
         if (shouldPauseReading != isReadingPaused) {
             isReadingPaused = shouldPauseReading;
             channel.config().setAutoRead(!shouldPauseReading);
@@ -191,35 +191,39 @@ boolean shouldPauseReading = state != State.READY && reader.getBufferedLength() 
     }
 
     /** Runs the requests that wait behind a commit, for one time slice. */
-private void submitPipelinedRequests() {
-CommitPipeline pipeline = session.findPipeline();
-if (pipeline == null || state != State.AWAITING_CALLBACK || isClosing || isDraining || terminationError != null) {
-return;
-}
-eventLoop.startSlice();
-try {
-while (pipeline.acceptsRequest() && PipelineLookahead.offerNextRequest(reader, pipeline)) {
-if (eventLoop.isSliceOver()) {
-eventLoop.deferTask(() -> submitTask(this::submitPipelinedRequests));
-break;
-}
-}
-} catch (RuntimeException | Error e) {
-closeAfterFailure(e);
-}
-reportMemory();
-}
+    private void submitPipelinedRequests() {
+        CommitPipeline pipeline = session.findPipeline();
+        if (pipeline == null
+                || state != State.AWAITING_CALLBACK
+                || isClosing
+                || isDraining
+                || terminationError != null) {
+            return;
+        }
+        eventLoop.startSlice();
+        try {
+            while (pipeline.acceptsRequest() && PipelineLookahead.offerNextRequest(reader, pipeline)) {
+                if (eventLoop.isSliceOver()) {
+                    eventLoop.deferTask(() -> submitTask(this::submitPipelinedRequests));
+                    break;
+                }
+            }
+        } catch (RuntimeException | Error e) {
+            closeAfterFailure(e);
+        }
+        reportMemory();
+    }
 
-/** A consumer confirms positions while it is sent changes, and also while it does not read them. */
+    /** A consumer confirms positions while it is sent changes, and also while it does not read them. */
     private void handleStreamInput(ChangeSender sender) {
         try {
             while (!sender.isEndRequested() && reader.nextMessage(MAX_WAITING_INPUT_BYTES)) {
                 MessageDispatcher.dispatchDuringStream(reader, sender);
                 startIdleTimeout();
-}
-if (isInputEnded) {
-close();
-} else if (isDraining) {
+            }
+            if (isInputEnded) {
+                close();
+            } else if (isDraining) {
                 throw createShutdownError();
             }
         } catch (SqlException e) {
@@ -241,14 +245,14 @@ close();
                 return;
             }
             CommitPipeline pipeline = session.findPipeline();
-if (pipeline != null) {
-reader.skipToOffset(pipeline.getAnsweredOffset());
-if (session.hasSubmittedRequest()) {
-session.answerSubmittedRequest();
-continue;
-}
-}
-if (!reader.nextMessage(server.config.maxMessageBytes())) {
+            if (pipeline != null) {
+                reader.skipToOffset(pipeline.getAnsweredOffset());
+                if (session.hasSubmittedRequest()) {
+                    session.answerSubmittedRequest();
+                    continue;
+                }
+            }
+            if (!reader.nextMessage(server.config.maxMessageBytes())) {
                 awaitInput();
                 return;
             }
@@ -273,7 +277,8 @@ if (!reader.nextMessage(server.config.maxMessageBytes())) {
 
     /** A commit's response is completed first, unless that depends on the client. */
     private boolean defersTermination(@Nullable Suspension suspension) {
-        return suspension instanceof Suspension.Completion || (suspension == null && session.hasSubmittedRequest())
+        return suspension instanceof Suspension.Completion
+                || (suspension == null && session.hasSubmittedRequest())
                 || (session.isReportingCommit()
                         && (suspension == null
                                 ? reader.isFollowedBy('S') && reader.getBufferedLength() > Integer.BYTES
@@ -297,11 +302,11 @@ if (!reader.nextMessage(server.config.maxMessageBytes())) {
         session.recordEndOfInput();
         uploadTimeout.startIfUploading();
         sendOutput();
-if (isInputEnded) {
-channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-startIdleTimeout();
-return;
-}
+        if (isInputEnded) {
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+            startIdleTimeout();
+            return;
+        }
         if (isDraining && session.isIdle()) {
             throw createShutdownError();
         }

@@ -1,12 +1,13 @@
 package dev.ordo.cli.site;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.FunctionDescriptor;
-import dev.ordo.storage.platform.CLibrary;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import dev.ordo.storage.platform.CLibrary;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -29,13 +30,13 @@ final class HeapPrefaulter {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeapPrefaulter.class);
     private static final Path DESCRIPTOR_DIRECTORY = Path.of("/proc/self/fd");
     private static final long SLICE_BYTES = 32 << 20;
-private static final long HUGE_PAGE_BYTES = 2 << 20;
-private static final int PROT_NONE = 0;
-private static final int PROT_READ = 1;
-private static final int MAP_SHARED_FIXED = 0x11;
-private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
-private static final long MAP_FAILED = -1;
-private static final int MADV_COLLAPSE = 25;
+    private static final long HUGE_PAGE_BYTES = 2 << 20;
+    private static final int PROT_NONE = 0;
+    private static final int PROT_READ = 1;
+    private static final int MAP_SHARED_FIXED = 0x11;
+    private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
+    private static final long MAP_FAILED = -1;
+    private static final int MADV_COLLAPSE = 25;
 
     private HeapPrefaulter() {}
 
@@ -73,9 +74,10 @@ private static final int MADV_COLLAPSE = 25;
             long limitOffset = Math.min(endOffset, channel.size());
             for (long offset = firstOffset; offset < limitOffset; offset += strideSlices * SLICE_BYTES) {
                 try (Arena arena = Arena.ofConfined()) {
-                    MemorySegment slice = channel.map(FileChannel.MapMode.READ_ONLY, offset, Math.min(SLICE_BYTES, limitOffset - offset), arena);
-slice.load();
-collapsePages(Integer.parseInt(heapFile.getFileName().toString()), offset, slice.byteSize());
+                    MemorySegment slice = channel.map(
+                            FileChannel.MapMode.READ_ONLY, offset, Math.min(SLICE_BYTES, limitOffset - offset), arena);
+                    slice.load();
+                    collapsePages(Integer.parseInt(heapFile.getFileName().toString()), offset, slice.byteSize());
                 }
             }
         } catch (IOException exception) {
@@ -83,22 +85,37 @@ collapsePages(Integer.parseInt(heapFile.getFileName().toString()), offset, slice
         }
     }
 
-/** Moves a range of the file to huge pages. It has no effect before Linux 6.1, if they are denied, or if none is free. */
-private static void collapsePages(int descriptor, long offset, long byteCount) {
-// The kernel needs a mapping that is aligned like the file, which FileChannel cannot create.
-long reservedBytes = byteCount + HUGE_PAGE_BYTES;
-long reservation = mapMemory(0, reservedBytes, PROT_NONE, MAP_PRIVATE_ANONYMOUS, -1, 0);
-if (reservation == MAP_FAILED) {
-return;
-}
-long address = Math.ceilDiv(reservation, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
-if (mapMemory(address, byteCount, PROT_READ, MAP_SHARED_FIXED, descriptor, offset) != MAP_FAILED) {
-CLibrary.callFunction("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT), address, byteCount, MADV_COLLAPSE);
-}
-CLibrary.callFunction("munmap", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG), reservation, reservedBytes);
-}
+    /** Moves a range of the file to huge pages. It has no effect before Linux 6.1, if they are denied, or if none is free. */
+    private static void collapsePages(int descriptor, long offset, long byteCount) {
+        // The kernel needs a mapping that is aligned like the file, which FileChannel cannot create.
+        long reservedBytes = byteCount + HUGE_PAGE_BYTES;
+        long reservation = mapMemory(0, reservedBytes, PROT_NONE, MAP_PRIVATE_ANONYMOUS, -1, 0);
+        if (reservation == MAP_FAILED) {
+            return;
+        }
+        long address = Math.ceilDiv(reservation, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
+        if (mapMemory(address, byteCount, PROT_READ, MAP_SHARED_FIXED, descriptor, offset) != MAP_FAILED) {
+            CLibrary.callFunction(
+                    "madvise",
+                    FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT),
+                    address,
+                    byteCount,
+                    MADV_COLLAPSE);
+        }
+        CLibrary.callFunction(
+                "munmap", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG), reservation, reservedBytes);
+    }
 
-private static long mapMemory(long address, long byteCount, int protection, int flags, int descriptor, long offset) {
-return (long) CLibrary.callFunction("mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG), address, byteCount, protection, flags, descriptor, offset);
-}
+    private static long mapMemory(
+            long address, long byteCount, int protection, int flags, int descriptor, long offset) {
+        return (long) CLibrary.callFunction(
+                "mmap",
+                FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG),
+                address,
+                byteCount,
+                protection,
+                flags,
+                descriptor,
+                offset);
+    }
 }

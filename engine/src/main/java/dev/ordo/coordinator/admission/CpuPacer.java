@@ -1,6 +1,7 @@
 package dev.ordo.coordinator.admission;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.ordo.storage.platform.CpuTimes;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,7 @@ public final class CpuPacer {
     private static final SpareCpu SPARE_CPU = new SpareCpu(
             Runtime.getRuntime().availableProcessors(),
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
+            CpuTimes::readCurrent,
             System.nanoTime());
     private static final ScopedValue<CpuPacer> CURRENT = ScopedValue.newInstance();
 

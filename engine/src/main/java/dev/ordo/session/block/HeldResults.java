@@ -113,7 +113,8 @@ public final class HeldResults {
                 checkColumnNames(entry, replayed);
                 settings.restore(entry.settings());
                 writer.replace(entry.start(), entry.end(), () -> {
-                    writeResult(replayed, entry.formats(), entry.maxRowCount(), context, client); });
+                    writeResult(replayed, entry.formats(), entry.maxRowCount(), context, client);
+                });
                 if (entry.allowsNewColumns() && entry.descriptionStart() >= 0) {
                     writer.replace(
                             entry.descriptionStart(),
@@ -136,9 +137,10 @@ public final class HeldResults {
     }
 
     /** Writes the whole response to the Execute of a statement that has committed. */
-public void writeResult(QueryResult replayed, Formats formats, long maxRowCount, ValueContext context, ClientContext client) {
-replayed.getReplayNotices().forEach(held -> client.sendNotice(held.severity(), held.notice()));
-for (long rowCount = 0; rowCount < maxRowCount; rowCount++) {
+    public void writeResult(
+            QueryResult replayed, Formats formats, long maxRowCount, ValueContext context, ClientContext client) {
+        replayed.getReplayNotices().forEach(held -> client.sendNotice(held.severity(), held.notice()));
+        for (long rowCount = 0; rowCount < maxRowCount; rowCount++) {
             @Nullable Object[] row = replayed.nextRow();
             if (row == null) {
                 writer.writeCommandComplete(replayed.getCommandTag());

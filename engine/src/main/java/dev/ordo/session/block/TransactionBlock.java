@@ -1,7 +1,5 @@
 package dev.ordo.session.block;
 
-import dev.ordo.statemachine.request.ChainLink;
-import dev.ordo.transaction.ChainedCommit;
 import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.memory.MemoryAccount;
@@ -22,8 +20,10 @@ import dev.ordo.sql.codec.RowOutput;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.statemachine.request.ChainLink;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
+import dev.ordo.transaction.ChainedCommit;
 import dev.ordo.transaction.CommitLoop;
 import dev.ordo.transaction.Connection;
 import dev.ordo.transaction.RepeatableWork;
@@ -431,17 +431,23 @@ public final class TransactionBlock {
     }
 
     /** Lets later commits be submitted behind that of the implicit transaction, which is about to begin. Returns null if none may. */
-public @Nullable ChainLink tryBeginChain() {
-return state == State.IMPLICIT && transaction != null && commitLoop == null && repeatableWork == null && !context.settings.hasUncommittedChanges() && !context.hasProvisionalDefaults()
-? ChainedCommit.tryBeginChain(transaction) : null;
-}
+    public @Nullable ChainLink tryBeginChain() {
+        return state == State.IMPLICIT
+                        && transaction != null
+                        && commitLoop == null
+                        && repeatableWork == null
+                        && !context.settings.hasUncommittedChanges()
+                        && !context.hasProvisionalDefaults()
+                ? ChainedCommit.tryBeginChain(transaction)
+                : null;
+    }
 
-/** Returns a transaction for a later request, which the caller ends. */
-public Transaction beginSeparateTransaction() {
-return connection.beginTransaction(createOptions());
-}
+    /** Returns a transaction for a later request, which the caller ends. */
+    public Transaction beginSeparateTransaction() {
+        return connection.beginTransaction(createOptions());
+    }
 
-/** Commits. Call it again after each suspension. If it throws {@link SqlException}, the transaction has ended. */
+    /** Commits. Call it again after each suspension. If it throws {@link SqlException}, the transaction has ended. */
     public @Nullable Suspension commit(BlockingMode mode) {
         return commit(mode, true);
     }

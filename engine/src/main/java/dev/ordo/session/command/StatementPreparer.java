@@ -1,6 +1,5 @@
 package dev.ordo.session.command;
 
-import java.util.function.IntFunction;
 import dev.ordo.session.block.TransactionBlock;
 import dev.ordo.session.context.SessionContext;
 import dev.ordo.session.output.Formats;
@@ -20,6 +19,7 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Turns parsed statements into prepared statements, and those into portals. */
@@ -51,11 +51,11 @@ public final class StatementPreparer {
 
     /** Returns the type of each OID, or null where it is to be inferred. */
     public List<@Nullable SqlType> resolveTypes(int[] oids, BlockingMode mode) {
-return resolveTypes(oids, oid -> block.refreshCatalog(mode).findType(oid));
-}
+        return resolveTypes(oids, oid -> block.refreshCatalog(mode).findType(oid));
+    }
 
-/** The same with userTypes for the types that are not built in. */
-public static List<@Nullable SqlType> resolveTypes(int[] oids, IntFunction<@Nullable SqlType> userTypes) {
+    /** The same with userTypes for the types that are not built in. */
+    public static List<@Nullable SqlType> resolveTypes(int[] oids, IntFunction<@Nullable SqlType> userTypes) {
         List<@Nullable SqlType> types = new ArrayList<>(oids.length);
         for (int oid : oids) {
             SqlType type = oid == 0 ? Types.UNKNOWN : Types.findByOid(oid);

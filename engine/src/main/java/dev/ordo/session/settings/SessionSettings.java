@@ -152,10 +152,10 @@ public final class SessionSettings {
     }
 
     public boolean hasUncommittedChanges() {
-return !currentValues.equals(committedValues) || !sessionValues.equals(committedValues);
-}
+        return !currentValues.equals(committedValues) || !sessionValues.equals(committedValues);
+    }
 
-public Checkpoint createCheckpoint() {
+    public Checkpoint createCheckpoint() {
         return new Checkpoint(currentValues, sessionValues, customNames);
     }
 

@@ -1,6 +1,5 @@
 package dev.ordo.session.settings;
 
-import java.util.function.ToLongFunction;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Strings;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable value for every setting, with the parsed form of those that statements use. */
@@ -74,18 +74,33 @@ public final class SettingValues {
                 SettingValues::getSlowStatementNanos);
         timeZone = derive(Setting.TIME_ZONE, SqlTimeZone::parse, base, SettingValues::getTimeZone);
         searchPath = derive(Setting.SEARCH_PATH, SettingParsers::splitSearchPath, base, SettingValues::getSearchPath);
-        readConsistency = derive(Setting.READ_MODE, value -> ReadConsistency.valueOf(value.toUpperCase(Locale.ROOT)), base, SettingValues::getReadConsistency);
-rowLockPolicy = derive(Setting.ROW_LOCKS, value -> RowLockPolicy.valueOf(value.toUpperCase(Locale.ROOT)), base, SettingValues::getRowLockPolicy);
-rowLockIdleTimeoutNanos = deriveNanos(Setting.ROW_LOCK_IDLE_TIMEOUT, base, SettingValues::getRowLockIdleTimeoutNanos);
-intervalStyle = derive(Setting.INTERVAL_STYLE, value -> IntervalStyle.valueOf(value.toUpperCase(Locale.ROOT)), base, SettingValues::getIntervalStyle);
-dateOrder = DateOrder.valueOf(get(Setting.DATE_STYLE));
+        readConsistency = derive(
+                Setting.READ_MODE,
+                value -> ReadConsistency.valueOf(value.toUpperCase(Locale.ROOT)),
+                base,
+                SettingValues::getReadConsistency);
+        rowLockPolicy = derive(
+                Setting.ROW_LOCKS,
+                value -> RowLockPolicy.valueOf(value.toUpperCase(Locale.ROOT)),
+                base,
+                SettingValues::getRowLockPolicy);
+        rowLockIdleTimeoutNanos =
+                deriveNanos(Setting.ROW_LOCK_IDLE_TIMEOUT, base, SettingValues::getRowLockIdleTimeoutNanos);
+        intervalStyle = derive(
+                Setting.INTERVAL_STYLE,
+                value -> IntervalStyle.valueOf(value.toUpperCase(Locale.ROOT)),
+                base,
+                SettingValues::getIntervalStyle);
+        dateOrder = DateOrder.valueOf(get(Setting.DATE_STYLE));
         extraFloatDigits = Objects.requireNonNullElse(Ints.tryParse(get(Setting.EXTRA_FLOAT_DIGITS)), 1);
         minSeqno = Long.parseLong(get(Setting.MIN_SEQNO));
         readOptions =
                 new TransactionOptions(readConsistency, minSeqno, Strings.emptyToNull(get(Setting.REQUEST_ID)), true);
         statementTimeoutNanos = deriveNanos(Setting.STATEMENT_TIMEOUT, base, SettingValues::getStatementTimeoutNanos);
-        idleInTransactionTimeoutNanos = deriveNanos(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, base, other -> other.idleInTransactionTimeoutNanos);
-        idleSessionTimeoutNanos = deriveNanos(Setting.IDLE_SESSION_TIMEOUT, base, other -> other.idleSessionTimeoutNanos);
+        idleInTransactionTimeoutNanos = deriveNanos(
+                Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, base, other -> other.idleInTransactionTimeoutNanos);
+        idleSessionTimeoutNanos =
+                deriveNanos(Setting.IDLE_SESSION_TIMEOUT, base, other -> other.idleSessionTimeoutNanos);
     }
 
     private static long estimateBytes(Map<Setting, String> values, Map<String, String> customValues) {
@@ -110,10 +125,10 @@ dateOrder = DateOrder.valueOf(get(Setting.DATE_STYLE));
     }
 
     private long deriveNanos(Setting setting, @Nullable SettingValues base, ToLongFunction<SettingValues> getter) {
-return base != null && base.get(setting).equals(get(setting)) ? getter.applyAsLong(base) : parseNanos(setting);
-}
+        return base != null && base.get(setting).equals(get(setting)) ? getter.applyAsLong(base) : parseNanos(setting);
+    }
 
-/** Returns equal values that other sessions use too, and that therefore stay in the CPU's cache. */
+    /** Returns equal values that other sessions use too, and that therefore stay in the CPU's cache. */
     SettingValues intern() {
         return SHARED_VALUES.get(List.of(values, customValues), _ -> this);
     }

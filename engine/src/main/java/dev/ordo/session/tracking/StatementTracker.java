@@ -106,16 +106,17 @@ public final class StatementTracker {
     }
 
     /** Reports an autocommit update that ran ahead of its turn, from startNanos to submissionNanos. */
-public void recordSubmittedUpdate(PreparedStatement statement, long rowCount, long startNanos, long submissionNanos) {
-beginStatement(statement);
-activity.queryStartNanos -= submissionNanos - startNanos;
-endStatement(statement, rowCount, false);
-activity.queryStartNanos = startNanos;
-requestStartNanos = startNanos;
-commitStartNanos = submissionNanos;
-}
+    public void recordSubmittedUpdate(
+            PreparedStatement statement, long rowCount, long startNanos, long submissionNanos) {
+        beginStatement(statement);
+        activity.queryStartNanos -= submissionNanos - startNanos;
+        endStatement(statement, rowCount, false);
+        activity.queryStartNanos = startNanos;
+        requestStartNanos = startNanos;
+        commitStartNanos = submissionNanos;
+    }
 
-/** Starts the commit of a transaction that has written. */
+    /** Starts the commit of a transaction that has written. */
     public void beginCommit() {
         commitStartNanos = System.nanoTime();
     }

@@ -81,14 +81,14 @@ public final class StatementDefinition {
     }
 
     private final byte[] encoding;
-private final int hash;
+    private final int hash;
 
     /** Decoded on first use. A race decodes it twice, which is harmless because it is immutable. */
     private @Nullable Fields fields;
 
     public StatementDefinition(byte[] encoding) {
         this.encoding = encoding;
-this.hash = Arrays.hashCode(encoding);
+        this.hash = Arrays.hashCode(encoding);
     }
 
     /** Creates the definition of statement under the given session settings. */

@@ -1,17 +1,18 @@
 package dev.ordo.statemachine.request;
 
-import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.codec.ByteWriter;
-import dev.ordo.storage.BlockingMode;
-import dev.ordo.sql.error.SqlState;
-import dev.ordo.storage.StoreReader;
-import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.sql.codec.ByteReader;
-import org.jspecify.annotations.Nullable;
-import dev.ordo.storage.StoreWriter;
-import java.util.Arrays;
-import dev.ordo.storage.VersionedValue;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.StoreWriter;
+import dev.ordo.storage.VersionedValue;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The position of a commit in a chain of commits that one session has in flight together. Each but the first succeeds only if its
  * predecessor has. The state holds the last successful link in one of a bounded number of rows. A chain that loses its row to another one
@@ -47,7 +48,9 @@ public record ChainLink(long chainId, long index) {
         VersionedValue last = state.get(encodeKey(), BlockingMode.BLOCKING);
         return last != null && Arrays.equals(last.value(), new ChainLink(chainId, index - 1).encode())
                 ? null
-                : new SqlException(SqlState.SERIALIZATION_FAILURE, "transaction aborted: its predecessor in the pipeline has not committed");
+                : new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "transaction aborted: its predecessor in the pipeline has not committed");
     }
 
     public void recordCommit(StoreWriter writer) {
@@ -55,6 +58,8 @@ public record ChainLink(long chainId, long index) {
     }
 
     private byte[] encodeKey() {
-        return SystemKeys.begin(SystemKeys.COMMIT_CHAIN).writeShort((int) chainId).toByteArray();
+        return SystemKeys.begin(SystemKeys.COMMIT_CHAIN)
+                .writeShort((int) chainId)
+                .toByteArray();
     }
 }

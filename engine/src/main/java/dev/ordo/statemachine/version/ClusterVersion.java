@@ -52,7 +52,7 @@ public final class ClusterVersion {
     public static final int TIMED_REQUEST_IDS = 5;
     public static final int IDENTITY_WITHOUT_ADDRESS = 5;
     public static final int ROW_CHECKSUMS = 5;
-public static final int COMMIT_CHAINS = 5;
+    public static final int COMMIT_CHAINS = 5;
     public static final int DIRECT_FLUSH = 5;
 
     /** Locking clauses reserve their rows, and commits are checked against those locks. */

@@ -56,9 +56,9 @@ public final class CommitEncoder {
     static final int CHUNK_BYTES = 16 << 10;
 
     /** Up to this count, a linear search finds repeated reads faster than a tree. */
-private static final int MAX_SEARCHED_READ_COUNT = 64;
+    private static final int MAX_SEARCHED_READ_COUNT = 64;
 
-private static final Comparator<Read> READ_ORDER = Comparator.<Read, byte[]>comparing(
+    private static final Comparator<Read> READ_ORDER = Comparator.<Read, byte[]>comparing(
                     Read::key, Arrays::compareUnsigned)
             .thenComparing(Read::kind)
             .thenComparing((left, right) -> Arrays.compareUnsigned(left.end(), right.end()));
@@ -66,7 +66,7 @@ private static final Comparator<Read> READ_ORDER = Comparator.<Read, byte[]>comp
     private final StatementDictionary dictionary;
     private final RecentConflicts conflicts;
     private final Submitter submitter;
-private final DefinitionCache definitions = new DefinitionCache();
+    private final DefinitionCache definitions = new DefinitionCache();
     private final IntSupplier clusterVersion;
     private final ConcurrentHashMap<StatementDefinition, Integer> inlineUseCounts = new ConcurrentHashMap<>();
 
@@ -192,10 +192,14 @@ private final DefinitionCache definitions = new DefinitionCache();
     private static List<Read> dropRepeatedReads(List<Read> reads) {
         List<Read> distinct = new ArrayList<>(reads.size());
         boolean isFew = reads.size() <= MAX_SEARCHED_READ_COUNT;
-boolean isSorted = !isFew && Comparators.isInOrder(reads, READ_ORDER);
-Set<Read> earlierReads = isFew || isSorted ? Set.of() : new TreeSet<>(READ_ORDER);
-for (Read read : reads) {
-boolean isNew = isFew ? !containsRead(distinct, read) : isSorted ? distinct.isEmpty() || READ_ORDER.compare(distinct.getLast(), read) != 0 : earlierReads.add(read);
+        boolean isSorted = !isFew && Comparators.isInOrder(reads, READ_ORDER);
+        Set<Read> earlierReads = isFew || isSorted ? Set.of() : new TreeSet<>(READ_ORDER);
+        for (Read read : reads) {
+            boolean isNew = isFew
+                    ? !containsRead(distinct, read)
+                    : isSorted
+                            ? distinct.isEmpty() || READ_ORDER.compare(distinct.getLast(), read) != 0
+                            : earlierReads.add(read);
             if (isNew || read.candidateKeys() != null) {
                 distinct.add(read);
             }
@@ -204,15 +208,17 @@ boolean isNew = isFew ? !containsRead(distinct, read) : isSorted ? distinct.isEm
     }
 
     private static boolean containsRead(List<Read> reads, Read expected) {
-for (Read read : reads) {
-if (read.kind() == expected.kind() && Arrays.equals(read.key(), expected.key()) && Arrays.equals(read.end(), expected.end())) {
-return true;
-}
-}
-return false;
-}
+        for (Read read : reads) {
+            if (read.kind() == expected.kind()
+                    && Arrays.equals(read.key(), expected.key())
+                    && Arrays.equals(read.end(), expected.end())) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-private @Nullable Invocation createInvocation(
+    private @Nullable Invocation createInvocation(
             CapturedStatement captured,
             boolean isReceived,
             boolean hasUnrecordedReads,

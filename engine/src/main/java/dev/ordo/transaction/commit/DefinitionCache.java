@@ -1,22 +1,32 @@
 package dev.ordo.transaction.commit;
 
-import java.util.List;
-import dev.ordo.sql.type.SqlTimeZone;
-import org.jspecify.annotations.Nullable;
 import dev.ordo.sql.PreparedSql;
-import dev.ordo.statemachine.message.StatementDefinition;
 import dev.ordo.sql.ResultColumn;
-import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.DateOrder;
-import dev.ordo.transaction.record.CapturedStatement;
-import dev.ordo.statemachine.evaluation.StatementDictionary;
+import dev.ordo.sql.type.IntervalStyle;
+import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.statemachine.evaluation.StatementDictionary;
+import dev.ordo.statemachine.message.StatementDefinition;
+import dev.ordo.transaction.record.CapturedStatement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The encoded definitions of the statements that were committed last, direct-mapped. Thread-safe: a race costs one more encoding. */
 final class DefinitionCache {
     private static final int SLOT_COUNT = 256;
 
     /** It must not retain the statement's plan, which holds a whole catalog. */
-    private record Entry(String text, List<SqlType> parameterTypes, List<ResultColumn> columns, String roleName, List<String> searchPath, SqlTimeZone timeZone, IntervalStyle intervalStyle, DateOrder dateOrder, StatementDefinition definition) {
+    private record Entry(
+            String text,
+            List<SqlType> parameterTypes,
+            List<ResultColumn> columns,
+            String roleName,
+            List<String> searchPath,
+            SqlTimeZone timeZone,
+            IntervalStyle intervalStyle,
+            DateOrder dateOrder,
+            StatementDefinition definition) {
         boolean describes(CapturedStatement captured) {
             PreparedSql statement = captured.statement();
             return text.equals(statement.getText())
@@ -41,7 +51,16 @@ final class DefinitionCache {
         }
         StatementDefinition definition = captured.createDefinition();
         if (definition.getByteCount() <= StatementDictionary.MAX_DEFINITION_BYTES) {
-            entries[slot] = new Entry(statement.getText(), statement.getParameterTypes(), statement.getColumns(), captured.roleName(), captured.searchPath(), captured.timeZone(), captured.intervalStyle(), captured.dateOrder(), definition);
+            entries[slot] = new Entry(
+                    statement.getText(),
+                    statement.getParameterTypes(),
+                    statement.getColumns(),
+                    captured.roleName(),
+                    captured.searchPath(),
+                    captured.timeZone(),
+                    captured.intervalStyle(),
+                    captured.dateOrder(),
+                    definition);
         }
         return definition;
     }

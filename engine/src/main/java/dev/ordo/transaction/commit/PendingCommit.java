@@ -76,9 +76,11 @@ final class PendingCommit {
             List<byte[]> chunks) {
         this.path = path;
         this.chunks = chunks;
-        this.chunkBytes = chunks.isEmpty() ? 0 : chunks.stream()
-                .mapToLong(chunk -> Math.max(chunk.length, CommitEncoder.CHUNK_BYTES))
-                .sum();
+        this.chunkBytes = chunks.isEmpty()
+                ? 0
+                : chunks.stream()
+                        .mapToLong(chunk -> Math.max(chunk.length, CommitEncoder.CHUNK_BYTES))
+                        .sum();
         this.transaction = transaction;
 
         this.conflictReport = new ConflictReport(transaction, committer);

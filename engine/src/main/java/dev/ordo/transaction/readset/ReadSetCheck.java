@@ -40,10 +40,10 @@ public final class ReadSetCheck {
         List<Read> sentReads = new ArrayList<>();
         steps.forEach(step -> sentReads.addAll(step.reads()));
         List<Read> unmatchedReads = listUnmatchedReads(sentReads);
-if (unmatchedReads.isEmpty()) {
-return;
-}
-sentReads.sort(READ_ORDER);
+        if (unmatchedReads.isEmpty()) {
+            return;
+        }
+        sentReads.sort(READ_ORDER);
         BackfillScans backfills = transaction.participants.find(BackfillScans.class);
         FilteredScans filteredScans = transaction.participants.find(FilteredScans.class);
         Predicate<Read> isExempt = backfills == null ? _ -> false : backfills.createExemptionTest();
@@ -60,21 +60,21 @@ sentReads.sort(READ_ORDER);
     }
 
     /** Most commits send the recorded objects themselves, in their order. Returns the reads for which that does not hold. */
-@SuppressWarnings("ReferenceEquality")
-private List<Read> listUnmatchedReads(List<Read> sentReads) {
-List<Read> unmatched = new ArrayList<>();
-int sentIndex = 0;
-for (Read read : recordedReads) {
-if (sentIndex < sentReads.size() && sentReads.get(sentIndex) == read) {
-sentIndex++;
-} else {
-unmatched.add(read);
-}
-}
-return unmatched;
-}
+    @SuppressWarnings("ReferenceEquality")
+    private List<Read> listUnmatchedReads(List<Read> sentReads) {
+        List<Read> unmatched = new ArrayList<>();
+        int sentIndex = 0;
+        for (Read read : recordedReads) {
+            if (sentIndex < sentReads.size() && sentReads.get(sentIndex) == read) {
+                sentIndex++;
+            } else {
+                unmatched.add(read);
+            }
+        }
+        return unmatched;
+    }
 
-private static SqlException createError(String omission) {
+    private static SqlException createError(String omission) {
         return new SqlException(
                 SqlState.INTERNAL_ERROR, "transaction aborted: its commit would not certify " + omission);
     }

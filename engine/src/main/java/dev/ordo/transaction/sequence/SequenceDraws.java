@@ -22,7 +22,7 @@ final class SequenceDraws implements TransactionParticipant {
 
     private final Map<Integer, @Nullable Long> initialValuesByOid = new HashMap<>();
     private int initialLastOid;
-private boolean arePostponed;
+    private boolean arePostponed;
 
     SequenceDraws(SessionSequences session) {
         this.session = session;
@@ -41,11 +41,11 @@ private boolean arePostponed;
     }
 
     void postponeDraws() {
-arePostponed = true;
-initialValuesByOid.clear();
-}
+        arePostponed = true;
+        initialValuesByOid.clear();
+    }
 
-/** Only a restart takes draws back. Otherwise they belong to the one step that replaces the undone ones. */
+    /** Only a restart takes draws back. Otherwise they belong to the one step that replaces the undone ones. */
     @Override
     public void rollbackTo(Savepoint savepoint, RollbackCause cause) {
         int stepCount = savepoint.stepCount();
@@ -60,9 +60,9 @@ initialValuesByOid.clear();
     @Override
     public void complete(CommitResult result) {
         if (arePostponed && result instanceof CommitResult.Certified) {
-draws.forEach(draw -> session.showDraw(draw.sequenceOid, draw.value));
-}
-if (!(result instanceof CommitResult.Replayed replay)) {
+            draws.forEach(draw -> session.showDraw(draw.sequenceOid, draw.value));
+        }
+        if (!(result instanceof CommitResult.Replayed replay)) {
             return;
         }
         initialValuesByOid.forEach((oid, value) -> {

@@ -72,11 +72,11 @@ public final class SequenceParticipant implements TransactionParticipant {
     }
 
     /** Makes {@code currval} and {@code lastval} follow recording at its commit. The caller has taken its draws back until then. */
-public void postponeDraws(RecordingTransaction recording) {
-getDraws(recording).postponeDraws();
-}
+    public void postponeDraws(RecordingTransaction recording) {
+        getDraws(recording).postponeDraws();
+    }
 
-/** Returns whether the last statement has reserved a range of values. */
+    /** Returns whether the last statement has reserved a range of values. */
     public boolean hasClaimedRange() {
         return reservations.hasClaims();
     }

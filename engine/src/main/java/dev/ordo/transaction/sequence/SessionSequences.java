@@ -39,17 +39,17 @@ public final class SessionSequences {
     }
 
     /** Returns the action that restores the present {@code currval} and {@code lastval}. */
-public Runnable saveValues() {
-Map<Integer, Long> savedValues = Map.copyOf(currentValuesByOid);
-int savedOid = lastOid;
-return () -> {
-currentValuesByOid.clear();
-currentValuesByOid.putAll(savedValues);
-lastOid = savedOid;
-};
-}
+    public Runnable saveValues() {
+        Map<Integer, Long> savedValues = Map.copyOf(currentValuesByOid);
+        int savedOid = lastOid;
+        return () -> {
+            currentValuesByOid.clear();
+            currentValuesByOid.putAll(savedValues);
+            lastOid = savedOid;
+        };
+    }
 
-/** Returns a future that completes when no site of the client can repeat the values of a transaction that was rolled back. */
+    /** Returns a future that completes when no site of the client can repeat the values of a transaction that was rolled back. */
     public CompletableFuture<?> awaitSkips() {
         return lastSkip;
     }

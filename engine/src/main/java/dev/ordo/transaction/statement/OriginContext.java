@@ -1,6 +1,5 @@
 package dev.ordo.transaction.statement;
 
-import dev.ordo.statemachine.message.SessionEffects;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.changestream.recording.ChangeRecorder;
@@ -25,6 +24,7 @@ import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.message.CapturedSettings;
 import dev.ordo.statemachine.message.CapturedValues;
+import dev.ordo.statemachine.message.SessionEffects;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
@@ -154,11 +154,11 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
     }
 
     /** Adds the transaction's notices to target instead of sending them. */
-public void collectNotices(List<SessionEffects.Notice> target) {
-getNotices().collectedNotices = target;
-}
+    public void collectNotices(List<SessionEffects.Notice> target) {
+        getNotices().collectedNotices = target;
+    }
 
-/** Runs work with the timestamps of statement, and within its limit on notices. */
+    /** Runs work with the timestamps of statement, and within its limit on notices. */
     public <T extends @Nullable Object> T continueStatement(ContinuedStatement statement, Supplier<T> work) {
         if (statement.transactionTimestamp == 0) {
             statement.transactionTimestamp = getTransactionTimestamp();

@@ -15,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 /** What the running statement's calls of site functions mean for its restart and its replay. */
 final class SiteFunctionEffects implements TransactionParticipant {
     /** These never block, and change at most the session's settings, which an undone attempt restores. */
-private static final Set<String> SESSION_FUNCTION_NAMES = Set.of("set_config", "current_setting", "session_user", "version", "pg_backend_pid");
+    private static final Set<String> SESSION_FUNCTION_NAMES =
+            Set.of("set_config", "current_setting", "session_user", "version", "pg_backend_pid");
 
-private static final Pattern REPEATABLE_FUNCTION_NAMES = Pattern.compile("pg_(try_)?advisory_lock(_shared)?|pg_current_xact_id|pg_sleep");
+    private static final Pattern REPEATABLE_FUNCTION_NAMES =
+            Pattern.compile("pg_(try_)?advisory_lock(_shared)?|pg_current_xact_id|pg_sleep");
 
     private final ClientContext client;
 
@@ -37,9 +39,9 @@ private static final Pattern REPEATABLE_FUNCTION_NAMES = Pattern.compile("pg_(tr
     /** Call it before the function called name runs. */
     void beginCall(String name, StatementAttempt attempt) {
         boolean isSessionFunction = SESSION_FUNCTION_NAMES.contains(name);
-if (!isSessionFunction || !attempt.isInStatementLoop()) {
-attempt.requireWorker(); // There its side effect is not repeated.
-}
+        if (!isSessionFunction || !attempt.isInStatementLoop()) {
+            attempt.requireWorker(); // There its side effect is not repeated.
+        }
         if (!name.equals(CapturedSettings.FUNCTION_NAME)) {
             attempt.checkEffectsAllowed();
         }

@@ -1,6 +1,5 @@
 package dev.ordo.transaction.statement;
 
-import org.jspecify.annotations.Nullable;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.message.SessionEffects;
@@ -14,6 +13,7 @@ import dev.ordo.transaction.retry.StatementAbort;
 import dev.ordo.transaction.retry.StatementRestart;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the notices of the running statement exactly once, although it may have several attempts. */
 final class StatementNotices implements TransactionParticipant {
@@ -33,9 +33,10 @@ final class StatementNotices implements TransactionParticipant {
     private final List<String> sentMessages = new ArrayList<>();
 
     /** Unless it is null, it takes the notices in place of the client. */
-@Nullable List<SessionEffects.Notice> collectedNotices;
+    @Nullable
+    List<SessionEffects.Notice> collectedNotices;
 
-// What the running attempt has raised.
+    // What the running attempt has raised.
     private int raisedCount;
     long byteCount;
 
@@ -82,16 +83,16 @@ final class StatementNotices implements TransactionParticipant {
                 raisedCount++;
             }
             sendNotice(new SessionEffects.Notice(severity, notice));
-}
-}
+        }
+    }
 
-private void sendNotice(SessionEffects.Notice raised) {
-if (collectedNotices != null) {
-collectedNotices.add(raised);
-} else {
-client.sendNotice(raised.severity(), raised.notice());
-}
-}
+    private void sendNotice(SessionEffects.Notice raised) {
+        if (collectedNotices != null) {
+            collectedNotices.add(raised);
+        } else {
+            client.sendNotice(raised.severity(), raised.notice());
+        }
+    }
 
     /** Aborts a completed attempt that has not repeated all notices that were sent. */
     void checkNoticesRepeated() {

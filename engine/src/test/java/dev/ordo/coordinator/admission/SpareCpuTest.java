@@ -3,6 +3,7 @@ package dev.ordo.coordinator.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.ordo.storage.platform.CpuTimes;
 import java.util.Collections;
 import java.util.PriorityQueue;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,9 +17,22 @@ class SpareCpuTest {
     private long taskCpuNanos;
 
     @ParameterizedTest
-    @CsvSource({"40, 0, 6", "40, 1, 4", "40, 7, 0.5", "3, 0, 3", "1, 7, 0.5"})
-    void longTasksShareWhatIsSpareOfEightCores(int taskCount, int otherCoreCount, double expectedCoreCount) {
-        SpareCpu spareCpu = new SpareCpu(8, () -> taskCpuNanos + nowNanos * otherCoreCount, 0);
+    @CsvSource({
+        "40, 0, 0, 7",
+        "40, 3, 0, 4",
+        "40, 3, 2, 2",
+        "40, 1, 6, 4",
+        "40, 7, 0, 0.5",
+        "3, 0, 0, 3",
+        "1, 7, 0, 0.5"
+    })
+    void longTasksShareWhatIsSpareOfEightCores(
+            int taskCount, int otherCoreCount, int foreignCoreCount, double expectedCoreCount) {
+        SpareCpu spareCpu = new SpareCpu(
+                8,
+                () -> taskCpuNanos + nowNanos * otherCoreCount,
+                () -> new CpuTimes(8, nowNanos * (8 - otherCoreCount - foreignCoreCount) - taskCpuNanos, 0),
+                0);
         PriorityQueue<Long> sliceEnds = new PriorityQueue<>(Collections.nCopies(taskCount, SLICE_NANOS));
         while (nowNanos < DURATION_NANOS) {
             nowNanos = sliceEnds.remove();

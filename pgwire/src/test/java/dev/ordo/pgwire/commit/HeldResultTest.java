@@ -61,8 +61,8 @@ class HeldResultTest extends ServerFixture {
     }
 
     @Test
-void noticeOfARetryPrecedesItsResult() throws IOException {
-client.queryRows("""
+    void noticeOfARetryPrecedesItsResult() throws IOException {
+        client.queryRows("""
     CREATE FUNCTION sell() RETURNS text LANGUAGE plpgsql AS $$
     DECLARE total int;
     BEGIN
@@ -71,12 +71,12 @@ client.queryRows("""
         RETURN to_char(total, 'FM999');
     END $$
     """);
-client.pipeline("SELECT sell()");
-commitConflictAfter(1);
-assertThat(client.sync()).containsExactly("1", "2", "N:00000", "D:101", "C:SELECT 1", "Z:I");
-}
+        client.pipeline("SELECT sell()");
+        commitConflictAfter(1);
+        assertThat(client.sync()).containsExactly("1", "2", "N:00000", "D:101", "C:SELECT 1", "Z:I");
+    }
 
-@Test
+    @Test
     void originRetriesAnAutocommitStatementThatCannotBeReplayed() throws IOException {
         String sale = "UPDATE seats SET sold = sold + 1 RETURNING to_char(sold, 'FM999'), 1 / (202 - sold)";
         client.pipeline(sale);

@@ -1,22 +1,23 @@
 package dev.ordo.pgwire.commit;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.ordo.pgwire.testkit.WireClient;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.Random;
-import dev.ordo.pgwire.testkit.ServerFixture;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.time.Duration;
-import dev.ordo.statemachine.request.ChainLink;
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.pgwire.testkit.ServerFixture;
+import dev.ordo.pgwire.testkit.WireClient;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.request.ChainLink;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that are sent without a wait for their answers must give what they give one by one. */
 class PipelinedCommitTest extends ServerFixture {
@@ -73,7 +74,11 @@ class PipelinedCommitTest extends ServerFixture {
                 case 0 -> client.add('Q', STATEMENTS.get(index).replace("$1", value));
                 case 1 -> client.pipeline(STATEMENTS.get(index), value).add('S');
                 case 2 -> client.bind("", "", value).execute("", 1).add('S');
-                default -> client.bind("", "s" + index, value).add('D', 'P', "").execute("", 0).add('S');
+                default ->
+                    client.bind("", "s" + index, value)
+                            .add('D', 'P', "")
+                            .execute("", 0)
+                            .add('S');
             }
             if (!isPipelined) {
                 responses.add(client.readUntilReady());
@@ -95,13 +100,19 @@ class PipelinedCommitTest extends ServerFixture {
 
     @Test
     void eachStatementIsATransactionWithItsOwnSequenceValue() throws IOException {
-        client.queryRows("CREATE TABLE scans (id serial, position int UNIQUE, day date, created timestamptz DEFAULT now())");
+        client.queryRows(
+                "CREATE TABLE scans (id serial, position int UNIQUE, day date, created timestamptz DEFAULT now())");
         List<String> positions = List.of("1", "2", "3", "3", "4", "5", "6", "7");
-        positions.forEach(position -> client.pipeline("INSERT INTO scans (position, day) VALUES ($1, $2)", position, "2027-01-01").add('S'));
+        positions.forEach(
+                position -> client.pipeline("INSERT INTO scans (position, day) VALUES ($1, $2)", position, "2027-01-01")
+                        .add('S'));
         for (int index = 0; index < positions.size(); index++) {
             assertThat(client.readUntilReady()).contains(index == 3 ? "E:23505" : "C:INSERT 0 1");
         }
-        assertThat(client.queryRows("SELECT array_agg(position ORDER BY id), count(DISTINCT created), max(id) = lastval() FROM scans")).containsExactly("{1,2,3,4,5,6,7}|7|t");
+        assertThat(
+                        client.queryRows(
+                                "SELECT array_agg(position ORDER BY id), count(DISTINCT created), max(id) = lastval() FROM scans"))
+                .containsExactly("{1,2,3,4,5,6,7}|7|t");
     }
 
     @Test
@@ -111,13 +122,17 @@ class PipelinedCommitTest extends ServerFixture {
         }
         client.add('Q', "SELECT sold FROM seats, pg_sleep(0.05)").send();
         client.socket.shutdownOutput();
-        assertThat(client.readUntil(WireClient.END_OF_STREAM)).contains("D:5").filteredOn("Z:I"::equals).hasSize(6);
+        assertThat(client.readUntil(WireClient.END_OF_STREAM))
+                .contains("D:5")
+                .filteredOn("Z:I"::equals)
+                .hasSize(6);
     }
 
     @Test
     void closedConnectionEndsItsStatement() throws IOException {
         client.add('Q', "SELECT pg_sleep(1000)").send();
         client.close();
-        await().until(() -> otherClient.queryRows("SELECT count(*) FROM pg_stat_activity").equals(List.of("1")));
+        await().until(() ->
+                otherClient.queryRows("SELECT count(*) FROM pg_stat_activity").equals(List.of("1")));
     }
 }

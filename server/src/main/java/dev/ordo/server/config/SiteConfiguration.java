@@ -304,8 +304,9 @@ public final class SiteConfiguration {
         return List.of(
                 "-XX:+UseZGC",
                 "-XX:+UseCompactObjectHeaders",
-// For the compiled code. ZGC would warn that its heap gets none, but the prefaulter supplies those.
-"-XX:+UseTransparentHugePages", "-Xlog:pagesize=off",
+                // For the compiled code. ZGC would warn that its heap gets none, but the prefaulter supplies those.
+                "-XX:+UseTransparentHugePages",
+                "-Xlog:pagesize=off",
                 "-Xmx%dm".formatted(heapMebibytes),
                 "-Xms%dm".formatted(Math.min(INITIAL_HEAP_MEBIBYTES, heapMebibytes / 4)),
                 "-XX:SoftMaxHeapSize=%dm".formatted(getWorkingHeapBytes() >> 20),

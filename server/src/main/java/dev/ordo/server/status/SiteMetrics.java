@@ -43,6 +43,7 @@ public final class SiteMetrics {
         JvmMemoryMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);
         ProcessMetrics.builder().register(registry);
+        SchedulerMetrics.registerMetrics(registry);
     }
 
     public PrometheusRegistry getRegistry() {
