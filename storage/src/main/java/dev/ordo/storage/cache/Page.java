@@ -60,7 +60,10 @@ public final class Page implements PageDirectory.Entry {
     /** Set by readers and cleared by the eviction. Races only change what is evicted. */
     public boolean isReferenced;
 
-    private final MemorySegment memory;
+    /** The generations that have changed this range since a scan or a get of a row read it. Races only change what is evicted. */
+int unreadChangeCount;
+
+private final MemorySegment memory;
     private final int prefixLength;
     /** The first 16 bytes of {@code to}, which decide most comparisons without loading it. */
     private final long toFirstWord;
@@ -107,7 +110,9 @@ public final class Page implements PageDirectory.Entry {
         return (current & 1) == 0 ? current : LOCKED;
     }
 
-    /** Returns whether everything read since {@link #beginRead()} returned {@code readVersion} is consistent. */
+    public void recordRead() { if (unreadChangeCount != 0) { unreadChangeCount = 0; } }
+
+/** Returns whether everything read since {@link #beginRead()} returned {@code readVersion} is consistent. */
     public boolean isUnchanged(long readVersion) {
         VarHandle.acquireFence();
         return version == readVersion;

@@ -45,7 +45,7 @@ public final class RangeCache {
     /** Returns the row of {@code key}, null or {@link #MISS}, for a reader whose generations do not hold the key. */
     public @Nullable VersionedValue get(byte[] key, long seqno) {
         for (int attempt = 0; attempt < MAX_READ_ATTEMPT_COUNT; attempt++) {
-            Page page = findPage(key, false);
+            Page page = directory.findCovering(key, false);
             if (page == null) {
                 return MISS;
             }
@@ -55,7 +55,8 @@ public final class RangeCache {
                 VersionedValue row = index < 0 ? null : page.readValue(index);
                 long changeSeqno = row == null || seqno < lastLoadSeqno ? page.getChangeSeqno() : row.seqno();
                 if (page.isUnchanged(version)) {
-                    return changeSeqno <= seqno ? row : MISS;
+                    if (row != null) { page.recordRead(); }
+return changeSeqno <= seqno ? row : MISS;
                 }
             }
             Thread.onSpinWait();

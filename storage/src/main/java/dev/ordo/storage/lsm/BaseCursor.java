@@ -98,7 +98,7 @@ public final class BaseCursor implements AutoCloseable {
                     if (changeSeqno > seqno) {
                         break;
                     }
-                    page = found;
+                    found.recordRead(); page = found;
                     return;
                 }
             }

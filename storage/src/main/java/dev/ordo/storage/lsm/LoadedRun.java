@@ -8,7 +8,6 @@ import dev.ordo.storage.WouldBlockException;
 import dev.ordo.storage.table.Visibility;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +38,10 @@ public record LoadedRun(SortedRun layer, List<RangeDeletion> laterDeletions, lon
     }
 
     /** Opens a cursor that ends with its range. */
-    public EntryCursor openCursor(byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode) {
-        EntryCursor entries = Objects.requireNonNull(
-                layer.openCursor(new TreeCursor.Scan(from, to, reverse, mode, true), TableLoad.ALL_ENTRIES));
+    public @Nullable EntryCursor openCursor(byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode) {
+        EntryCursor entries = 
+                layer.openCursor(new TreeCursor.Scan(from, to, reverse, mode, true), TableLoad.ALL_ENTRIES);
+if (entries == null) { return null; }
         return new EntryCursor() {
             @Override
             public boolean next() {

@@ -45,7 +45,10 @@ public final class LsmTree implements VersionSource, AutoCloseable {
 
     private static final int MAX_MEMTABLE_COUNT = 4;
 
-    public final TreeFlusher flusher;
+    /** The newest runs have key maps, which take up to a 32nd of the heap. */
+private static final long MAX_KEY_MAP_COUNT = Runtime.getRuntime().maxMemory() / 32 / TableFile.KEY_MAP_BYTES;
+
+public final TreeFlusher flusher;
     private final RocksDatabase database;
     final BlockCache cache;
     final Set<TableLoad> openLoads = ConcurrentHashMap.newKeySet();
@@ -327,8 +330,10 @@ public final class LsmTree implements VersionSource, AutoCloseable {
             runs.addAll(memtable.loadedRuns);
             tombstones.addAll(memtable.getTombstones());
         }
-        for (List<TableFile> files : filesByRun) {
-            runs.add(new TableRun(files, database.models));
+        long blockCount = 0;
+for (List<TableFile> files : filesByRun) {
+blockCount += files.stream().mapToLong(TableFile::getBlockCount).sum();
+runs.add(new TableRun(files, database.models, blockCount <= MAX_KEY_MAP_COUNT));
             files.forEach(file -> tombstones.addAll(file.tombstones));
         }
         retiredVersions.addLast(currentVersion);

@@ -122,7 +122,10 @@ final class Memtable implements SortedRun, AutoCloseable {
     }
 
     @Override
-    public @Nullable Entry findEntry(Lookup lookup) {
+public int prefetchFilter(Lookup lookup) { return versions.prefetchSlot(lookup.hash()); }
+
+@Override
+public @Nullable Entry findEntry(Lookup lookup) {
         int entry = versions.findVersion(
                 lookup.key(), lookup.hash(), lookup.visibility().seqno());
         return entry == EntryLog.NO_ENTRY

@@ -39,7 +39,10 @@ public interface SortedRun {
         default void close() {}
     }
 
-    /** Returns the key's newest visible entry. */
+    /** Loads what {@link #findEntry} checks first. The caller uses the result, so that the load is not removed. */
+default int prefetchFilter(Lookup lookup) { return 0; }
+
+/** Returns the key's newest visible entry. */
     @Nullable
     Entry findEntry(Lookup lookup);
 

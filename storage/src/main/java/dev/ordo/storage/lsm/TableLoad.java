@@ -64,7 +64,7 @@ public final class TableLoad implements BulkLoad, VersionSource {
         files.sort(TableFile.KEY_ORDER);
         version = new TreeVersion(
                 filesByLayer.descendingMap().values().stream()
-                        .<SortedRun>map(run -> new TableRun(run, context.database().models))
+                        .<SortedRun>map(run -> new TableRun(run, context.database().models, false))
                         .toList(),
                 NO_TOMBSTONES);
     }

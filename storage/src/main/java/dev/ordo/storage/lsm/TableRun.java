@@ -20,15 +20,15 @@ final class TableRun implements SortedRun {
 
     private static final int MAX_READAHEAD_BLOCK_COUNT = 128;
 
-    private final StoredModels models;
+    private final StoredModels models; private final boolean mapsKeys;
     private final TableFile[] files;
     /** The first 16 bytes of each file's largest key. */
     private final long[] words;
     /** The same for the smallest keys. */
     private final long[] smallestWords;
 
-    /** Creates a run of {@code files}, which are in key order. */
-    TableRun(List<TableFile> files, StoredModels models) {
+    /** Creates a run of {@code files}, which are in key order. With {@code mapsKeys}, scans map the keys of the blocks that they load in vain. */
+TableRun(List<TableFile> files, StoredModels models, boolean mapsKeys) { this.mapsKeys = mapsKeys;
         this.models = models;
         this.files = files.toArray(TableFile[]::new);
         this.words = new long[2 * files.size()];
@@ -68,7 +68,10 @@ final class TableRun implements SortedRun {
     }
 
     @Override
-    public @Nullable Entry findEntry(Lookup lookup) {
+public int prefetchFilter(Lookup lookup) { return files.length == 1 ? files[0].prefetchFilter(lookup.filterHash()) : 0; }
+
+@Override
+public @Nullable Entry findEntry(Lookup lookup) {
         byte[] key = lookup.key();
         for (int index = findFile(key); index < files.length; index++) {
             TableFile file = files[index];
@@ -90,7 +93,7 @@ final class TableRun implements SortedRun {
     private @Nullable Entry readEntry(Lookup lookup) {
         byte[] key = lookup.key();
         try (FileCursor cursor =
-                new FileCursor(new TreeCursor.Scan(key, Keys.getSuccessor(key), false, lookup.mode(), true))) {
+                new FileCursor(new TreeCursor.Scan(key, null, false, lookup.mode(), true))) {
             while (cursor.next()
                     && Arrays.equals(cursor.getKeyBuffer(), 0, cursor.getKeyLength(), key, 0, key.length)) {
                 if (lookup.visibility().includes(cursor.readSequenceNumber())) {
@@ -103,9 +106,12 @@ final class TableRun implements SortedRun {
     }
 
     @Override
-    public EntryCursor openCursor(TreeCursor.Scan scan, Visibility visibility) {
-        return new FileCursor(scan);
-    }
+public @Nullable EntryCursor openCursor(TreeCursor.Scan scan, Visibility visibility) {
+ byte[] to = scan.to();
+ int fileIndex = findFile(scan.from());
+ boolean isEmpty = fileIndex == files.length || compareSmallestKey(fileIndex, to) >= 0 || (to != null && !files[fileIndex].mayContain(scan.from(), to));
+ return isEmpty ? null : new FileCursor(scan);
+}
 
     private final class FileCursor implements EntryCursor {
         private final TreeCursor.Scan scan;
@@ -120,12 +126,18 @@ final class TableRun implements SortedRun {
         }
 
         @Override
-        public boolean next() {
-            if (scan.reverse()) {
-                return loadedBlockCount == 0 ? seekBelow(scan.to()) : block.moveToPrevious() || enterPreviousBlock();
-            }
-            return loadedBlockCount == 0 ? seek(scan.from()) : block.moveToNext() || enterNextBlock();
-        }
+public boolean next() {
+ if (loadedBlockCount == 0) { return (scan.reverse() ? seekBelow(scan.to()) : seek(scan.from())) && !tryRecordEmptyRange(); }
+ return scan.reverse() ? block.moveToPrevious() || enterPreviousBlock() : block.moveToNext() || enterNextBlock();
+}
+
+/** Returns whether the first entry lies beyond the scan's range, and that was recorded. */
+private boolean tryRecordEmptyRange() {
+ byte[] bound = scan.reverse() ? scan.from() : scan.to();
+ if (!mapsKeys || bound == null || (Arrays.compareUnsigned(getKeyBuffer(), 0, getKeyLength(), bound, 0, bound.length) < 0) != scan.reverse()) { return false; }
+ files[fileIndex].recordEmptyRange(blockIndex, block);
+ return true;
+}
 
         @Override
         public byte[] getKeyBuffer() {

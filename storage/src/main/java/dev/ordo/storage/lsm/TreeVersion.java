@@ -1,4 +1,5 @@
 package dev.ordo.storage.lsm;
+import dev.ordo.storage.table.ReadBuffers;
 
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.table.RangeTombstones;
@@ -37,7 +38,10 @@ final class TreeVersion {
     }
 
     SortedRun.@Nullable Entry findEntry(SortedRun.Lookup lookup) {
-        for (SortedRun run : runs) {
+        int sum = 0;
+for (SortedRun run : runs) { sum += run.prefetchFilter(lookup); }
+ReadBuffers.getCurrent().consumePrefetched(sum);
+for (SortedRun run : runs) {
             SortedRun.Entry entry = run.findEntry(lookup);
             if (entry != null) {
                 return entry;

@@ -51,11 +51,11 @@ public final class BlockCursor {
         }
         MemorySegment.copy(content, JAVA_BYTE, 0, block, 0, length);
         restartsOffset = length;
-        restartCount = 0;
+        restartCount = -1;
         return this;
     }
 
-    private void readFooter() {
+    private void readFooter() { if (restartCount >= 0) { return; }
         restartsOffset -= Integer.BYTES;
         int footer = (int) INT.get(block, restartsOffset);
         if ((footer & HASH_INDEX_FLAG) != 0) {
@@ -69,7 +69,7 @@ public final class BlockCursor {
         restartsOffset -= restartCount * Integer.BYTES;
     }
 
-    // Each loaded block gets one of the three seeks. Like the steps, they return whether there is such an entry.
+    // The seeks and the steps return whether there is such an entry.
 
     public boolean seekToFirst() {
         readFooter();

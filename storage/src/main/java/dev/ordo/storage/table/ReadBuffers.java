@@ -31,7 +31,10 @@ public final class ReadBuffers {
 
     private final Deque<BlockCursor> idleCursors = new ArrayDeque<>();
 
-    private ReadBuffers() {
+    @SuppressWarnings("UnusedVariable")
+private int prefetchSum;
+
+private ReadBuffers() {
         long context = NativeFunctions.createZstdContext();
         zstdContext = context;
         CLEANER.register(this, () -> NativeFunctions.freeZstdContext(context));
@@ -50,4 +53,7 @@ public final class ReadBuffers {
             idleCursors.push(cursor);
         }
     }
+
+/** Takes the sum of what a prefetch has loaded, so that the compiler cannot remove the loads. */
+public void consumePrefetched(int sum) { prefetchSum = sum; }
 }

@@ -35,7 +35,7 @@ final class TableFilter implements AutoCloseable {
 
     /** False proves that the file has no entry for the key with this {@link NativeFunctions#computeFilterHash}. */
     boolean mayContain(long hash) {
-        long lineOffset = (((hash & 0xFFFFFFFFL) * lineCount) >>> Integer.SIZE) * LINE_BYTES;
+        long lineOffset = getLineOffset(hash);
         int probe = (int) (hash >>> Integer.SIZE);
         for (int index = 0; index < probeCount; index++, probe *= PROBE_MULTIPLIER) {
             int bitIndex = probe >>> (Integer.SIZE - BIT_INDEX_BITS);
@@ -46,7 +46,11 @@ final class TableFilter implements AutoCloseable {
         return true;
     }
 
-    long getSizeBytes() {
+    int prefetchLine(long hash) { return memory.get(JAVA_BYTE, getLineOffset(hash)); }
+
+private long getLineOffset(long hash) { return (((hash & 0xFFFFFFFFL) * lineCount) >>> Integer.SIZE) * LINE_BYTES; }
+
+long getSizeBytes() {
         return memory.byteSize();
     }
 

@@ -1,4 +1,5 @@
 package dev.ordo.storage.versionmap;
+import dev.ordo.storage.Keys;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -25,16 +26,18 @@ public final class TreeIndex extends OrderedIndex {
     private static final int LEAF_LENGTH = FIRST_SLOT_OFFSET + LEAF_SLOT_COUNT * SLOT_LENGTH;
     private static final int MAX_CHILD_COUNT = 64;
 
-    /** Each child is a branch or a leaf. The separator at index i is the least key of the child at index i + 1. */
-    record Branch(long[] separators, Object[] children) {
+    /** The children are leaves at {@code height} 1, and otherwise branches. The separator at index i is the least key of the child at index i + 1. */
+    record Branch(int height, long[] separators, Object[] children) {
         Object getChild(int index) {
             return CHILDREN.getAcquire(children, index);
         }
     }
 
-    private final long[][] groupLeaves = new long[WriteGroup.CAPACITY][];
+    /** Untyped, because a cast would load each leaf before the prefetch. */
+private final Object[] groupLeaves = new Object[WriteGroup.CAPACITY];
+
     private final long[] splitBuffer = new long[LEAF_SLOT_COUNT * SLOT_LENGTH];
-    private volatile Branch root = new Branch(NO_SLOTS, new Object[] {createLeaf(NO_SLOTS, 0, 0)});
+    private volatile Branch root = new Branch(1, NO_SLOTS, new Object[] {createLeaf(NO_SLOTS, 0, 0)});
 
     public TreeIndex(EntryLog log) {
         super(log);
@@ -52,17 +55,15 @@ public final class TreeIndex extends OrderedIndex {
     /** Adds the nodes in three passes, so that the cache misses of their leaves overlap. */
     @Override
     void addNodes(WriteGroup group) {
+        findLeaves(group);
+int sum = 0;
         for (int index = 0; index < group.count; index++) {
-            groupLeaves[index] = group.newNodes[index] == EntryLog.NO_ENTRY ? NO_SLOTS : findLeaf(group.keys[index]);
-        }
-        int sum = 0;
-        for (int index = 0; index < group.count; index++) {
-            long[] leaf = groupLeaves[index];
+            long[] leaf = (long[]) groupLeaves[index];
             sum += leaf.length == 0 ? 0 : (int) leaf[Math.min(LEAF_LENGTH - 1, (int) leaf[0] + 2)];
         }
         group.consumePrefetched(sum);
         for (int index = 0; index < group.count; index++) {
-            long[] leaf = groupLeaves[index];
+            long[] leaf = (long[]) groupLeaves[index];
             if (leaf.length > 0) {
                 // A leaf that was split meanwhile has stayed full.
                 addNode(
@@ -73,7 +74,29 @@ public final class TreeIndex extends OrderedIndex {
         }
     }
 
-    private long[] findLeaf(byte[] key) {
+    private void findLeaves(WriteGroup group) {
+ Object leaf = NO_SLOTS;
+ // The separator above that leaf, if it has one.
+ long[] separators = NO_SLOTS;
+ int separatorOffset = 0;
+ for (int index = 0; index < group.count; index++) {
+  byte[] key = group.keys[index];
+  boolean isNew = group.newNodes[index] != EntryLog.NO_ENTRY;
+  if (isNew && (separators.length == 0 || compareSlot(separators, separatorOffset, key, Keys.readWord(key, 0), Keys.readWord(key, Long.BYTES)) <= 0)) {
+   separators = NO_SLOTS;
+   leaf = root;
+   for (int height = root.height(); height > 0; height--) {
+    Branch branch = (Branch) leaf;
+    int childIndex = countSlotsBelow(branch.separators(), key, true);
+    if (childIndex * SLOT_LENGTH < branch.separators().length) { separators = branch.separators(); separatorOffset = childIndex * SLOT_LENGTH; }
+    leaf = branch.children()[childIndex];
+   }
+  }
+  groupLeaves[index] = isNew ? leaf : NO_SLOTS;
+ }
+}
+
+private long[] findLeaf(byte[] key) {
         Object child = root;
         while (child instanceof Branch branch) {
             child = branch.children()[countSlotsBelow(branch.separators(), key, true)];
@@ -121,8 +144,7 @@ public final class TreeIndex extends OrderedIndex {
         sortFewSlots(slots, 0, slots.length);
         boolean isAscending = slots[slots.length - 1] == leaf[LEAF_LENGTH - 1];
         int offset = (isAscending ? LEAF_SLOT_COUNT * 7 / 8 : LEAF_SLOT_COUNT / 2) * SLOT_LENGTH;
-        return new Branch(
-                Arrays.copyOfRange(slots, offset, offset + SLOT_LENGTH),
+        return new Branch(1, Arrays.copyOfRange(slots, offset, offset + SLOT_LENGTH),
                 new Object[] {createLeaf(slots, 0, offset), createLeaf(slots, offset, slots.length)});
     }
 
@@ -139,11 +161,11 @@ public final class TreeIndex extends OrderedIndex {
         Object[] children = branch.children();
         int middle = children.length / 2;
         int offset = (middle - 1) * SLOT_LENGTH;
-        Branch lower = new Branch(Arrays.copyOf(separators, offset), Arrays.copyOf(children, middle));
-        Branch upper = new Branch(
+        Branch lower = new Branch(branch.height(), Arrays.copyOf(separators, offset), Arrays.copyOf(children, middle));
+        Branch upper = new Branch(branch.height(), 
                 Arrays.copyOfRange(separators, offset + SLOT_LENGTH, separators.length),
                 Arrays.copyOfRange(children, middle, children.length));
-        return new Branch(Arrays.copyOfRange(separators, offset, offset + SLOT_LENGTH), new Object[] {lower, upper});
+        return new Branch(branch.height() + 1, Arrays.copyOfRange(separators, offset, offset + SLOT_LENGTH), new Object[] {lower, upper});
     }
 
     /** Returns a copy of {@code branch} in which the two children of {@code halves} replace the one at {@code index}. */
@@ -157,6 +179,6 @@ public final class TreeIndex extends OrderedIndex {
         System.arraycopy(branch.children(), 0, children, 0, index);
         System.arraycopy(halves.children(), 0, children, index, 2);
         System.arraycopy(branch.children(), index + 1, children, index + 2, children.length - index - 2);
-        return new Branch(separators, children);
+        return new Branch(branch.height(), separators, children);
     }
 }

@@ -59,7 +59,10 @@ public final class VersionMap {
         orderedIndex.addNodes(group);
     }
 
-    /** Returns the newest entry of {@code key} at or before {@code seqno}, or {@link EntryLog#NO_ENTRY}. */
+    /** Loads the slot of {@code hash} into the CPU caches. The caller uses the result, so that the loads are not removed. */
+public int prefetchSlot(long hash) { return hashIndex.prefetchSlot(hash); }
+
+/** Returns the newest entry of {@code key} at or before {@code seqno}, or {@link EntryLog#NO_ENTRY}. */
     public int findVersion(byte[] key, long hash, long seqno) {
         int node = hashIndex.findNode(log, key, hash);
         return node == NO_ENTRY ? NO_ENTRY : log.findVersion(node, seqno);
