@@ -13,6 +13,7 @@ public final class Keys {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final ValueLayout.OfLong STORED_WORD =
             ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+    private static final int MAX_TABLE_PREFIX_BYTES = 6;
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private Keys() {}
@@ -72,6 +73,15 @@ public final class Keys {
 
     public static long mix(long value) {
         return (value * MULTIPLIER) ^ Math.unsignedMultiplyHigh(value, MULTIPLIER);
+    }
+
+    /** Returns what the keys of one table or index share: the first byte, and the LEB128 number after it. */
+    public static long readTablePrefix(byte[] key) {
+        int length = 2;
+        while (length < Math.min(key.length, MAX_TABLE_PREFIX_BYTES) && key[length - 1] < 0) {
+            length++;
+        }
+        return readWord(key, 0) >>> (Long.SIZE - length * Byte.SIZE);
     }
 
     /** Returns the least key above {@code key}. */

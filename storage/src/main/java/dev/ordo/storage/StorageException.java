@@ -18,9 +18,15 @@ public final class StorageException extends RuntimeException {
     }
 
     public static StorageException createCorruption(Path file, String problem) {
-        return new StorageException(
-                "file=%s is damaged".formatted(file),
-                new RocksDBException(problem, new Status(Status.Code.Corruption, Status.SubCode.None, null)));
+        return new StorageException("file=%s is damaged".formatted(file), createCorruptionCause(problem));
+    }
+
+    public static StorageException createCorruption(String problem) {
+        return new StorageException("the store is damaged", createCorruptionCause(problem));
+    }
+
+    private static RocksDBException createCorruptionCause(String problem) {
+        return new RocksDBException(problem, new Status(Status.Code.Corruption, Status.SubCode.None, null));
     }
 
     /** Returns whether the stored data is damaged, so that opening the same files again cannot help. */

@@ -33,7 +33,7 @@ public interface Store extends AutoCloseable {
     /** Permits compressed values from now on. A store that has one is of format version 2, which 0.1 cannot open. */
     default void enableValueCompression() {}
 
-    /** Permits flushes that write table files directly. A store that has one is of format version 3, which 0.3 cannot open. */
+    /** Permits flushes that write table files directly, and patches of large rows. The store is then of format version 3, which 0.3 cannot open. */
     default void enableDirectFlush() {}
 
     /** Returns the seqno, inclusive, through which the state survives a crash. The log is needed only after it. */

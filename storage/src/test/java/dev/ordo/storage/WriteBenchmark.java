@@ -32,13 +32,13 @@ final class WriteBenchmark {
         SIMPLE,
         /** An order of 23 keys, with ascending, scattered and random indexes. */
         CHECKOUT,
-        /** A counter in one of 2,000 rows of 20 KB. */
+        /** A counter in one of 10,000 rows of 20 KB. */
         WIDE
     }
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<byte[]> keysAndValues = new ArrayList<>();
-    private final byte[][] documents = new byte[2000][];
+    private final byte[][] documents = new byte[10_000][];
     private long transactionCount;
 
     public static void main(String[] arguments) throws IOException {

@@ -61,9 +61,9 @@ public final class Page implements PageDirectory.Entry {
     public boolean isReferenced;
 
     /** The generations that have changed this range since a scan or a get of a row read it. Races only change what is evicted. */
-int unreadChangeCount;
+    int unreadChangeCount;
 
-private final MemorySegment memory;
+    private final MemorySegment memory;
     private final int prefixLength;
     /** The first 16 bytes of {@code to}, which decide most comparisons without loading it. */
     private final long toFirstWord;
@@ -110,9 +110,13 @@ private final MemorySegment memory;
         return (current & 1) == 0 ? current : LOCKED;
     }
 
-    public void recordRead() { if (unreadChangeCount != 0) { unreadChangeCount = 0; } }
+    public void recordRead() {
+        if (unreadChangeCount != 0) {
+            unreadChangeCount = 0;
+        }
+    }
 
-/** Returns whether everything read since {@link #beginRead()} returned {@code readVersion} is consistent. */
+    /** Returns whether everything read since {@link #beginRead()} returned {@code readVersion} is consistent. */
     public boolean isUnchanged(long readVersion) {
         VarHandle.acquireFence();
         return version == readVersion;

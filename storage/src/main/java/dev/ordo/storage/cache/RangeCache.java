@@ -55,8 +55,10 @@ public final class RangeCache {
                 VersionedValue row = index < 0 ? null : page.readValue(index);
                 long changeSeqno = row == null || seqno < lastLoadSeqno ? page.getChangeSeqno() : row.seqno();
                 if (page.isUnchanged(version)) {
-                    if (row != null) { page.recordRead(); }
-return changeSeqno <= seqno ? row : MISS;
+                    if (row != null) {
+                        page.recordRead();
+                    }
+                    return changeSeqno <= seqno ? row : MISS;
                 }
             }
             Thread.onSpinWait();

@@ -20,9 +20,9 @@ public final class RangeCacheUpdater implements AutoCloseable {
     public static final int UNDERFLOW_BYTES = Page.SIZE_BYTES / 4;
 
     /** So many changes cost about as much as loading the page again. */
-static final int MAX_UNREAD_CHANGE_COUNT = 64;
+    static final int MAX_UNREAD_CHANGE_COUNT = 64;
 
-private final RangeCache cache;
+    private final RangeCache cache;
     private final PageArena arena;
     private final long maxPageCount;
     private final @Nullable Page[] groupPages = new Page[WriteGroup.CAPACITY];
@@ -59,9 +59,15 @@ private final RangeCache cache;
         int sum = 0;
         for (int index = 0; index < group.getCount(); index++) {
             Page page = groupPages[index];
-            if (page == null || (index > 0 && page == groupPages[index - 1])) { continue; }
-if (++page.unreadChangeCount > MAX_UNREAD_CHANGE_COUNT) { replacePages(List.of(page), List.of()); } else { sum += page.prefetchSlots(); }
-}
+            if (page == null || (index > 0 && page == groupPages[index - 1])) {
+                continue;
+            }
+            if (++page.unreadChangeCount > MAX_UNREAD_CHANGE_COUNT) {
+                replacePages(List.of(page), List.of());
+            } else {
+                sum += page.prefetchSlots();
+            }
+        }
         group.consumePrefetched(sum);
         for (int index = 0; index < group.getCount(); index++) {
             Page page = groupPages[index];
@@ -142,7 +148,7 @@ if (++page.unreadChangeCount > MAX_UNREAD_CHANGE_COUNT) { replacePages(List.of(p
             }
         } else {
             buildPages(rows, page.from, page.to, seqno, pages);
-pages.forEach(built -> built.unreadChangeCount = page.unreadChangeCount);
+            pages.forEach(built -> built.unreadChangeCount = page.unreadChangeCount);
         }
         // The row's own page must be read anew, or appending would mark an endless series of pages as referenced.
         pages.forEach(built -> built.isReferenced = page.isReferenced && !Arrays.equals(built.from, row.key()));

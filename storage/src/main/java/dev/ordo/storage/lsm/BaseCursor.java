@@ -98,7 +98,8 @@ public final class BaseCursor implements AutoCloseable {
                     if (changeSeqno > seqno) {
                         break;
                     }
-                    found.recordRead(); page = found;
+                    found.recordRead();
+                    page = found;
                     return;
                 }
             }

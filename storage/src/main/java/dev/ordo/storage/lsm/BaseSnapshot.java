@@ -47,11 +47,16 @@ public final class BaseSnapshot {
     public @Nullable VersionedValue get(
             byte[] key, long hash, long readerSeqno, BlockingMode mode, boolean alwaysCache) {
         VersionedValue row = context.rangeCache().get(key, readerSeqno);
-        if (row != RangeCache.MISS) { return row; }
-row = getOutsideRangeCache(key, hash, mode, alwaysCache);
-// The filters answer for absent keys, as of a unique index, at less than the cost of keeping their pages current.
-if (row != null) { context.rangeCache().requestLoad(new RangeCache.LoadRequest(key, false, false)); }
-return row;
+        if (row != RangeCache.MISS) {
+            return row;
+        }
+        row = getOutsideRangeCache(key, hash, mode, alwaysCache);
+        // The filters answer for absent keys, as of a unique index, at less than the cost of keeping their pages
+        // current.
+        if (row != null) {
+            context.rangeCache().requestLoad(new RangeCache.LoadRequest(key, false, false));
+        }
+        return row;
     }
 
     private @Nullable VersionedValue getOutsideRangeCache(

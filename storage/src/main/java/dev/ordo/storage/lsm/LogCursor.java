@@ -73,6 +73,11 @@ public final class LogCursor implements SortedRun.EntryCursor {
     }
 
     @Override
+    public boolean needsAssembly() {
+        return log.isFragment(entry);
+    }
+
+    @Override
     public boolean readValue(RowBuffer target) {
         return log.readValue(entry, target);
     }

@@ -46,10 +46,11 @@ public final class LsmTree implements VersionSource, AutoCloseable {
     private static final int MAX_MEMTABLE_COUNT = 4;
 
     /** The newest runs have key maps, which take up to a 32nd of the heap. */
-private static final long MAX_KEY_MAP_COUNT = Runtime.getRuntime().maxMemory() / 32 / TableFile.KEY_MAP_BYTES;
+    private static final long MAX_KEY_MAP_COUNT = Runtime.getRuntime().maxMemory() / 32 / TableFile.KEY_MAP_BYTES;
 
-public final TreeFlusher flusher;
+    public final TreeFlusher flusher;
     private final RocksDatabase database;
+    private final RowPatcher patcher = new RowPatcher();
     final BlockCache cache;
     final Set<TableLoad> openLoads = ConcurrentHashMap.newKeySet();
 
@@ -146,7 +147,10 @@ public final TreeFlusher flusher;
             activeMemtable = memtable;
             memtables.addFirst(memtable);
         }
-        flusher.addBatch(memtable.addGeneration(generation, listener));
+        Consumer<WriteGroup> preparation = database.rowWriter.isDirectFlushEnabled()
+                ? listener.andThen(group -> patcher.replaceValues(group, generation, currentVersion))
+                : listener;
+        flusher.addBatch(memtable.addGeneration(generation, preparation));
         generation.getRangeDeletions().forEach(database.deletedRanges::addDeletion);
         if (needsMemtable || !generation.getRangeDeletions().isEmpty()) {
             publishVersion();
@@ -277,7 +281,7 @@ public final TreeFlusher flusher;
             releaseActions.add(() -> {
                 memtable.close();
                 memtable.ingestions.forEach(
-                        ingestion -> seqnosByFlushedLoad.put(ingestion.load(), memtable.getLastSeqno()));
+                        ingestion -> seqnosByFlushedLoad.put(TableLoad.from(ingestion), memtable.getLastSeqno()));
             });
             sealedSeqnos.remove();
         }
@@ -331,9 +335,9 @@ public final TreeFlusher flusher;
             tombstones.addAll(memtable.getTombstones());
         }
         long blockCount = 0;
-for (List<TableFile> files : filesByRun) {
-blockCount += files.stream().mapToLong(TableFile::getBlockCount).sum();
-runs.add(new TableRun(files, database.models, blockCount <= MAX_KEY_MAP_COUNT));
+        for (List<TableFile> files : filesByRun) {
+            blockCount += files.stream().mapToLong(TableFile::getBlockCount).sum();
+            runs.add(new TableRun(files, database.models, blockCount <= MAX_KEY_MAP_COUNT));
             files.forEach(file -> tombstones.addAll(file.tombstones));
         }
         retiredVersions.addLast(currentVersion);

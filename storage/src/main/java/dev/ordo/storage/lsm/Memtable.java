@@ -70,7 +70,7 @@ final class Memtable implements SortedRun, AutoCloseable {
 
     /** Only {@code firstGeneration} may have bulk loads. */
     Memtable(Generation firstGeneration, long minBytes, int expectedKeyCount) {
-        loadedRuns = firstGeneration.listLoadedRuns(Long.MAX_VALUE);
+        loadedRuns = LoadedRun.listRuns(firstGeneration, Long.MAX_VALUE);
         ingestions = firstGeneration.getIngestions();
         capacity = Math.max(minBytes, firstGeneration.getSizeBytes()) + 2 * Long.BYTES;
         memory = NativeMemory.allocateHugePages(capacity);
@@ -94,7 +94,7 @@ final class Memtable implements SortedRun, AutoCloseable {
         return tombstones;
     }
 
-    /** Adds the sealed {@code generation}, which no snapshot of the tree reaches yet, and passes its writes to {@code listener}. */
+    /** Adds the sealed {@code generation}, which no snapshot of the tree reaches yet, and first passes its writes to {@code listener}. */
     Batch addGeneration(Generation generation, Consumer<WriteGroup> listener) {
         prefaultMemory(generation.getSizeBytes());
         int startEntry = log.getEndEntry();
@@ -122,15 +122,21 @@ final class Memtable implements SortedRun, AutoCloseable {
     }
 
     @Override
-public int prefetchFilter(Lookup lookup) { return versions.prefetchSlot(lookup.hash()); }
+    public int prefetchFilter(Lookup lookup) {
+        return versions.prefetchSlot(lookup.hash());
+    }
 
-@Override
-public @Nullable Entry findEntry(Lookup lookup) {
+    @Override
+    public @Nullable Entry findEntry(Lookup lookup) {
         int entry = versions.findVersion(
                 lookup.key(), lookup.hash(), lookup.visibility().seqno());
-        return entry == EntryLog.NO_ENTRY
-                ? null
-                : new Entry(Visibility.toSequenceNumber(log.readSeqno(entry)), log.readRow(entry));
+        if (entry == EntryLog.NO_ENTRY) {
+            return null;
+        }
+        long sequenceNumber = Visibility.toSequenceNumber(log.readSeqno(entry));
+        return log.isFragment(entry)
+                ? new Entry(sequenceNumber, null, log.readFragments(entry, 0))
+                : new Entry(sequenceNumber, log.readRow(entry));
     }
 
     @Override

@@ -1,19 +1,35 @@
 package dev.ordo.storage.lsm;
 
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Keys;
 import dev.ordo.storage.RowBuffer;
 import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.platform.NativeFunctions;
 import dev.ordo.storage.table.RangeTombstones;
 import dev.ordo.storage.table.Visibility;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Entries in key order: a memtable, or table files with disjoint ranges. A key may have several entries. */
 public interface SortedRun {
-    /** A row, or null for a deletion marker, and its {@linkplain Visibility sequence number}. */
-    record Entry(long sequenceNumber, @Nullable VersionedValue row) {}
+    /**
+     * A row, {@link dev.ordo.storage.table.RowFragments} of one, or with neither a deletion marker.
+     *
+     * @param sequenceNumber see {@link Visibility}
+     * @param fragments oldest first
+     */
+    record Entry(long sequenceNumber, @Nullable VersionedValue row, List<byte[]> fragments) {
+        Entry(long sequenceNumber, @Nullable VersionedValue row) {
+            this(sequenceNumber, row, List.of());
+        }
+    }
 
     /** A get of {@code key}, with its hashes for memtables and for the filters of table files. */
-    record Lookup(byte[] key, long hash, long filterHash, Visibility visibility, BlockingMode mode) {}
+    record Lookup(byte[] key, long hash, long filterHash, Visibility visibility, BlockingMode mode) {
+        static Lookup create(byte[] key, Visibility visibility, BlockingMode mode) {
+            return new Lookup(key, Keys.computeHash(key), NativeFunctions.computeFilterHash(key), visibility, mode);
+        }
+    }
 
     /** Iterates in one direction. Forwards, a key's newest entry comes first. Entries may be too new for the reader. */
     interface EntryCursor extends AutoCloseable {
@@ -26,6 +42,11 @@ public interface SortedRun {
         int getKeyLength();
 
         long readSequenceNumber();
+
+        /** Returns whether the row must be assembled by a get, in place of {@link #readValue}. */
+        default boolean needsAssembly() {
+            return false;
+        }
 
         /** Reads the entry's value and seqno, or returns false for a deletion marker. */
         boolean readValue(RowBuffer target);
@@ -40,9 +61,11 @@ public interface SortedRun {
     }
 
     /** Loads what {@link #findEntry} checks first. The caller uses the result, so that the load is not removed. */
-default int prefetchFilter(Lookup lookup) { return 0; }
+    default int prefetchFilter(Lookup lookup) {
+        return 0;
+    }
 
-/** Returns the key's newest visible entry. */
+    /** Returns the key's newest visible entry. If that is a patch, it has all of the run's fragments that the patch builds on. */
     @Nullable
     Entry findEntry(Lookup lookup);
 

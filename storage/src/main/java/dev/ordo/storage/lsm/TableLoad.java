@@ -9,7 +9,7 @@ import dev.ordo.storage.RowWrite;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.cache.EmptyRanges;
-import dev.ordo.storage.platform.NativeFunctions;
+import dev.ordo.storage.overlay.Generation;
 import dev.ordo.storage.rocksdb.RowFile;
 import dev.ordo.storage.table.RangeTombstones;
 import dev.ordo.storage.table.TableFile;
@@ -49,6 +49,10 @@ public final class TableLoad implements BulkLoad, VersionSource {
         context.tree().openLoads.add(this);
     }
 
+    public static TableLoad from(Generation.Ingestion ingestion) {
+        return (TableLoad) ingestion.load();
+    }
+
     @Override
     public RunWriter openRun(int layer) {
         return new FileRunWriter(layer, directory.resolve("run-" + runCount.incrementAndGet() + ".table"));
@@ -70,7 +74,7 @@ public final class TableLoad implements BulkLoad, VersionSource {
     }
 
     /** Returns one run for each layer, the highest first. */
-    public List<SortedRun> getRuns() {
+    List<SortedRun> getRuns() {
         return List.of(version.runs);
     }
 
@@ -81,16 +85,12 @@ public final class TableLoad implements BulkLoad, VersionSource {
 
     /** Returns whether the load puts or deletes {@code key}. */
     public boolean containsKey(byte[] key) {
-        return version.findEntry(createLookup(key, BlockingMode.BLOCKING)) != null;
+        return version.findEntry(SortedRun.Lookup.create(key, ALL_ENTRIES, BlockingMode.BLOCKING)) != null;
     }
 
     @Override
     public @Nullable VersionedValue get(byte[] key, BlockingMode mode) {
-        return version.get(createLookup(key, mode));
-    }
-
-    static SortedRun.Lookup createLookup(byte[] key, BlockingMode mode) {
-        return new SortedRun.Lookup(key, 0, NativeFunctions.computeFilterHash(key), ALL_ENTRIES, mode);
+        return version.get(SortedRun.Lookup.create(key, ALL_ENTRIES, mode));
     }
 
     @Override

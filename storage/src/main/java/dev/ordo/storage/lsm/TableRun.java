@@ -9,6 +9,7 @@ import dev.ordo.storage.table.RangeTombstones;
 import dev.ordo.storage.table.ReadBuffers;
 import dev.ordo.storage.table.TableFile;
 import dev.ordo.storage.table.Visibility;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,8 @@ final class TableRun implements SortedRun {
 
     private static final int MAX_READAHEAD_BLOCK_COUNT = 128;
 
-    private final StoredModels models; private final boolean mapsKeys;
+    private final StoredModels models;
+    private final boolean mapsKeys;
     private final TableFile[] files;
     /** The first 16 bytes of each file's largest key. */
     private final long[] words;
@@ -28,7 +30,8 @@ final class TableRun implements SortedRun {
     private final long[] smallestWords;
 
     /** Creates a run of {@code files}, which are in key order. With {@code mapsKeys}, scans map the keys of the blocks that they load in vain. */
-TableRun(List<TableFile> files, StoredModels models, boolean mapsKeys) { this.mapsKeys = mapsKeys;
+    TableRun(List<TableFile> files, StoredModels models, boolean mapsKeys) {
+        this.mapsKeys = mapsKeys;
         this.models = models;
         this.files = files.toArray(TableFile[]::new);
         this.words = new long[2 * files.size()];
@@ -68,10 +71,12 @@ TableRun(List<TableFile> files, StoredModels models, boolean mapsKeys) { this.ma
     }
 
     @Override
-public int prefetchFilter(Lookup lookup) { return files.length == 1 ? files[0].prefetchFilter(lookup.filterHash()) : 0; }
+    public int prefetchFilter(Lookup lookup) {
+        return files.length == 1 ? files[0].prefetchFilter(lookup.filterHash()) : 0;
+    }
 
-@Override
-public @Nullable Entry findEntry(Lookup lookup) {
+    @Override
+    public @Nullable Entry findEntry(Lookup lookup) {
         byte[] key = lookup.key();
         for (int index = findFile(key); index < files.length; index++) {
             TableFile file = files[index];
@@ -92,26 +97,32 @@ public @Nullable Entry findEntry(Lookup lookup) {
 
     private @Nullable Entry readEntry(Lookup lookup) {
         byte[] key = lookup.key();
-        try (FileCursor cursor =
-                new FileCursor(new TreeCursor.Scan(key, null, false, lookup.mode(), true))) {
-            while (cursor.next()
-                    && Arrays.equals(cursor.getKeyBuffer(), 0, cursor.getKeyLength(), key, 0, key.length)) {
-                if (lookup.visibility().includes(cursor.readSequenceNumber())) {
-                    RowBuffer row = new RowBuffer();
-                    return new Entry(cursor.readSequenceNumber(), cursor.readValue(row) ? row.toRow() : null);
-                }
+        try (FileCursor cursor = new FileCursor(new TreeCursor.Scan(key, null, false, lookup.mode(), true))) {
+            if (!cursor.advanceToVisibleEntry(lookup)) {
+                return null;
             }
-            return null;
+            long sequenceNumber = cursor.readSequenceNumber();
+            if (!cursor.block.hasFragments()) {
+                RowBuffer row = new RowBuffer();
+                return new Entry(sequenceNumber, cursor.readValue(row) ? row.toRow() : null);
+            }
+            List<byte[]> fragments = new ArrayList<>();
+            do {
+                fragments.add(cursor.block.readValue());
+            } while (cursor.needsAssembly() && cursor.advanceToVisibleEntry(lookup) && cursor.block.hasFragments());
+            return new Entry(sequenceNumber, null, fragments.reversed());
         }
     }
 
     @Override
-public @Nullable EntryCursor openCursor(TreeCursor.Scan scan, Visibility visibility) {
- byte[] to = scan.to();
- int fileIndex = findFile(scan.from());
- boolean isEmpty = fileIndex == files.length || compareSmallestKey(fileIndex, to) >= 0 || (to != null && !files[fileIndex].mayContain(scan.from(), to));
- return isEmpty ? null : new FileCursor(scan);
-}
+    public @Nullable EntryCursor openCursor(TreeCursor.Scan scan, Visibility visibility) {
+        byte[] to = scan.to();
+        int fileIndex = findFile(scan.from());
+        boolean isEmpty = fileIndex == files.length
+                || compareSmallestKey(fileIndex, to) >= 0
+                || (to != null && !files[fileIndex].mayContain(scan.from(), to));
+        return isEmpty ? null : new FileCursor(scan);
+    }
 
     private final class FileCursor implements EntryCursor {
         private final TreeCursor.Scan scan;
@@ -126,18 +137,41 @@ public @Nullable EntryCursor openCursor(TreeCursor.Scan scan, Visibility visibil
         }
 
         @Override
-public boolean next() {
- if (loadedBlockCount == 0) { return (scan.reverse() ? seekBelow(scan.to()) : seek(scan.from())) && !tryRecordEmptyRange(); }
- return scan.reverse() ? block.moveToPrevious() || enterPreviousBlock() : block.moveToNext() || enterNextBlock();
-}
+        public boolean next() {
+            if (loadedBlockCount == 0) {
+                return (scan.reverse() ? seekBelow(scan.to()) : seek(scan.from())) && !tryRecordEmptyRange();
+            }
+            return scan.reverse()
+                    ? block.moveToPrevious() || enterPreviousBlock()
+                    : block.moveToNext() || enterNextBlock();
+        }
 
-/** Returns whether the first entry lies beyond the scan's range, and that was recorded. */
-private boolean tryRecordEmptyRange() {
- byte[] bound = scan.reverse() ? scan.from() : scan.to();
- if (!mapsKeys || bound == null || (Arrays.compareUnsigned(getKeyBuffer(), 0, getKeyLength(), bound, 0, bound.length) < 0) != scan.reverse()) { return false; }
- files[fileIndex].recordEmptyRange(blockIndex, block);
- return true;
-}
+        boolean advanceToVisibleEntry(Lookup lookup) {
+            while (next() && Arrays.equals(getKeyBuffer(), 0, getKeyLength(), lookup.key(), 0, lookup.key().length)) {
+                if (lookup.visibility().includes(readSequenceNumber())) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        @Override
+        public boolean needsAssembly() {
+            return block.isPatch();
+        }
+
+        /** Returns whether the first entry lies beyond the scan's range, and that was recorded. */
+        private boolean tryRecordEmptyRange() {
+            byte[] bound = scan.reverse() ? scan.from() : scan.to();
+            if (!mapsKeys
+                    || bound == null
+                    || (Arrays.compareUnsigned(getKeyBuffer(), 0, getKeyLength(), bound, 0, bound.length) < 0)
+                            != scan.reverse()) {
+                return false;
+            }
+            files[fileIndex].recordEmptyRange(blockIndex, block);
+            return true;
+        }
 
         @Override
         public byte[] getKeyBuffer() {

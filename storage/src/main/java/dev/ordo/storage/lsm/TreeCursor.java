@@ -240,6 +240,16 @@ public final class TreeCursor extends BufferedCursor {
 
     /** Reads the source's entry into {@code target}, and returns whether it is a live row. */
     private boolean readRow(TreeVersion current, Source source, long sequenceNumber, RowBuffer target) {
+        if (source.cursor.needsAssembly()) {
+            // The get comes first, because its failure must leave the last key intact.
+            VersionedValue assembled = current.get(SortedRun.Lookup.create(source.copyKey(), visibility, scan.mode()));
+            target.setKey(source.key, source.keyLength);
+            if (assembled != null) {
+                target.shareValue(assembled.value());
+                target.seqno = assembled.seqno();
+            }
+            return assembled != null;
+        }
         target.setKey(source.key, source.keyLength);
         return !(checksTombstones && current.tombstones.hidesEntry(target.getKey(), sequenceNumber, visibility))
                 && source.cursor.readValue(target);

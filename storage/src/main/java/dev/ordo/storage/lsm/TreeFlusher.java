@@ -132,7 +132,7 @@ public final class TreeFlusher {
             for (Generation.Ingestion ingestion : batch.ingestions()) {
                 loads.add(new RowWriter.Load(
                         batch.rangeDeletions().subList(deletionIndex, ingestion.deletionCount()),
-                        ingestion.load().listFiles().stream()
+                        TableLoad.from(ingestion).listFiles().stream()
                                 .map(file -> file.path)
                                 .toList()));
                 deletionIndex = ingestion.deletionCount();

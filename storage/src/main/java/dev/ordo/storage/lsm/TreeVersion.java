@@ -1,12 +1,14 @@
 package dev.ordo.storage.lsm;
-import dev.ordo.storage.table.ReadBuffers;
 
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.table.RangeTombstones;
+import dev.ordo.storage.table.ReadBuffers;
+import dev.ordo.storage.table.RowFragments;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The memtables and table files at one time, and the count of the threads that are reading them. */
@@ -31,23 +33,48 @@ final class TreeVersion {
 
     @Nullable
     VersionedValue get(SortedRun.Lookup lookup) {
+        SortedRun.Entry entry = findLiveEntry(lookup);
+        if (entry == null) {
+            return null;
+        }
+        return entry.fragments().isEmpty()
+                ? entry.row()
+                : RowFragments.assembleRow(entry.fragments()).row();
+    }
+
+    /** Returns the key's newest entry, unless a range tombstone hides it. */
+    SortedRun.@Nullable Entry findLiveEntry(SortedRun.Lookup lookup) {
         SortedRun.Entry entry = findEntry(lookup);
         return entry == null || tombstones.hidesEntry(lookup.key(), entry.sequenceNumber(), lookup.visibility())
                 ? null
-                : entry.row();
+                : entry;
     }
 
+    /** Returns the key's newest entry. If that is a patch, it has the fragments of all runs that the patch builds on. */
     SortedRun.@Nullable Entry findEntry(SortedRun.Lookup lookup) {
         int sum = 0;
-for (SortedRun run : runs) { sum += run.prefetchFilter(lookup); }
-ReadBuffers.getCurrent().consumePrefetched(sum);
-for (SortedRun run : runs) {
+        for (SortedRun run : runs) {
+            sum += run.prefetchFilter(lookup);
+        }
+        ReadBuffers.getCurrent().consumePrefetched(sum);
+        SortedRun.Entry newest = null;
+        for (SortedRun run : runs) {
             SortedRun.Entry entry = run.findEntry(lookup);
             if (entry != null) {
-                return entry;
+                newest = newest == null
+                        ? entry
+                        : new SortedRun.Entry(
+                                newest.sequenceNumber(),
+                                entry.row(),
+                                Stream.concat(entry.fragments().stream(), newest.fragments().stream())
+                                        .toList());
+                if (entry.fragments().isEmpty()
+                        || !RowFragments.isPatch(entry.fragments().getFirst(), 0)) {
+                    break;
+                }
             }
         }
-        return null;
+        return newest;
     }
 
     void addReader() {

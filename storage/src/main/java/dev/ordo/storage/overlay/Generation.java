@@ -2,19 +2,15 @@ package dev.ordo.storage.overlay;
 
 import static dev.ordo.storage.versionmap.EntryLog.NO_ENTRY;
 
+import dev.ordo.storage.BulkLoad;
 import dev.ordo.storage.HeapPadding;
 import dev.ordo.storage.Keys;
 import dev.ordo.storage.RangeDeletion;
 import dev.ordo.storage.RowWrite;
-import dev.ordo.storage.lsm.LoadedRun;
-import dev.ordo.storage.lsm.SortedRun;
-import dev.ordo.storage.lsm.TableLoad;
-import dev.ordo.storage.table.Visibility;
 import dev.ordo.storage.versionmap.HeapEntryLog;
 import dev.ordo.storage.versionmap.RunIndex;
 import dev.ordo.storage.versionmap.VersionMap;
 import dev.ordo.storage.versionmap.WriteGroup;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,7 +32,7 @@ public final class Generation {
     private static final AtomicLong NEXT_ID = new AtomicLong();
 
     /** A bulk load, which comes after {@code deletionCount} of the generation's range deletions, and before its single writes. */
-    public record Ingestion(TableLoad load, int deletionCount) {}
+    public record Ingestion(BulkLoad load, int deletionCount) {}
 
     public final long id = NEXT_ID.getAndIncrement();
     public final HeapEntryLog log = new HeapEntryLog();
@@ -117,8 +113,8 @@ public final class Generation {
     }
 
     /** Makes this empty generation equal to {@code active} followed by {@code load}, so that it can replace {@code active}. */
-    public void takeOver(Generation active, TableLoad load) {
-        copyWrites(active, load::containsKey);
+    public void takeOver(Generation active, BulkLoad load, Predicate<byte[]> isKeyInLoad) {
+        copyWrites(active, isKeyInLoad);
         ingestions = Stream.concat(ingestions.stream(), Stream.of(new Ingestion(load, rangeDeletions.size())))
                 .toList();
     }
@@ -139,24 +135,6 @@ public final class Generation {
 
     public List<Ingestion> getIngestions() {
         return ingestions;
-    }
-
-    /** Returns the layers of the bulk loads at {@code seqno}, newest first. */
-    public List<LoadedRun> listLoadedRuns(long seqno) {
-        if (ingestions.isEmpty()) {
-            return List.of();
-        }
-        List<LoadedRun> runs = new ArrayList<>();
-        for (Ingestion ingestion : ingestions.reversed()) {
-            List<RangeDeletion> laterDeletions = rangeDeletions.stream()
-                    .skip(ingestion.deletionCount())
-                    .filter(deletion -> deletion.seqno() <= seqno)
-                    .toList();
-            for (SortedRun layer : ingestion.load().getRuns()) {
-                runs.add(new LoadedRun(layer, laterDeletions, Visibility.toSequenceNumber(previousSeqno + 1)));
-            }
-        }
-        return runs;
     }
 
     public void deleteRange(RangeDeletion deletion) {

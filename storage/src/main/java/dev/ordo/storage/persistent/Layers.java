@@ -126,7 +126,7 @@ final class Layers {
                 return generation.log.readRow(entry);
             }
             if (!generation.getIngestions().isEmpty()) {
-                for (LoadedRun run : generation.listLoadedRuns(seqno)) {
+                for (LoadedRun run : LoadedRun.listRuns(generation, seqno)) {
                     SortedRun.Entry loaded = run.findEntry(key, mode);
                     if (loaded != null) {
                         return loaded.row();

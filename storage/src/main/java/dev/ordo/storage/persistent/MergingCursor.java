@@ -134,7 +134,7 @@ final class MergingCursor extends BufferedCursor {
                     LogCursor.open(generation.log, generation.versions.openCursor(from, to, reverse), seqno, seqno),
                     index);
             if (!generation.getIngestions().isEmpty()) {
-                for (LoadedRun run : generation.listLoadedRuns(seqno)) {
+                for (LoadedRun run : LoadedRun.listRuns(generation, seqno)) {
                     addSource(run.openCursor(from, to, reverse, mode), index);
                 }
             }

@@ -162,7 +162,7 @@ final class OverlayWriter implements StoreWriter {
             return;
         }
         Generation replacement = new Generation(0, active.getKeyCount(), sortExecutor);
-        replacement.takeOver(active, load);
+        replacement.takeOver(active, load, load::containsKey);
         load.markIngested();
         byte[] largestKey = Collections.max(Lists.transform(files, file -> file.largestKey), Arrays::compareUnsigned);
         recentWrites.recordLoad(new RangeDeletion(

@@ -8,6 +8,7 @@ import dev.ordo.storage.cache.RangeCacheUpdater;
 import dev.ordo.storage.lsm.BaseSnapshot;
 import dev.ordo.storage.lsm.LsmTree;
 import dev.ordo.storage.lsm.RangeLoader;
+import dev.ordo.storage.lsm.TableLoad;
 import dev.ordo.storage.lsm.TreeFlusher;
 import dev.ordo.storage.overlay.Generation;
 import dev.ordo.storage.platform.ThreadPriority;
@@ -294,7 +295,7 @@ final class WriteBehind implements Runnable {
                 .forEach(deletion -> rangeCacheUpdater.evictRange(deletion.from(), deletion.to()));
         for (Generation.Ingestion ingestion : generation.getIngestions()) {
             context.rangeCache().recordLoad(generation.getLastSeqno());
-            for (TableFile file : ingestion.load().listFiles()) {
+            for (TableFile file : TableLoad.from(ingestion).listFiles()) {
                 rangeCacheUpdater.evictRange(file.smallestKey, Keys.getSuccessor(file.largestKey));
             }
         }

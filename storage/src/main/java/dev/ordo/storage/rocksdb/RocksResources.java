@@ -10,6 +10,7 @@ import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.StringAppendOperator;
 import org.rocksdb.VectorMemTableConfig;
 
 /** Creates RocksDB's options, and owns native objects: it closes them in the reverse order of their registration. */
@@ -69,6 +70,7 @@ public final class RocksResources implements AutoCloseable {
         properties.setProperty("compression_opts", "{max_compressed_bytes_per_kb=980}");
         return register(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setMergeOperator(register(new StringAppendOperator("")))
                 .setWriteBufferSize(writeBufferBytes)
                 .setMaxBytesForLevelBase(Math.min(
                         MAX_FIRST_LEVEL_BYTES, BackgroundPacing.MIN_LEVEL0_COMPACTION_FILES * writeBufferBytes))

@@ -3,6 +3,7 @@ package dev.ordo.storage.rocksdb;
 import dev.ordo.storage.RangeDeletion;
 import dev.ordo.storage.RowWrite;
 import dev.ordo.storage.StorageException;
+import dev.ordo.storage.table.RowFragments;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -39,6 +40,8 @@ public final class RowFile implements AutoCloseable {
         try {
             if (value == null) {
                 writer.delete(key);
+            } else if (RowFragments.isPatch(value, 0)) {
+                writer.merge(key, value);
             } else {
                 writer.put(key, value);
             }

@@ -10,6 +10,7 @@ import dev.ordo.storage.Keys;
 import dev.ordo.storage.RangeDeletion;
 import dev.ordo.storage.RowWrite;
 import dev.ordo.storage.table.RowFormat;
+import dev.ordo.storage.table.RowFragments;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -72,7 +73,7 @@ public final class RowWriter {
         }
     }
 
-    /** Permits {@link #writeFile}. */
+    /** Permits {@link #writeFile} and {@link RowFragments}. */
     public void enableDirectFlush() {
         if (!isDirectFlushEnabled) {
             isDirectFlushEnabled = true;
@@ -93,11 +94,14 @@ public final class RowWriter {
                 byte[] value = encodeValue(write);
                 if (value == null) {
                     batch.delete(write.key());
+                } else if (RowFragments.isPatch(value, 0)) {
+                    batch.merge(write.key(), value);
                 } else {
                     batch.put(write.key(), value);
                 }
             }
-            Runnable completion = metadata.addFormat(batch, PLAIN_FORMAT_VERSION);
+            Runnable completion = metadata.addFormat(
+                    batch, isDirectFlushEnabled ? DIRECT_FLUSH_FORMAT_VERSION : PLAIN_FORMAT_VERSION);
             metadata.addSeqno(batch, seqno);
             database.db.write(writeOptions, batch);
             completion.run();
@@ -191,8 +195,8 @@ public final class RowWriter {
     byte @Nullable [] encodeValue(RowWrite write) {
         byte[] value = write.value();
         ValueSampler current = sampler.get();
-        return value == null
-                ? null
+        return value == null || write.isFragment()
+                ? value
                 : RowFormat.encode(
                         value, write.seqno(), current == null ? null : current.recordRow(write.key(), value));
     }

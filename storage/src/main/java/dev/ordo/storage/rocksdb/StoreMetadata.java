@@ -32,7 +32,7 @@ final class StoreMetadata {
     /** The version of a store that has a model, and so may have compressed values. */
     static final int COMPRESSED_FORMAT_VERSION = 2;
 
-    /** The version of a store that may have the row at {@link #SEQNO_ROW_KEY}. */
+    /** The version of a store that may have the row at {@link #SEQNO_ROW_KEY}, and rows in fragments. */
     static final int DIRECT_FLUSH_FORMAT_VERSION = 3;
 
     private static final byte[] FORMAT_VERSION_KEY = "format_version".getBytes(US_ASCII);

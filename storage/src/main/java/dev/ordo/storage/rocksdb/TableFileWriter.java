@@ -44,6 +44,7 @@ final class TableFileWriter implements AutoCloseable {
             link("_ZN7rocksdb18BytewiseComparatorEv", FunctionDescriptor.of(ADDRESS));
     private static final MethodHandle OPEN = link("rocksdb_sstfilewriter_open", ofVoid(ADDRESS, ADDRESS, ADDRESS));
     private static final MethodHandle PUT = link("rocksdb_sstfilewriter_put", WRITE_DESCRIPTOR);
+    private static final MethodHandle MERGE = link("rocksdb_sstfilewriter_merge", WRITE_DESCRIPTOR);
     private static final MethodHandle DELETE =
             link("rocksdb_sstfilewriter_delete", ofVoid(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle DELETE_RANGE = link("rocksdb_sstfilewriter_delete_range", WRITE_DESCRIPTOR);
@@ -84,14 +85,22 @@ final class TableFileWriter implements AutoCloseable {
 
     /** Keys are put and deleted in ascending order. */
     void put(byte[] key, byte[] value) throws RocksDBException {
-        long address = copyToBuffer(key, value);
+        callWrite(PUT, key, value);
+    }
+
+    void merge(byte[] key, byte[] operand) throws RocksDBException {
+        callWrite(MERGE, key, operand);
+    }
+
+    private void callWrite(MethodHandle function, byte[] first, byte[] second) throws RocksDBException {
+        long address = copyToBuffer(first, second);
         try {
-            PUT.invokeExact(
+            function.invokeExact(
                     writer.address(),
                     address,
-                    (long) key.length,
-                    address + key.length,
-                    (long) value.length,
+                    (long) first.length,
+                    address + first.length,
+                    (long) second.length,
                     error.address());
         } catch (Throwable e) {
             throw propagate(e);
@@ -110,19 +119,7 @@ final class TableFileWriter implements AutoCloseable {
     }
 
     void deleteRange(byte[] from, byte[] to) throws RocksDBException {
-        long address = copyToBuffer(from, to);
-        try {
-            DELETE_RANGE.invokeExact(
-                    writer.address(),
-                    address,
-                    (long) from.length,
-                    address + from.length,
-                    (long) to.length,
-                    error.address());
-        } catch (Throwable e) {
-            throw propagate(e);
-        }
-        checkError();
+        callWrite(DELETE_RANGE, from, to);
     }
 
     /** Completes and syncs the file. */

@@ -13,8 +13,7 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Samples the values that are written to each table, and keeps the model that suits its latest sample. Here a table is
- * the keys that share their first byte and the LEB128 number after it. Thread-safe.
+ * Samples the values that are written to each table, and keeps the model that suits its latest sample. Thread-safe.
  */
 public final class ValueSampler {
     private static final int SAMPLE_BYTES = 512 << 10;
@@ -25,7 +24,6 @@ public final class ValueSampler {
     private static final int MAX_TABLE_COUNT = 1024;
     private static final int MAX_OPEN_SAMPLE_COUNT = 8;
     private static final int MAX_PENDING_SAMPLE_COUNT = 8;
-    private static final int MAX_PREFIX_BYTES = 6;
 
     private static final class Table {
         long intervalBytes = MIN_INTERVAL_BYTES;
@@ -59,7 +57,7 @@ public final class ValueSampler {
     }
 
     private synchronized StoredModels.@Nullable Encoder recordCompressibleRow(byte[] key, byte[] value) {
-        Table table = tablesByPrefix.computeIfAbsent(readPrefix(key), _ -> new Table());
+        Table table = tablesByPrefix.computeIfAbsent(Keys.readTablePrefix(key), _ -> new Table());
         if (tablesByPrefix.size() > MAX_TABLE_COUNT) {
             tablesByPrefix.pollFirstEntry();
         }
@@ -90,13 +88,5 @@ public final class ValueSampler {
         } else if (openSamples.size() > MAX_OPEN_SAMPLE_COUNT) {
             openSamples.sequencedKeySet().removeFirst().remainingBytes = MIN_INTERVAL_BYTES;
         }
-    }
-
-    private static long readPrefix(byte[] key) {
-        int length = 2;
-        while (length < Math.min(key.length, MAX_PREFIX_BYTES) && key[length - 1] < 0) {
-            length++;
-        }
-        return Keys.readWord(key, 0) >>> (Long.SIZE - length * Byte.SIZE);
     }
 }

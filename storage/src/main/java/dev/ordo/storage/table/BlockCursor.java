@@ -28,6 +28,7 @@ public final class BlockCursor {
     private static final int MAX_RESTART_COUNT = (1 << 28) - 1;
     private static final int DELETION_TYPE = 0;
     private static final int VALUE_TYPE = 1;
+    private static final int MERGE_TYPE = 2;
 
     private byte[] block = new byte[5 << 10];
     private int restartsOffset;
@@ -55,7 +56,10 @@ public final class BlockCursor {
         return this;
     }
 
-    private void readFooter() { if (restartCount >= 0) { return; }
+    private void readFooter() {
+        if (restartCount >= 0) {
+            return;
+        }
         restartsOffset -= Integer.BYTES;
         int footer = (int) INT.get(block, restartsOffset);
         if ((footer & HASH_INDEX_FLAG) != 0) {
@@ -164,8 +168,17 @@ public final class BlockCursor {
         return (long) LONG.get(key, keyLength - TAG_BYTES) >>> Byte.SIZE;
     }
 
-    byte[] readValue() {
+    public byte[] readValue() {
         return Arrays.copyOfRange(block, valueOffset, nextOffset);
+    }
+
+    public boolean isPatch() {
+        return key[keyLength - TAG_BYTES] == MERGE_TYPE;
+    }
+
+    /** Returns whether the entry's value consists of {@link RowFragments}. */
+    public boolean hasFragments() {
+        return isPatch() || (key[keyLength - TAG_BYTES] == VALUE_TYPE && RowFragments.isBase(block, valueOffset));
     }
 
     /** Reads the entry's value and seqno, or returns false for a deletion marker. */

@@ -1,4 +1,5 @@
 package dev.ordo.storage.table;
+
 import dev.ordo.storage.Keys;
 import java.util.Arrays;
 
@@ -30,12 +31,15 @@ final class BlockKeyMap {
         long[] map = new long[bitsIndex + BIT_COUNT / Long.SIZE];
         map[PREFIX_LENGTH_INDEX] = prefixLength;
         map[FIRST_WORD_INDEX] = Keys.readWord(firstKey, prefixLength);
-        map[STEP_INDEX] = Long.divideUnsigned(Keys.readWord(lastKey, prefixLength) - map[FIRST_WORD_INDEX], BIT_COUNT) + 1;
+        map[STEP_INDEX] =
+                Long.divideUnsigned(Keys.readWord(lastKey, prefixLength) - map[FIRST_WORD_INDEX], BIT_COUNT) + 1;
         for (int offset = 0; offset < prefixLength; offset += Long.BYTES) {
-            map[PREFIX_INDEX + offset / Long.BYTES] = Keys.truncateWord(Keys.readWord(firstKey, offset), prefixLength - offset);
+            map[PREFIX_INDEX + offset / Long.BYTES] =
+                    Keys.truncateWord(Keys.readWord(firstKey, offset), prefixLength - offset);
         }
         do {
-            long word = Keys.truncateWord(Keys.readWord(cursor.getKeyBuffer(), prefixLength), cursor.getKeyLength() - prefixLength);
+            long word = Keys.truncateWord(
+                    Keys.readWord(cursor.getKeyBuffer(), prefixLength), cursor.getKeyLength() - prefixLength);
             int bit = findBit(map, word);
             map[bitsIndex + bit / Long.SIZE] |= 1L << bit;
         } while (cursor.moveToNext());
@@ -60,7 +64,9 @@ final class BlockKeyMap {
     private static int findBit(long[] map, byte[] key) {
         int prefixLength = (int) map[PREFIX_LENGTH_INDEX];
         for (int offset = 0; offset < prefixLength; offset += Long.BYTES) {
-            int order = Long.compareUnsigned(Keys.truncateWord(Keys.readWord(key, offset), prefixLength - offset), map[PREFIX_INDEX + offset / Long.BYTES]);
+            int order = Long.compareUnsigned(
+                    Keys.truncateWord(Keys.readWord(key, offset), prefixLength - offset),
+                    map[PREFIX_INDEX + offset / Long.BYTES]);
             if (order != 0) {
                 return order < 0 ? -1 : BIT_COUNT;
             }

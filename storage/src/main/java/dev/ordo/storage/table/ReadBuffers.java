@@ -32,9 +32,9 @@ public final class ReadBuffers {
     private final Deque<BlockCursor> idleCursors = new ArrayDeque<>();
 
     @SuppressWarnings("UnusedVariable")
-private int prefetchSum;
+    private int prefetchSum;
 
-private ReadBuffers() {
+    private ReadBuffers() {
         long context = NativeFunctions.createZstdContext();
         zstdContext = context;
         CLEANER.register(this, () -> NativeFunctions.freeZstdContext(context));
@@ -54,6 +54,8 @@ private ReadBuffers() {
         }
     }
 
-/** Takes the sum of what a prefetch has loaded, so that the compiler cannot remove the loads. */
-public void consumePrefetched(int sum) { prefetchSum = sum; }
+    /** Takes the sum of what a prefetch has loaded, so that the compiler cannot remove the loads. */
+    public void consumePrefetched(int sum) {
+        prefetchSum = sum;
+    }
 }

@@ -1,16 +1,18 @@
 package dev.ordo.storage.table;
 
 import dev.ordo.storage.RowBuffer;
+import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.compression.StoredModels;
 import dev.ordo.storage.compression.ValueModel;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The form of a value in RocksDB: the writer's seqno as an unsigned LEB128 number, then the value's bytes. A compressed
  * value begins with the bytes 0x80 0x00, which no such number does, and the id of its model in 2 bytes. A hidden row,
- * which readers take for a deleted one, begins with 0x81 0x00.
+ * which readers take for a deleted one, begins with 0x81 0x00, and {@link RowFragments} with 0x82 0x00 or 0x83 0x00.
  */
 public final class RowFormat {
     /** The header would take most of what a smaller value saves. */
@@ -70,6 +72,13 @@ public final class RowFormat {
     public static boolean decode(byte[] block, int startOffset, int endOffset, StoredModels models, RowBuffer target) {
         if (block[startOffset] == HIDDEN_MARKER && block[startOffset + 1] == 0) {
             return false;
+        }
+        if (RowFragments.isBase(block, startOffset)) {
+            VersionedValue row = RowFragments.assembleRow(List.of(Arrays.copyOfRange(block, startOffset, endOffset)))
+                    .row();
+            target.shareValue(row.value());
+            target.seqno = row.seqno();
+            return true;
         }
         boolean isCompressed = block[startOffset] == COMPRESSED_MARKER && block[startOffset + 1] == 0;
         int offset = isCompressed ? startOffset + MODEL_HEADER_BYTES : startOffset;

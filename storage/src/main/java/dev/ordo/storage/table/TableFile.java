@@ -1,5 +1,4 @@
 package dev.ordo.storage.table;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 
 import dev.ordo.storage.BlockReads;
 import dev.ordo.storage.BlockingMode;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.LiveFileMetaData;
 
@@ -25,9 +25,9 @@ public final class TableFile implements AutoCloseable {
             Comparator.comparing(file -> file.smallestKey, Arrays::compareUnsigned);
 
     /** About the heap of one block's {@link BlockKeyMap}. */
-public static final int KEY_MAP_BYTES = BlockKeyMap.BIT_COUNT / Byte.SIZE + 56;
+    public static final int KEY_MAP_BYTES = BlockKeyMap.BIT_COUNT / Byte.SIZE + 56;
 
-public final Path path;
+    public final Path path;
     public final byte[] smallestKey;
     /** Inclusive, unless it is the end of a range tombstone. */
     public final byte[] largestKey;
@@ -45,8 +45,8 @@ public final Path path;
     private final BlockFile.@Nullable Handle filterHandle;
     private volatile @Nullable TableFilter filter;
 
-/** By block, once a scan has loaded it in vain. Races only lose a map. */
-private volatile @Nullable AtomicReferenceArray<long @Nullable []> keyMaps;
+    /** By block, once a scan has loaded it in vain. Races only lose a map. */
+    private volatile @Nullable AtomicReferenceArray<long @Nullable []> keyMaps;
     /** Races only delay the filter. */
     private int absentKeyCount;
 
@@ -190,24 +190,31 @@ private volatile @Nullable AtomicReferenceArray<long @Nullable []> keyMaps;
     }
 
     /** False proves that the file has no entry in {@code [from, to)}, and ends above that range. */
-public boolean mayContain(byte[] from, byte[] to) {
- var maps = keyMaps;
- int blockIndex = maps == null ? 0 : findBlock(from);
- long[] map = maps == null || blockIndex == maps.length() ? null : maps.getAcquire(blockIndex);
- return map == null || !BlockKeyMap.provesEmpty(map, from, to);
-}
+    public boolean mayContain(byte[] from, byte[] to) {
+        var maps = keyMaps;
+        int blockIndex = maps == null ? 0 : findBlock(from);
+        long[] map = maps == null || blockIndex == maps.length() ? null : maps.getAcquire(blockIndex);
+        return map == null || !BlockKeyMap.provesEmpty(map, from, to);
+    }
 
-/** Records that a scan found nothing in the block at {@code blockIndex}, which {@code cursor} holds. It moves the cursor. */
-public void recordEmptyRange(int blockIndex, BlockCursor cursor) {
- var maps = keyMaps;
- if (maps == null) { keyMaps = maps = new AtomicReferenceArray<>(getBlockCount()); }
- if (maps.getAcquire(blockIndex) == null) { maps.setRelease(blockIndex, BlockKeyMap.createMap(cursor)); }
-}
+    /** Records that a scan found nothing in the block at {@code blockIndex}, which {@code cursor} holds. It moves the cursor. */
+    public void recordEmptyRange(int blockIndex, BlockCursor cursor) {
+        var maps = keyMaps;
+        if (maps == null) {
+            keyMaps = maps = new AtomicReferenceArray<>(getBlockCount());
+        }
+        if (maps.getAcquire(blockIndex) == null) {
+            maps.setRelease(blockIndex, BlockKeyMap.createMap(cursor));
+        }
+    }
 
-/** Loads the filter's line for {@code filterHash}. The caller uses the result, so that the load is not removed. */
-public int prefetchFilter(long filterHash) { TableFilter loaded = filter; return loaded == null ? 0 : loaded.prefetchLine(filterHash); }
+    /** Loads the filter's line for {@code filterHash}. The caller uses the result, so that the load is not removed. */
+    public int prefetchFilter(long filterHash) {
+        TableFilter loaded = filter;
+        return loaded == null ? 0 : loaded.prefetchLine(filterHash);
+    }
 
-public void recordAbsentKey() {
+    public void recordAbsentKey() {
         if (absentKeyCount < MIN_ABSENT_KEY_COUNT) {
             absentKeyCount++;
         }

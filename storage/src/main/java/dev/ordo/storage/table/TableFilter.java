@@ -46,11 +46,15 @@ final class TableFilter implements AutoCloseable {
         return true;
     }
 
-    int prefetchLine(long hash) { return memory.get(JAVA_BYTE, getLineOffset(hash)); }
+    int prefetchLine(long hash) {
+        return memory.get(JAVA_BYTE, getLineOffset(hash));
+    }
 
-private long getLineOffset(long hash) { return (((hash & 0xFFFFFFFFL) * lineCount) >>> Integer.SIZE) * LINE_BYTES; }
+    private long getLineOffset(long hash) {
+        return (((hash & 0xFFFFFFFFL) * lineCount) >>> Integer.SIZE) * LINE_BYTES;
+    }
 
-long getSizeBytes() {
+    long getSizeBytes() {
         return memory.byteSize();
     }
 

@@ -3,7 +3,11 @@ package dev.ordo.storage.versionmap;
 import dev.ordo.storage.RowBuffer;
 import dev.ordo.storage.RowWrite;
 import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.table.RowFragments;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,7 +121,25 @@ public abstract sealed class EntryLog permits HeapEntryLog, NativeEntryLog {
     }
 
     public final RowWrite readWrite(int entry) {
-        return new RowWrite(readKey(entry), readSeqno(entry), readValue(entry));
+        return new RowWrite(readKey(entry), readSeqno(entry), readValue(entry), isFragment(entry));
+    }
+
+    /** Returns the fragment in {@code entry}, and those after {@code previousSeqno} that it builds on, oldest first. */
+    public final List<byte[]> readFragments(int entry, long previousSeqno) {
+        List<byte[]> fragments = new ArrayList<>();
+        int current = entry;
+        do {
+            fragments.add(Objects.requireNonNull(readValue(current)));
+            current = findOlder(current);
+        } while (current != NO_ENTRY
+                && readSeqno(current) > previousSeqno
+                && RowFragments.isPatch(fragments.getLast(), 0));
+        return fragments.reversed();
+    }
+
+    /** Returns whether the value was set by {@link WriteGroup#replaceWithFragment}. */
+    public boolean isFragment(int entry) {
+        return false;
     }
 
     /** Returns the bytes that an entry takes, with the padding that aligns the next one. */

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An entry log in one aligned segment of native memory. An entry is referred to by the index of its first 4-byte word. */
 public final class NativeEntryLog extends EntryLog {
+    /** Set in the stored seqno of a fragment. */
+    static final long FRAGMENT_FLAG = Long.MIN_VALUE;
+
     private final MemorySegment memory;
     private int endEntry = 1;
 
@@ -71,7 +74,12 @@ public final class NativeEntryLog extends EntryLog {
 
     @Override
     public long readSeqno(int entry) {
-        return memory.get(JAVA_LONG_UNALIGNED, getOffset(entry) + SEQNO_OFFSET);
+        return memory.get(JAVA_LONG_UNALIGNED, getOffset(entry) + SEQNO_OFFSET) & ~FRAGMENT_FLAG;
+    }
+
+    @Override
+    public boolean isFragment(int entry) {
+        return (memory.get(JAVA_LONG_UNALIGNED, getOffset(entry) + SEQNO_OFFSET) & FRAGMENT_FLAG) != 0;
     }
 
     @Override

@@ -1,6 +1,6 @@
 package dev.ordo.storage.versionmap;
-import dev.ordo.storage.Keys;
 
+import dev.ordo.storage.Keys;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -34,7 +34,7 @@ public final class TreeIndex extends OrderedIndex {
     }
 
     /** Untyped, because a cast would load each leaf before the prefetch. */
-private final Object[] groupLeaves = new Object[WriteGroup.CAPACITY];
+    private final Object[] groupLeaves = new Object[WriteGroup.CAPACITY];
 
     private final long[] splitBuffer = new long[LEAF_SLOT_COUNT * SLOT_LENGTH];
     private volatile Branch root = new Branch(1, NO_SLOTS, new Object[] {createLeaf(NO_SLOTS, 0, 0)});
@@ -56,7 +56,7 @@ private final Object[] groupLeaves = new Object[WriteGroup.CAPACITY];
     @Override
     void addNodes(WriteGroup group) {
         findLeaves(group);
-int sum = 0;
+        int sum = 0;
         for (int index = 0; index < group.count; index++) {
             long[] leaf = (long[]) groupLeaves[index];
             sum += leaf.length == 0 ? 0 : (int) leaf[Math.min(LEAF_LENGTH - 1, (int) leaf[0] + 2)];
@@ -75,28 +75,39 @@ int sum = 0;
     }
 
     private void findLeaves(WriteGroup group) {
- Object leaf = NO_SLOTS;
- // The separator above that leaf, if it has one.
- long[] separators = NO_SLOTS;
- int separatorOffset = 0;
- for (int index = 0; index < group.count; index++) {
-  byte[] key = group.keys[index];
-  boolean isNew = group.newNodes[index] != EntryLog.NO_ENTRY;
-  if (isNew && (separators.length == 0 || compareSlot(separators, separatorOffset, key, Keys.readWord(key, 0), Keys.readWord(key, Long.BYTES)) <= 0)) {
-   separators = NO_SLOTS;
-   leaf = root;
-   for (int height = root.height(); height > 0; height--) {
-    Branch branch = (Branch) leaf;
-    int childIndex = countSlotsBelow(branch.separators(), key, true);
-    if (childIndex * SLOT_LENGTH < branch.separators().length) { separators = branch.separators(); separatorOffset = childIndex * SLOT_LENGTH; }
-    leaf = branch.children()[childIndex];
-   }
-  }
-  groupLeaves[index] = isNew ? leaf : NO_SLOTS;
- }
-}
+        Object leaf = NO_SLOTS;
+        // The separator above that leaf, if it has one.
+        long[] separators = NO_SLOTS;
+        int separatorOffset = 0;
+        for (int index = 0; index < group.count; index++) {
+            byte[] key = group.keys[index];
+            boolean isNew = group.newNodes[index] != EntryLog.NO_ENTRY;
+            if (isNew
+                    && (separators.length == 0
+                            || compareSlot(
+                                            separators,
+                                            separatorOffset,
+                                            key,
+                                            Keys.readWord(key, 0),
+                                            Keys.readWord(key, Long.BYTES))
+                                    <= 0)) {
+                separators = NO_SLOTS;
+                leaf = root;
+                for (int height = root.height(); height > 0; height--) {
+                    Branch branch = (Branch) leaf;
+                    int childIndex = countSlotsBelow(branch.separators(), key, true);
+                    if (childIndex * SLOT_LENGTH < branch.separators().length) {
+                        separators = branch.separators();
+                        separatorOffset = childIndex * SLOT_LENGTH;
+                    }
+                    leaf = branch.children()[childIndex];
+                }
+            }
+            groupLeaves[index] = isNew ? leaf : NO_SLOTS;
+        }
+    }
 
-private long[] findLeaf(byte[] key) {
+    private long[] findLeaf(byte[] key) {
         Object child = root;
         while (child instanceof Branch branch) {
             child = branch.children()[countSlotsBelow(branch.separators(), key, true)];
@@ -144,8 +155,9 @@ private long[] findLeaf(byte[] key) {
         sortFewSlots(slots, 0, slots.length);
         boolean isAscending = slots[slots.length - 1] == leaf[LEAF_LENGTH - 1];
         int offset = (isAscending ? LEAF_SLOT_COUNT * 7 / 8 : LEAF_SLOT_COUNT / 2) * SLOT_LENGTH;
-        return new Branch(1, Arrays.copyOfRange(slots, offset, offset + SLOT_LENGTH),
-                new Object[] {createLeaf(slots, 0, offset), createLeaf(slots, offset, slots.length)});
+        return new Branch(1, Arrays.copyOfRange(slots, offset, offset + SLOT_LENGTH), new Object[] {
+            createLeaf(slots, 0, offset), createLeaf(slots, offset, slots.length)
+        });
     }
 
     private static long[] createLeaf(long[] slots, int startOffset, int endOffset) {
@@ -162,10 +174,14 @@ private long[] findLeaf(byte[] key) {
         int middle = children.length / 2;
         int offset = (middle - 1) * SLOT_LENGTH;
         Branch lower = new Branch(branch.height(), Arrays.copyOf(separators, offset), Arrays.copyOf(children, middle));
-        Branch upper = new Branch(branch.height(), 
+        Branch upper = new Branch(
+                branch.height(),
                 Arrays.copyOfRange(separators, offset + SLOT_LENGTH, separators.length),
                 Arrays.copyOfRange(children, middle, children.length));
-        return new Branch(branch.height() + 1, Arrays.copyOfRange(separators, offset, offset + SLOT_LENGTH), new Object[] {lower, upper});
+        return new Branch(
+                branch.height() + 1,
+                Arrays.copyOfRange(separators, offset, offset + SLOT_LENGTH),
+                new Object[] {lower, upper});
     }
 
     /** Returns a copy of {@code branch} in which the two children of {@code halves} replace the one at {@code index}. */

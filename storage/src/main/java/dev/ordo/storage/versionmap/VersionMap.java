@@ -3,6 +3,7 @@ package dev.ordo.storage.versionmap;
 import static dev.ordo.storage.versionmap.EntryLog.NO_ENTRY;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.primitives.Bytes;
 import dev.ordo.storage.RowWrite;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -60,9 +61,11 @@ public final class VersionMap {
     }
 
     /** Loads the slot of {@code hash} into the CPU caches. The caller uses the result, so that the loads are not removed. */
-public int prefetchSlot(long hash) { return hashIndex.prefetchSlot(hash); }
+    public int prefetchSlot(long hash) {
+        return hashIndex.prefetchSlot(hash);
+    }
 
-/** Returns the newest entry of {@code key} at or before {@code seqno}, or {@link EntryLog#NO_ENTRY}. */
+    /** Returns the newest entry of {@code key} at or before {@code seqno}, or {@link EntryLog#NO_ENTRY}. */
     public int findVersion(byte[] key, long hash, long seqno) {
         int node = hashIndex.findNode(log, key, hash);
         return node == NO_ENTRY ? NO_ENTRY : log.findVersion(node, seqno);
@@ -89,7 +92,14 @@ public int prefetchSlot(long hash) { return hashIndex.prefetchSlot(hash); }
                 while (index < nodeCount || readNodes()) {
                     int entry = log.findVersion(nodes[index++], seqno);
                     if (entry != NO_ENTRY && log.readSeqno(entry) > previousSeqno) {
-                        return log.readWrite(entry);
+                        return log.isFragment(entry)
+                                ? new RowWrite(
+                                        log.readKey(entry),
+                                        log.readSeqno(entry),
+                                        Bytes.concat(log.readFragments(entry, previousSeqno)
+                                                .toArray(byte[][]::new)),
+                                        true)
+                                : log.readWrite(entry);
                     }
                 }
                 return endOfData();

@@ -33,6 +33,12 @@ public final class WriteGroup {
         return ++count == CAPACITY;
     }
 
+    /** Replaces a value with a fragment of its row. Only a map on a {@link NativeEntryLog} may get the group afterwards. */
+    public void replaceWithFragment(int index, byte[] fragment) {
+        values[index] = fragment;
+        seqnos[index] |= NativeEntryLog.FRAGMENT_FLAG;
+    }
+
     public void clear() {
         count = 0;
     }

@@ -97,18 +97,25 @@ class RangeCacheTest {
     }
 
     @Test
-void evictsAPageThatIsOnlyWrittenAndSearchedForAbsentKeys() {
-try (RocksStore store = openStore(1000)) {
- putRows(store, 0, 10, 100);
- await().until(() -> countRocksGets(store, 10) == 0);
- for (int count = 0; count <= RangeCacheUpdater.MAX_UNREAD_CHANGE_COUNT; count++) { putRows(store, 0, 10, 100); assertThat(countRocksGets(store, 1)).isZero(); }
- for (int count = 0; count <= RangeCacheUpdater.MAX_UNREAD_CHANGE_COUNT; count++) { putRows(store, 0, 10, 100); store.prefetch(Ints.toByteArray(10)); }
- assertThat(store.getStatistics().rangeCacheBytes()).isZero();
- await().until(() -> countRocksGets(store, 10) == 0);
-}}
+    void evictsAPageThatIsOnlyWrittenAndSearchedForAbsentKeys() {
+        try (RocksStore store = openStore(1000)) {
+            putRows(store, 0, 10, 100);
+            await().until(() -> countRocksGets(store, 10) == 0);
+            for (int count = 0; count <= RangeCacheUpdater.MAX_UNREAD_CHANGE_COUNT; count++) {
+                putRows(store, 0, 10, 100);
+                assertThat(countRocksGets(store, 1)).isZero();
+            }
+            for (int count = 0; count <= RangeCacheUpdater.MAX_UNREAD_CHANGE_COUNT; count++) {
+                putRows(store, 0, 10, 100);
+                store.prefetch(Ints.toByteArray(10));
+            }
+            assertThat(store.getStatistics().rangeCacheBytes()).isZero();
+            await().until(() -> countRocksGets(store, 10) == 0);
+        }
+    }
 
-@Test
-void preloadsASmallStoreButForItsLargeRows() {
+    @Test
+    void preloadsASmallStoreButForItsLargeRows() {
         try (RocksStore store = openStore(1000)) {
             putRows(store, 0, 20_000, 100);
             putRows(store, 5000, 5100, Page.MAX_ROW_BYTES);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
 import dev.ordo.storage.BlockReads;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Keys;
@@ -15,6 +16,7 @@ import dev.ordo.storage.WouldBlockException;
 import dev.ordo.storage.table.RowFormat;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -183,6 +185,25 @@ class LsmTreeTest {
         snapshot.release();
     }
 
+    @Test
+    void storesOnlyTheChangedPartsOfALargeRow() {
+        tree = new TestTree(directory, 16 << 20, true);
+        byte[] key = createKey(1);
+        byte[] document = new byte[200_000];
+        new Random(1).nextBytes(document);
+        long[] fileBytes = new long[3];
+        for (int index = 0; index < fileBytes.length; index++) {
+            byte[] value = Bytes.concat(new byte[index], document, new byte[] {(byte) index});
+            tree.writeEntry((generation, seqno) -> generation.put(key, seqno, value));
+            tree.flush();
+            fileBytes[index] = tree.database.readTableFileBytes();
+            BaseSnapshot snapshot = tree.takeSnapshot();
+            assertThat(getRow(snapshot, key, BlockingMode.BLOCKING).value()).isEqualTo(value);
+            snapshot.release();
+        }
+        assertThat(fileBytes[2] - fileBytes[1]).isBetween(1L, 2000L);
+    }
+
     private Path getFirstFile() {
         return Path.of(
                 directory.toString(), tree.database.listTableFiles().getFirst().fileName());
@@ -202,12 +223,31 @@ class LsmTreeTest {
                     generation.deleteRange(new RangeDeletion(key, to, seqno));
                     model.subMap(key, to).clear();
                 } else {
-                    byte[] value = random.nextInt(8) == 0 ? null : createValue(random);
+                    byte[] value = random.nextInt(8) == 0
+                            ? null
+                            : index % 30_000 == 0 ? changeLargeValue(model.get(key), random) : createValue(random);
                     generation.put(key, seqno, value);
                     model.compute(key, (_, _) -> value == null ? null : new VersionedValue(value, seqno));
                 }
             }
         });
+    }
+
+    /** Replaces a few short parts with others of any length. The value repeats itself, so an unchanged part matches at wrong offsets too. */
+    private static byte[] changeLargeValue(VersionedValue previous, Random random) {
+        byte[] value = previous == null
+                ? Long.toString(random.nextLong()).repeat(260).getBytes(StandardCharsets.US_ASCII)
+                : previous.value();
+        for (int count = random.nextInt(4); count > 0; count--) {
+            byte[] inserted = new byte[random.nextInt(20)];
+            random.nextBytes(inserted);
+            int offset = Math.clamp(random.nextInt(2 * value.length) - value.length / 2, 0, value.length - 20);
+            value = Bytes.concat(
+                    Arrays.copyOf(value, offset),
+                    inserted,
+                    Arrays.copyOfRange(value, offset + random.nextInt(21), value.length));
+        }
+        return value;
     }
 
     private static byte[] createValue(Random random) {

@@ -7,7 +7,6 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.BulkLoad;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;
-import dev.ordo.storage.RowWrite;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StagedWrites;
 import dev.ordo.storage.Store;
@@ -173,13 +172,12 @@ class StoreModelTest {
                 for (List<byte[]> runKeys : Iterables.partition(keys, 20)) {
                     try (BulkLoad.RunWriter run = load.openRun(layer)) {
                         for (byte[] key : runKeys) {
-                            var write = new RowWrite(
-                                    key,
-                                    store instanceof MemoryStore ? seqno : random.nextLong(seqno + 1),
-                                    random.nextInt(5) == 0 ? null : createKey());
-                            run.append(key, write.value(), write.seqno());
-                            loaded.compute(key, (_, _) -> write.toRow());
-                            model.compute(key, (_, _) -> write.toRow());
+                            long rowSeqno = store instanceof MemoryStore ? seqno : random.nextLong(seqno + 1);
+                            VersionedValue row =
+                                    random.nextInt(5) == 0 ? null : new VersionedValue(createKey(), rowSeqno);
+                            run.append(key, row == null ? null : row.value(), rowSeqno);
+                            loaded.compute(key, (_, _) -> row);
+                            model.compute(key, (_, _) -> row);
                             lastChangeSeqnos.put(key, seqno);
                         }
                         run.finish();
