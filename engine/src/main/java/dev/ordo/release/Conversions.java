@@ -48,6 +48,9 @@ public final class Conversions {
     }
 
     public static PortableType exportType(SqlType type) {
+        if (type.isRangeCategory()) {
+            throw SqlException.unsupported("the type " + type + " before the upgrade is finalized");
+        }
         return new PortableType(
                 type.oid(),
                 type.name(),

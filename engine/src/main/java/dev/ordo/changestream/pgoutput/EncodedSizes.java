@@ -2,6 +2,7 @@ package dev.ordo.changestream.pgoutput;
 
 import com.google.common.base.CharMatcher;
 import dev.ordo.sql.type.Jsonb;
+import dev.ordo.sql.type.Range;
 import dev.ordo.sql.type.Utf8;
 import java.math.BigDecimal;
 import java.util.Collection;
@@ -28,6 +29,7 @@ final class EncodedSizes {
                     case Jsonb document -> estimateMemberBytes(List.of(document.root()));
                     case Map<?, ?> members ->
                         estimateMemberBytes(members.keySet()) + estimateMemberBytes(members.values());
+                    case Range range -> 2 * estimateMemberBytes(range.listValues());
                     case List<?> members -> estimateMemberBytes(members);
                     case null, default -> 0;
                 };

@@ -8,7 +8,9 @@ import dev.ordo.sql.type.Interval;
 import dev.ordo.sql.type.Jsonb;
 import dev.ordo.sql.type.Modifiers;
 import dev.ordo.sql.type.Numerics;
+import dev.ordo.sql.type.Range;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -79,7 +81,9 @@ public final class KeyCodec {
                 yield new Interval(
                         (int) months, (int) (days - months * 30), decodeLong(in, in.readByte() ^ mask, mask));
             }
-            case ARRAY, RECORD -> {
+            case RANGE ->
+                new Range(decodeBound(in, first, type, mask), decodeBound(in, in.readByte() ^ mask, type, mask));
+            case ARRAY, RECORD, MULTIRANGE -> {
                 List<@Nullable Object> members = new ArrayList<>();
                 for (int next = first; next != TERMINATOR; next = in.readByte() ^ mask) {
                     members.add(decode(in, Values.getMemberType(type, members.size()), isDescending));
@@ -101,7 +105,7 @@ public final class KeyCodec {
         return switch (type.kind()) {
             case NUMERIC, PADDED_TEXT -> type.modifier() >= 0;
             case FLOAT, INTERVAL, RECORD, JSONB -> false;
-            case ARRAY -> isLossless(type.elementType());
+            case ARRAY, RANGE, MULTIRANGE -> isLossless(type.innermostType());
             default -> true;
         };
     }
@@ -109,6 +113,7 @@ public final class KeyCodec {
     /** Returns whether both types have one encoding, so that an operand of one can bound an index on the other. */
     public static boolean isCompatible(SqlType left, SqlType right) {
         return left.kind() == right.kind()
+                && (!left.isRangeCategory() || left.isSameAs(right))
                 && (!left.isArray() || isCompatible(left.elementType(), right.elementType()));
     }
 
@@ -151,7 +156,11 @@ public final class KeyCodec {
                 encodeLong(out, ((Interval) value).spanDays());
                 encodeLong(out, ((Interval) value).spanMicros());
             }
-            case ARRAY, RECORD -> {
+            case RANGE -> {
+                encodeBound(out, type, ((Range) value).lower());
+                encodeBound(out, type, ((Range) value).upper());
+            }
+            case ARRAY, RECORD, MULTIRANGE -> {
                 int index = 0;
                 for (Object member : Values.asList(value)) {
                     encode(out.writeByte(MARKER), Values.getMemberType(type, index++), member);
@@ -169,6 +178,21 @@ public final class KeyCodec {
             }
             case JSON, PSEUDO -> throw createUnsupported(type);
         }
+    }
+
+    /** Appends the bytes with which the ascending keys of all ranges that start at bound begin. */
+    public static ByteWriter encodeBound(ByteWriter out, SqlType rangeType, Range.Bound bound) {
+        if (bound.value() == null) {
+            return out.writeByte(bound.isAbove() ? MARKER + 1 : TERMINATOR);
+        }
+        encodeAscending(out.writeByte(MARKER), Types.getSubtype(rangeType), bound.value());
+        return out.writeByte(bound.isAbove() ? MARKER : TERMINATOR);
+    }
+
+    private static Range.Bound decodeBound(ByteReader in, int first, SqlType rangeType, int mask) {
+        return first == MARKER
+                ? new Range.Bound(decode(in, Types.getSubtype(rangeType), mask != 0), (in.readByte() ^ mask) == MARKER)
+                : new Range.Bound(null, first > MARKER);
     }
 
     private static void encodeLong(ByteWriter out, long value) {

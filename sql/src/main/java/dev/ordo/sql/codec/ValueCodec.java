@@ -3,7 +3,9 @@ package dev.ordo.sql.codec;
 import dev.ordo.sql.type.Interval;
 import dev.ordo.sql.type.Json;
 import dev.ordo.sql.type.Jsonb;
+import dev.ordo.sql.type.Range;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -62,7 +64,15 @@ public final class ValueCodec {
                         .writeLong(interval.micros());
             }
             case JSONB -> out.writeString(Json.format(((Jsonb) value).root()));
-            case ARRAY, RECORD -> {
+            case RANGE -> {
+                ByteWriter bounds = new ByteWriter();
+                for (Range.Bound bound : List.of(((Range) value).lower(), ((Range) value).upper())) {
+                    encode(bounds, Types.getSubtype(type), bound.value());
+                    bounds.writeBoolean(bound.isAbove());
+                }
+                out.writeVarInt(bounds.size()).writeBytes(bounds.array(), 0, bounds.size());
+            }
+            case ARRAY, RECORD, MULTIRANGE -> {
                 ByteWriter members = new ByteWriter();
                 int index = 0;
                 for (Object member : Values.asList(value)) {
@@ -95,7 +105,14 @@ public final class ValueCodec {
                 yield new Interval(in.readInt(), in.readInt(), in.readLong());
             }
             case JSONB -> Json.parse(in.readString());
-            case ARRAY, RECORD -> {
+            case RANGE -> {
+                in.readVarInt();
+                SqlType subtype = Types.getSubtype(type);
+                yield new Range(
+                        new Range.Bound(decode(in, subtype), in.readBoolean()),
+                        new Range.Bound(decode(in, subtype), in.readBoolean()));
+            }
+            case ARRAY, RECORD, MULTIRANGE -> {
                 int length = in.readVarInt();
                 int end = in.position() + length;
                 List<@Nullable Object> members = new ArrayList<>();

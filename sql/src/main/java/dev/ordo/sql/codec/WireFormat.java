@@ -154,6 +154,7 @@ public final class WireFormat {
                 out.writeLong(((UUID) value).getMostSignificantBits())
                         .writeLong(((UUID) value).getLeastSignificantBits());
             case JSONB -> out.writeByte(JSONB_VERSION).writeUtf8(TextFormat.format(type, value, context));
+            case RANGE, MULTIRANGE -> BinaryRanges.encode(type, value, out, context);
             case ARRAY, RECORD -> encodeMembers(type, Values.asList(value), out, context);
         }
     }
@@ -215,6 +216,7 @@ public final class WireFormat {
                 yield new Interval(in.readInt(), days, micros);
             }
             case UUID -> new UUID(in.readLong(), in.readLong());
+            case RANGE, MULTIRANGE -> BinaryRanges.decode(type, in, context);
             case ARRAY -> decodeArray(type, in, context);
             case RECORD -> throw SqlException.unsupported("input of type record");
         };

@@ -187,9 +187,9 @@ final class AggregateFunctions {
     /** Collects the arguments of all rows, nulls included, into one flat list for the finisher. */
     static final class Collector implements Accumulator {
         private final List<@Nullable Object> values = new ArrayList<>();
-        private final BiFunction<List<@Nullable Object>, FunctionContext, Object> finisher;
+        private final BiFunction<List<@Nullable Object>, FunctionContext, @Nullable Object> finisher;
 
-        Collector(BiFunction<List<@Nullable Object>, FunctionContext, Object> finisher) {
+        Collector(BiFunction<List<@Nullable Object>, FunctionContext, @Nullable Object> finisher) {
             this.finisher = finisher;
         }
 

@@ -63,6 +63,8 @@ final class ComparisonOperators {
                 Types.XID8,
                 Types.PG_LSN,
                 ANYENUM,
+                Types.ANYRANGE,
+                Types.ANYMULTIRANGE,
                 ANYARRAY)) {
             registerPair(all, type, type);
         }

@@ -130,6 +130,7 @@ public final class FunctionRegistry {
         RegexFunctions.register(all);
         BinaryFunctions.register(all);
         ArrayFunctions.register(all);
+        RangeFunctions.register(all);
         JsonAccessors.register(all);
         JsonConstructors.register(all);
         JsonbEditors.register(all);

@@ -9,6 +9,7 @@ import static dev.ordo.sql.type.Types.ANYNONARRAY;
 import static dev.ordo.sql.type.Types.RECORD;
 import static dev.ordo.sql.type.Types.TEXT;
 import static dev.ordo.sql.type.Types.VOID;
+import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -191,10 +192,14 @@ final class OverloadResolver {
             }
             if ((isArrayParameter(parameter) && !argument.isArray())
                     || (parameter.isSameAs(ANYNONARRAY) && argument.isArray())
+                    || (parameter.isSameAs(Types.ANYRANGE) && argument.kind() != TypeKind.RANGE)
+                    || (parameter.isSameAs(Types.ANYMULTIRANGE) && argument.kind() != TypeKind.MULTIRANGE)
                     || (parameter.isSameAs(ANYENUM) && argument.kind() != TypeKind.ENUM)) {
                 return null;
             }
-            SqlType actual = isArrayParameter(parameter) ? argument.elementType() : argument;
+            SqlType actual = isArrayParameter(parameter)
+                    ? argument.elementType()
+                    : isRangeParameter(parameter) ? argument.innermostType() : argument;
             element = element == null ? actual : unify(element, actual, isCompatibleFamily);
             if (element == null) {
                 return null;
@@ -243,16 +248,24 @@ final class OverloadResolver {
                 definition.binder().apply(argumentTypes));
     }
 
-    private static SqlType substitute(SqlType declared, @Nullable SqlType element) {
+    private SqlType substitute(SqlType declared, @Nullable SqlType element) {
         if (!isPolymorphic(declared)) {
             return declared;
         }
-        if (element == null) {
+        if (element == null
+                || (isRangeParameter(declared)
+                        && arguments.stream()
+                                .noneMatch(argument -> argument.isRangeCategory()
+                                        && argument.innermostType().isSameAs(element)))) {
             throw new SqlException(
                     SqlState.DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
         }
         if (isArrayParameter(declared) && element.isArray()) {
             throw SqlException.unsupported("a multidimensional array");
+        }
+        if (isRangeParameter(declared)) {
+            SqlType range = requireNonNull(Types.findBySubtype(element));
+            return declared.isSameAs(Types.ANYRANGE) ? range : requireNonNull(Types.findBySubtype(range));
         }
         return isArrayParameter(declared) ? element.arrayType() : element;
     }
@@ -263,6 +276,10 @@ final class OverloadResolver {
 
     private static boolean isArrayParameter(SqlType type) {
         return type.isSameAs(ANYARRAY) || type.isSameAs(ANYCOMPATIBLEARRAY);
+    }
+
+    private static boolean isRangeParameter(SqlType type) {
+        return type.isSameAs(Types.ANYRANGE) || type.isSameAs(Types.ANYMULTIRANGE);
     }
 
     private static boolean isCompatibleParameter(SqlType type) {

@@ -2,6 +2,7 @@ package dev.ordo.sql.replay;
 
 import com.google.common.math.LongMath;
 import dev.ordo.sql.type.Jsonb;
+import dev.ordo.sql.type.Range;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -38,6 +39,7 @@ public final class ValueCosts {
                         yield digitCount * (8 + digitCount);
                     }
                     case Jsonb json -> 2 * estimateCost(json.root());
+                    case Range range -> sumCosts(range.listValues());
                     case List<?> list -> sumCosts(list);
                     case Map<?, ?> map -> sumCosts(map.keySet()) + sumCosts(map.values());
                     case null, default -> 0;

@@ -84,10 +84,6 @@ final class EmptyCatalogs {
                         oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid,
                         polqual pg_node_tree, polwithcheck pg_node_tree"""),
                 create(6237, "pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"),
-                create(
-                        3541,
-                        "pg_range",
-                        "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid, rngcanonical regproc, rngsubdiff regproc"),
                 create(3592, "pg_shseclabel", "objoid oid, classoid oid, provider text, label text"),
                 create(2396, "pg_shdescription", "objoid oid, classoid oid, description text"),
                 create(3381, "pg_statistic_ext", """

@@ -28,7 +28,7 @@ final class TypeCatalogs {
     private TypeCatalogs() {}
 
     static List<SystemRelation> createAll() {
-        return List.of(createType(), createEnum(), createProc(), createLanguage());
+        return List.of(createType(), createEnum(), createRange(), createProc(), createLanguage());
     }
 
     static boolean isPassedByValue(SqlType type) {
@@ -59,11 +59,12 @@ final class TypeCatalogs {
                 .add("typowner oid", TypeEntry::ownerOid)
                 .add("typlen int2", entry -> entry.type().length())
                 .add("typbyval bool", entry -> isPassedByValue(entry.type()))
-                .add(
-                        "typtype char",
-                        entry -> entry.type().kind() == TypeKind.ENUM
-                                ? 'e'
-                                : entry.type().category() == 'P' || entry.type().isUnknown() ? 'p' : 'b')
+                .add("typtype char", entry -> switch (entry.type().kind()) {
+                    case ENUM -> 'e';
+                    case RANGE -> 'r';
+                    case MULTIRANGE -> 'm';
+                    default -> entry.type().category() == 'P' || entry.type().isUnknown() ? 'p' : 'b';
+                })
                 .add("typcategory char", entry -> entry.type().category())
                 .add("typispreferred bool", entry -> entry.type().isPreferred())
                 .addConstants("typisdefined bool", true)
@@ -91,6 +92,15 @@ final class TypeCatalogs {
                 .addConstants("typndims int4", 0)
                 .add("typcollation oid", entry -> CatalogEntries.getCollationOid(entry.type()))
                 .addConstants("typdefaultbin pg_node_tree, typdefault text, typacl _aclitem", null)
+                .build();
+    }
+
+    private static SystemRelation createRange() {
+        return inPgCatalog(3541, "pg_range", _ -> Types.MULTIRANGE_TYPES)
+                .add("rngtypid oid", multirange -> Types.getSubtype(multirange).oid())
+                .add("rngsubtype oid", multirange -> multirange.innermostType().oid())
+                .add("rngmultitypid oid", SqlType::oid)
+                .addConstants("rngcollation oid, rngsubopc oid, rngcanonical regproc, rngsubdiff regproc", 0)
                 .build();
     }
 

@@ -59,8 +59,8 @@ public final class Casts {
         if (source.isSameAs(target)) {
             return true;
         }
-        SqlType from = source.scalarType();
-        SqlType to = target.scalarType();
+        SqlType from = source.innermostType();
+        SqlType to = target.innermostType();
         if (from.kind() == TypeKind.TIMESTAMPTZ
                 || to.kind() == TypeKind.TIMESTAMPTZ
                 || from.kind() == TypeKind.RECORD) {
@@ -73,9 +73,9 @@ public final class Casts {
 
     /** Returns whether the value of text as type can depend on DateStyle or IntervalStyle. */
     public static boolean mayDependOnStyles(SqlType type, String text) {
-        return type.scalarType().kind() == TypeKind.INTERVAL
+        return type.innermostType().kind() == TypeKind.INTERVAL
                 ? IntervalParser.mayDependOnStyle(text)
-                : type.scalarType().category() == 'D' && DateTimeParser.mayDependOnDateOrder(text);
+                : type.innermostType().category() == 'D' && DateTimeParser.mayDependOnDateOrder(text);
     }
 
     /** Returns whether target takes a value of source as it is. */
@@ -135,6 +135,9 @@ public final class Casts {
         }
         if (source.isUnknown()) {
             return new Conversion(IMPLICIT, createParser(target));
+        }
+        if (target.kind() == TypeKind.MULTIRANGE && Types.getSubtype(target).isSameAs(source)) {
+            return new Conversion(EXPLICIT, (value, _) -> Multiranges.of(value));
         }
         if (source.isArray() && target.isArray()) {
             Conversion element = findConversion(source.elementType(), target.elementType());

@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The text format of arrays, int2vector, oidvector and records. */
 final class ListFormat {
-    private static final CharMatcher WHITESPACE = CharMatcher.anyOf(" \t\n\r\f\u000B");
+    static final CharMatcher WHITESPACE = CharMatcher.anyOf(" \t\n\r\f\u000B");
     private static final CharMatcher ARRAY_SPECIAL =
             CharMatcher.anyOf("{},\"\\").or(WHITESPACE).precomputed();
-    private static final CharMatcher RECORD_SPECIAL =
+    static final CharMatcher RECORD_SPECIAL =
             CharMatcher.anyOf("(),\"\\").or(WHITESPACE).precomputed();
 
     private ListFormat() {}

@@ -122,6 +122,18 @@ public record SqlType(
         return isArray() ? elementType() : this;
     }
 
+    /** Returns whether this is a range or a multirange type. */
+    public boolean isRangeCategory() {
+        return category == 'R';
+    }
+
+    /** Returns the type of the values inside an array, a multirange or a range, and any other type itself. */
+    public SqlType innermostType() {
+        return isArray()
+                ? elementType().innermostType()
+                : isRangeCategory() ? Types.getSubtype(this).innermostType() : this;
+    }
+
     /** Returns the subscript of the first element: 0 for int2vector and oidvector, else 1. */
     public int lowerBound() {
         return isSameAs(Types.INT2VECTOR) || isSameAs(Types.OIDVECTOR) ? 0 : 1;

@@ -43,6 +43,7 @@ public final class TextFormat {
                 };
             case ENUM -> formatEnum(type, (Long) value);
             case JSONB -> Json.format(((Jsonb) value).root());
+            case RANGE, MULTIRANGE -> RangeFormat.format(type, value, context);
             case ARRAY, RECORD -> ListFormat.format(type, Values.asList(value), context);
         };
     }
@@ -66,6 +67,7 @@ public final class TextFormat {
                 yield text;
             }
             case JSONB -> Json.parse(text, context);
+            case RANGE, MULTIRANGE -> RangeFormat.parse(type, text, context);
             case ARRAY -> ListFormat.parseArray(type, text, context);
             case RECORD, PSEUDO -> {
                 if (!type.isSameAs(Types.VOID)) {

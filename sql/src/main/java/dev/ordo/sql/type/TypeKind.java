@@ -40,6 +40,10 @@ public enum TypeKind {
     ARRAY,
     /** {@link java.util.List} of nullable fields. */
     RECORD,
+    /** {@link Range}. */
+    RANGE,
+    /** {@link java.util.List} of ranges, as {@link Multiranges} describes. */
+    MULTIRANGE,
     /** void, whose value is the empty {@link String}, and the polymorphic types, which have no values. */
     PSEUDO
 }

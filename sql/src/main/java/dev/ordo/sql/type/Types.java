@@ -5,6 +5,7 @@ import dev.ordo.sql.error.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class Types {
     private static final Map<Integer, SqlType> BY_OID = new TreeMap<>();
     private static final Map<String, SqlType> BY_NAME = new HashMap<>();
+    private static final Map<Integer, SqlType> SUBTYPES_BY_OID = new HashMap<>();
+    private static final Map<Integer, SqlType> BY_SUBTYPE_OID = new HashMap<>();
 
     public static final SqlType BOOL = define(16, 1000, "bool", TypeKind.BOOLEAN, 'B', 1, "boolean");
     public static final SqlType INT2 = define(21, 1005, "int2", TypeKind.INTEGER, 'N', 2, "smallint");
@@ -59,6 +62,14 @@ public final class Types {
     /** The record of unknown shape; see {@link SqlType#createRecord}. */
     public static final SqlType RECORD = define(2249, 2287, "record", TypeKind.RECORD, 'P', -1);
 
+    public static final List<SqlType> MULTIRANGE_TYPES = List.of(
+            defineRange(4451, 6150, "int4multirange", defineRange(3904, 3905, "int4range", INT4)),
+            defineRange(4536, 6157, "int8multirange", defineRange(3926, 3927, "int8range", INT8)),
+            defineRange(4532, 6151, "nummultirange", defineRange(3906, 3907, "numrange", NUMERIC)),
+            defineRange(4533, 6152, "tsmultirange", defineRange(3908, 3909, "tsrange", TIMESTAMP)),
+            defineRange(4534, 6153, "tstzmultirange", defineRange(3910, 3911, "tstzrange", TIMESTAMPTZ)),
+            defineRange(4535, 6155, "datemultirange", defineRange(3912, 3913, "daterange", DATE)));
+
     public static final SqlType VOID = definePseudo(2278, "void");
     public static final SqlType TRIGGER = definePseudo(2279, "trigger");
     public static final SqlType ANY = definePseudo(2276, "any");
@@ -66,6 +77,8 @@ public final class Types {
     public static final SqlType ANYARRAY = definePseudo(2277, "anyarray");
     public static final SqlType ANYNONARRAY = definePseudo(2776, "anynonarray");
     public static final SqlType ANYENUM = definePseudo(3500, "anyenum");
+    public static final SqlType ANYRANGE = definePseudo(3831, "anyrange");
+    public static final SqlType ANYMULTIRANGE = definePseudo(4537, "anymultirange");
     public static final SqlType ANYCOMPATIBLE = definePseudo(5077, "anycompatible");
     public static final SqlType ANYCOMPATIBLEARRAY = definePseudo(5078, "anycompatiblearray");
 
@@ -82,6 +95,16 @@ public final class Types {
      */
     public static @Nullable SqlType findByName(String name) {
         return BY_NAME.get(name);
+    }
+
+    /** Returns the element type of a range type, or the range type of a multirange type. */
+    public static SqlType getSubtype(SqlType type) {
+        return Objects.requireNonNull(SUBTYPES_BY_OID.get(type.oid()), type.name());
+    }
+
+    /** The inverse of {@link #getSubtype}. Returns null if there is no such type. */
+    public static @Nullable SqlType findBySubtype(SqlType subtype) {
+        return BY_SUBTYPE_OID.get(subtype.oid());
     }
 
     /** Returns every built-in type, arrays included, in OID order. */
@@ -138,6 +161,14 @@ public final class Types {
         for (String alias : aliases) {
             BY_NAME.put(alias, type);
         }
+        return type;
+    }
+
+    private static SqlType defineRange(int oid, int arrayOid, String name, SqlType subtype) {
+        SqlType type = define(
+                oid, arrayOid, name, subtype.kind() == TypeKind.RANGE ? TypeKind.MULTIRANGE : TypeKind.RANGE, 'R', -1);
+        SUBTYPES_BY_OID.put(oid, subtype);
+        BY_SUBTYPE_OID.put(subtype.oid(), type);
         return type;
     }
 

@@ -73,6 +73,10 @@ public final class Values {
             case byte[] bytes -> 24 + bytes.length;
             case BigDecimal number -> 64 + number.precision() / 2;
             case Jsonb json -> estimateSize(json.root());
+            case Range range ->
+                72
+                        + estimateSize(range.lower().value())
+                        + estimateSize(range.upper().value());
             case GrowingArray array -> array.getByteCount();
             case List<?> list -> 40 + estimateSizes(list.toArray());
             case Map<?, ?> map ->
@@ -135,7 +139,8 @@ public final class Values {
             case INTERVAL -> ((Interval) left).compareTo((Interval) right);
             case UUID -> compareUuids((UUID) left, (UUID) right);
             case JSONB -> Json.compare((Jsonb) left, (Jsonb) right);
-            case ARRAY, RECORD -> compareLists(type, asList(left), asList(right));
+            case RANGE -> ((Range) left).compareTo((Range) right);
+            case ARRAY, RECORD, MULTIRANGE -> compareLists(type, asList(left), asList(right));
             case JSON, PSEUDO -> throw createNotComparable(type);
         };
     }
@@ -155,7 +160,9 @@ public final class Values {
             case BYTEA -> ByteBuffer.wrap((byte[]) value);
             case INTERVAL -> CompositeKey.of(((Interval) value).spanDays(), ((Interval) value).spanMicros());
             case JSONB -> Json.toHashKey(((Jsonb) value).root());
-            case ARRAY, RECORD -> {
+            case RANGE ->
+                CompositeKey.of(toBoundKey(type, ((Range) value).lower()), toBoundKey(type, ((Range) value).upper()));
+            case ARRAY, RECORD, MULTIRANGE -> {
                 List<@Nullable Object> keys = new ArrayList<>();
                 for (Object member : asList(value)) {
                     keys.add(toHashKey(getMemberType(type, keys.size()), member));
@@ -167,10 +174,17 @@ public final class Values {
         };
     }
 
-    /** Returns the type of the element or field at {@code index} of an array or record type. */
+    private static Object toBoundKey(SqlType rangeType, Range.Bound bound) {
+        return new CompositeKey(Arrays.asList(toHashKey(Types.getSubtype(rangeType), bound.value()), bound.isAbove()));
+    }
+
+    /** Returns the type of the element or field at {@code index} of an array, multirange or record type. */
     public static SqlType getMemberType(SqlType type, int index) {
         if (type.isArray()) {
             return type.elementType();
+        }
+        if (type.kind() == TypeKind.MULTIRANGE) {
+            return Types.getSubtype(type);
         }
         if (index >= type.fields().size()) {
             throw SqlException.unsupported("a record of unknown shape");

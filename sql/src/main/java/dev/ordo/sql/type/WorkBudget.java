@@ -33,6 +33,7 @@ public final class WorkBudget {
                         yield digitCount + digitCount * digitCount / 64;
                     }
                     case Jsonb json -> estimateWork(json.root());
+                    case Range range -> sumWork(range.listValues());
                     case List<?> list -> sumWork(list);
                     case Map<?, ?> map -> sumWork(map.keySet()) + sumWork(map.values());
                     case null, default -> 0;

@@ -1,9 +1,6 @@
 package dev.ordo.sql.function;
 
 import static dev.ordo.sql.type.SampleValues.CONTEXT;
-import static dev.ordo.sql.type.Types.ANYARRAY;
-import static dev.ordo.sql.type.Types.ANYCOMPATIBLEARRAY;
-import static dev.ordo.sql.type.Types.ANYENUM;
 import static dev.ordo.sql.type.Types.BOOL;
 import static dev.ordo.sql.type.Types.BPCHAR;
 import static dev.ordo.sql.type.Types.BYTEA;
@@ -201,20 +198,28 @@ class PostgresComparisonTest {
                 for (int count = Math.max(name.equals("age") ? 2 : 1, overload.requiredCount());
                         count <= overload.parameterTypes().size() + (overload.isVariadic() ? 1 : 0);
                         count++) {
-                    compareOverload(overload, count);
+                    compareOverload(overload, count, INT4);
+                    if (overload.parameterTypes().contains(Types.ANYRANGE)
+                            || overload.parameterTypes().contains(Types.ANYMULTIRANGE)) {
+                        compareOverload(overload, count, NUMERIC);
+                    }
                 }
             }
         }
     }
 
-    private void compareOverload(FunctionDefinition overload, int argumentCount) {
+    private void compareOverload(FunctionDefinition overload, int argumentCount, SqlType element) {
         List<SqlType> types = new ArrayList<>();
         List<List<String>> domains = new ArrayList<>();
         for (int i = 0; i < argumentCount; i++) {
             SqlType declared = overload.getParameterType(i);
-            SqlType type = declared.kind() != TypeKind.PSEUDO || declared.equals(ANYENUM)
-                    ? declared
-                    : declared.equals(ANYARRAY) || declared.equals(ANYCOMPATIBLEARRAY) ? INT4.arrayType() : INT4;
+            SqlType type = switch (declared.name()) {
+                case "anyenum" -> declared;
+                case "anyarray", "anycompatiblearray" -> element.arrayType();
+                case "anyrange" -> Types.findBySubtype(element);
+                case "anymultirange" -> Types.findBySubtype(Types.findBySubtype(element));
+                default -> declared.kind() == TypeKind.PSEUDO ? element : declared;
+            };
             types.add(type);
             domains.add(listArguments(overload, type));
         }

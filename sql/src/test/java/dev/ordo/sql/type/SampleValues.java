@@ -27,6 +27,21 @@ public final class SampleValues {
             Map.entry("bpchar", "|a|a  |b"),
             Map.entry("name", "a|UTF8"),
             Map.entry("char", "a|r"),
+            Map.entry(
+                    "int4range",
+                    "[1,4)|(0,2]|[4,12]| Empty |(3,4)|(,)|[2,)|(,-1]|[ 1, \"3\" )|[4,1)|[1,2147483647]|[1,2|[1,2)x|(1,2,3)|[\"\",2)"),
+            Map.entry("int8range", "[1,4)|(-9223372036854775808,9223372036854775807)|[0,9223372036854775807]|empty"),
+            Map.entry("numrange", "[1,2.5)|[1.0,2.50]|(2.5,3]|[2.5,2.5]|[2.5,10)|(1,1]|(,1)|(0.5,)|(,)"),
+            Map.entry(
+                    "daterange",
+                    "[2027-01-01,2027-06-30]|(-infinity,infinity]|[2027-01-01,)|(2027-01-01,2027-01-02)|[0044-03-15 BC,)"),
+            Map.entry("tsrange", "[2027-01-01 10:00,2027-01-01 10:15:00.5]|(,infinity)|empty"),
+            Map.entry("tstzrange", "[2027-01-01 10:00,2027-07-01 10:15Z)|(-infinity,)|[x,)"),
+            Map.entry(
+                    "int4multirange",
+                    "{[1,4)}|{[0,2),[3,5),[12,)}| { } |{[5,7), empty ,[1,5)}|{(,-1],[2,2]}|{(,)}|{[1,2),}|{[1,2)|[1,2)"),
+            Map.entry("nummultirange", "{[1,2.5),(2.5,3]}|{[1,2.5],(2.5,10)}|{}|{(,0.5),[1,1]}|{(0.5,)}"),
+            Map.entry("tstzmultirange", "{[2027-01-01 10:00,2027-01-02Z),[2027-07-01,)}|{}"),
             Map.entry("oid", "0|23|4294967295"),
             Map.entry("bytea", "|\\x00|\\x0001ff|\\x61|a\\\\b\\001|\\x0|\\9"),
             Map.entry("uuid", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|{00EEBC999C0B4EF8BB6D6BB9BD380A11}|a0ee"),

@@ -6,6 +6,7 @@ import dev.ordo.sql.codec.ValueCodec;
 import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.Interval;
 import dev.ordo.sql.type.Jsonb;
+import dev.ordo.sql.type.Range;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.math.BigDecimal;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class SpillCodec {
     private static final int NULL_TAG = 0;
     private static final int LIST_TAG = 1;
-    private static final int FIRST_TYPE_TAG = 2;
+    private static final int RANGE_TAG = 2;
+    private static final int FIRST_TYPE_TAG = 3;
 
     /** One type for each class, in the order of {@link #getTypeIndex}. */
     private static final SqlType[] TYPES = {
@@ -42,6 +44,10 @@ final class SpillCodec {
                 out.writeByte(NULL_TAG);
             } else if (value instanceof List<?> members) {
                 encodeValues(out.writeByte(LIST_TAG), members.toArray());
+            } else if (value instanceof Range range) {
+                encodeValues(out.writeByte(RANGE_TAG), range.listValues().toArray());
+                out.writeBoolean(range.lower().isAbove())
+                        .writeBoolean(range.upper().isAbove());
             } else {
                 int index = getTypeIndex(value);
                 ValueCodec.encodeNonNull(out.writeByte(FIRST_TYPE_TAG + index), TYPES[index], value);
@@ -71,6 +77,11 @@ final class SpillCodec {
             values[i] = switch (tag) {
                 case NULL_TAG -> null;
                 case LIST_TAG -> Arrays.asList(decodeValues(in));
+                case RANGE_TAG -> {
+                    @Nullable Object[] bounds = decodeValues(in);
+                    yield new Range(
+                            new Range.Bound(bounds[0], in.readBoolean()), new Range.Bound(bounds[1], in.readBoolean()));
+                }
                 default -> ValueCodec.decodeNonNull(in, TYPES[tag - FIRST_TYPE_TAG]);
             };
         }
