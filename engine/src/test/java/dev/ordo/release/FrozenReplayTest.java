@@ -118,7 +118,7 @@ class FrozenReplayTest {
     void keepsTheAllowList() throws IOException {
         assertThat(Resources.asByteSource(Resources.getResource("dev/ordo/sql/replay/replayable-functions.txt"))
                         .hash(Hashing.crc32c()))
-                .hasToString("6530eefa");
+                .hasToString("cfb5b77e");
     }
 
     @Test

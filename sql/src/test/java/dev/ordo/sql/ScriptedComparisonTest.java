@@ -35,6 +35,7 @@ class ScriptedComparisonTest {
                 "regular_expressions",
                 "triggers",
                 "deferrable_keys",
+                "ranges",
                 "stored_definitions",
                 "printed_definitions",
                 "volatile_evaluation",

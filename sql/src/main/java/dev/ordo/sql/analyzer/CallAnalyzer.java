@@ -122,11 +122,12 @@ final class CallAnalyzer {
         boolean isDateLiteral = name.equals("date")
                 && operand instanceof Expression.StringLiteral
                 && !analyzer.context.dialect().parsesDateArgumentAsTimestamp();
-        SqlType type =
-                isDateLiteral || analyzer.context.functions().getOverloads(name).isEmpty()
-                        ? Types.findByName(name)
-                        : null;
-        if (type == null) {
+        SqlType type = Types.findByName(name);
+        // No constructor of a range takes one argument.
+        if (type == null
+                || !(isDateLiteral
+                        || type.kind() == TypeKind.RANGE
+                        || analyzer.context.functions().getOverloads(name).isEmpty())) {
             return null;
         }
         BoundExpression argument = expressions.analyze(operand);

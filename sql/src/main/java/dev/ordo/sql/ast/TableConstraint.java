@@ -18,6 +18,16 @@ public sealed interface TableConstraint {
             Deferrability deferrability)
             implements TableConstraint {}
 
+    /** EXCLUDE, with one operator for each element. */
+    record Exclusion(
+            @Nullable String name,
+            String method,
+            List<DdlStatement.IndexElement> elements,
+            List<String> operators,
+            @Nullable SourceExpression predicate,
+            Deferrability deferrability)
+            implements TableConstraint {}
+
     /** CHECK. */
     record Check(@Nullable String name, SourceExpression condition, boolean notValid) implements TableConstraint {}
 

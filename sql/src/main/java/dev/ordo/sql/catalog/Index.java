@@ -11,7 +11,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An ordered index, which may also be a PRIMARY KEY or UNIQUE constraint of the same name.
+ * An ordered index, which may also be a PRIMARY KEY, UNIQUE or EXCLUDE constraint of the same name.
  *
  * @param predicate the condition of a partial index
  * @param deferral null unless it is a deferrable constraint, whose entries are stored like those of a non-unique index
@@ -28,7 +28,8 @@ public record Index(
         State state,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Deferrability deferral,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasZoneHistory,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int functionRevision)
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int functionRevision,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Exclusion exclusion)
         implements TableMember {
 
     /** What created the index. */
@@ -36,6 +37,7 @@ public record Index(
         PRIMARY_KEY,
         UNIQUE_CONSTRAINT,
         UNIQUE_INDEX,
+        EXCLUSION_CONSTRAINT,
         PLAIN
     }
 
@@ -85,7 +87,11 @@ public record Index(
 
     /** Returns whether no two rows have the same key, even within a transaction. That is false for a deferrable constraint. */
     public boolean isUnique() {
-        return kind != Kind.PLAIN && deferral == null;
+        return isDeclaredUnique() && deferral == null;
+    }
+
+    public boolean isDeclaredUnique() {
+        return kind != Kind.PLAIN && kind != Kind.EXCLUSION_CONSTRAINT;
     }
 
     @Override
@@ -93,8 +99,12 @@ public record Index(
         return deferral == null ? Deferrability.NOT_DEFERRABLE : deferral;
     }
 
+    public String getMethod() {
+        return exclusion == null ? "btree" : exclusion.method();
+    }
+
     public boolean isConstraint() {
-        return kind == Kind.PRIMARY_KEY || kind == Kind.UNIQUE_CONSTRAINT;
+        return kind == Kind.PRIMARY_KEY || kind == Kind.UNIQUE_CONSTRAINT || kind == Kind.EXCLUSION_CONSTRAINT;
     }
 
     /** Returns whether queries may use the index. */
@@ -137,7 +147,8 @@ public record Index(
                 state,
                 deferral,
                 false,
-                getExpressions().isEmpty() ? 0 : FunctionRevisions.CURRENT);
+                getExpressions().isEmpty() ? 0 : FunctionRevisions.CURRENT,
+                exclusion);
     }
 
     /** Returns a copy in which the mappers have replaced the expressions. */
@@ -165,35 +176,105 @@ public record Index(
         return expressions;
     }
 
-    /** Returns the column id of each key, 0 for an expression. */
+    /** Returns the keys in the order of the definition. */
+    public List<Key> getDeclaredKeys() {
+        return exclusion == null ? keys : exclusion.toDeclaredOrder(keys);
+    }
+
+    /** Returns the column id of each declared key, 0 for an expression. */
     public List<Integer> getColumnIds() {
-        return keys.stream().map(Key::columnId).toList();
+        return getDeclaredKeys().stream().map(Key::columnId).toList();
     }
 
     @Override
     public Index withName(String newName) {
         return new Index(
-                oid, newName, storageId, kind, keys, predicate, state, deferral, hasZoneHistory, functionRevision);
+                oid,
+                newName,
+                storageId,
+                kind,
+                keys,
+                predicate,
+                state,
+                deferral,
+                hasZoneHistory,
+                functionRevision,
+                exclusion);
+    }
+
+    public Index withExclusion(Exclusion newExclusion) {
+        return new Index(
+                oid,
+                name,
+                storageId,
+                kind,
+                keys,
+                predicate,
+                state,
+                deferral,
+                hasZoneHistory,
+                functionRevision,
+                newExclusion);
     }
 
     public Index withKind(Kind newKind) {
         return new Index(
-                oid, name, storageId, newKind, keys, predicate, state, deferral, hasZoneHistory, functionRevision);
+                oid,
+                name,
+                storageId,
+                newKind,
+                keys,
+                predicate,
+                state,
+                deferral,
+                hasZoneHistory,
+                functionRevision,
+                exclusion);
     }
 
     public Index withStorage(int newStorageId) {
         return new Index(
-                oid, name, newStorageId, kind, keys, predicate, state, deferral, hasZoneHistory, functionRevision);
+                oid,
+                name,
+                newStorageId,
+                kind,
+                keys,
+                predicate,
+                state,
+                deferral,
+                hasZoneHistory,
+                functionRevision,
+                exclusion);
     }
 
     public Index withDefinition(List<Key> newKeys, @Nullable StoredTree newPredicate) {
         return new Index(
-                oid, name, storageId, kind, newKeys, newPredicate, state, deferral, hasZoneHistory, functionRevision);
+                oid,
+                name,
+                storageId,
+                kind,
+                newKeys,
+                newPredicate,
+                state,
+                deferral,
+                hasZoneHistory,
+                functionRevision,
+                exclusion);
     }
 
     public Index withState(State newState) {
         return new Index(
-                oid, name, storageId, kind, keys, predicate, newState, deferral, hasZoneHistory, functionRevision);
+                oid,
+                name,
+                storageId,
+                kind,
+                keys,
+                predicate,
+                newState,
+                deferral,
+                hasZoneHistory,
+                functionRevision,
+                exclusion);
     }
 
     public Index withDeferrability(Deferrability deferrability) {
@@ -207,6 +288,7 @@ public record Index(
                 state,
                 deferrability == Deferrability.NOT_DEFERRABLE ? null : deferrability,
                 hasZoneHistory,
-                functionRevision);
+                functionRevision,
+                exclusion);
     }
 }

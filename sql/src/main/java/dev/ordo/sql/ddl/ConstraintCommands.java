@@ -58,6 +58,7 @@ final class ConstraintCommands {
     static boolean needsCompletion(TableConstraint constraint) {
         return switch (constraint) {
             case TableConstraint.Key key -> key.indexName() == null;
+            case TableConstraint.Exclusion _ -> true;
             case TableConstraint.Check check -> !check.notValid();
             case TableConstraint.ForeignKey key -> !key.notValid();
         };
@@ -137,6 +138,7 @@ final class ConstraintCommands {
         }
         return switch (constraint) {
             case TableConstraint.Key key -> defineKey(table, key);
+            case TableConstraint.Exclusion exclusion -> new ExclusionBuilder(context).defineExclusion(table, exclusion);
             case TableConstraint.Check check -> defineCheck(table, check);
             case TableConstraint.ForeignKey key -> new ForeignKeyBuilder(context).defineForeignKey(table, key);
         };

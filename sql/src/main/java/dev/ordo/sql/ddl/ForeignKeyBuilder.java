@@ -85,7 +85,7 @@ final class ForeignKeyBuilder {
     private static Index getUniqueIndex(Table table, List<Integer> columnIds) {
         boolean hasDeferrableMatch = false;
         for (Index index : table.indexes()) {
-            if (index.kind() != Index.Kind.PLAIN
+            if (index.isDeclaredUnique()
                     && index.isReadable()
                     && index.predicate() == null
                     && index.keys().size() == columnIds.size()

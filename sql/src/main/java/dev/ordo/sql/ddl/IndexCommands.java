@@ -3,6 +3,7 @@ package dev.ordo.sql.ddl;
 import dev.ordo.sql.DdlSupport.ExpressionKind;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
@@ -36,25 +37,14 @@ final class IndexCommands {
     /** Returns the write-only index, which is not yet in {@code table}, or null if IF NOT EXISTS skips it. */
     @Nullable
     Index defineIndex(Table table, DdlStatement.CreateIndex statement) {
-        String name = statement.name() != null
-                ? statement.name()
-                : NameGenerator.generateName(
-                        context.getCatalog(),
-                        table,
-                        statement.elements().stream()
-                                .map(element ->
-                                        Index.getKeyName(element.expression().expression()))
-                                .toList(),
-                        "idx");
+        String name = statement.name() != null ? statement.name() : generateName(table, statement.elements(), "idx");
         if (!context.checkRelationName(table.schemaOid(), name, statement.ifNotExists())) {
             return null;
         }
         List<Index.Key> keys = statement.elements().stream()
                 .map(element -> createKey(table, element))
                 .toList();
-        StoredTree predicate = statement.predicate() == null
-                ? null
-                : context.prepareForStorage(table, statement.predicate(), ExpressionKind.IMMUTABLE, Types.BOOL);
+        StoredTree predicate = preparePredicate(table, statement.predicate());
         return defineIndex(
                 table, name, statement.isUnique() ? Index.Kind.UNIQUE_INDEX : Index.Kind.PLAIN, keys, predicate);
     }
@@ -75,11 +65,29 @@ final class IndexCommands {
                 Index.State.WRITE_ONLY,
                 null,
                 false,
-                0);
+                0,
+                null);
         return index.withNewEntries(index.storageId());
     }
 
-    private Index.Key createKey(Table table, DdlStatement.IndexElement element) {
+    String generateName(Table table, List<DdlStatement.IndexElement> elements, String suffix) {
+        return NameGenerator.generateName(
+                context.getCatalog(),
+                table,
+                elements.stream()
+                        .map(element -> Index.getKeyName(element.expression().expression()))
+                        .toList(),
+                suffix);
+    }
+
+    @Nullable
+    StoredTree preparePredicate(Table table, @Nullable SourceExpression predicate) {
+        return predicate == null
+                ? null
+                : context.prepareForStorage(table, predicate, ExpressionKind.IMMUTABLE, Types.BOOL);
+    }
+
+    Index.Key createKey(Table table, DdlStatement.IndexElement element) {
         if (element.expression().expression() instanceof Expression.ColumnReference column) {
             return createKey(
                     table, table.getColumn(column.name()).id(), null, element.descending(), element.nullsFirst());

@@ -78,12 +78,12 @@ final class RetypedExpressions {
                 predicate ->
                         rebindIfAffected(convertComparedConstants(predicate), ExpressionKind.IMMUTABLE, Types.BOOL));
         IndexCommands commands = new IndexCommands(context);
-        return index.withDefinition(
+        return ExclusionBuilder.checkOperators(index.withDefinition(
                 index.keys().stream()
                         .map(key -> commands.createKey(
                                 newTable, key.columnId(), key.expression(), key.descending(), key.nullsFirst()))
                         .toList(),
-                index.predicate());
+                index.predicate()));
     }
 
     private StoredTree rebindIfAffected(StoredTree expression, ExpressionKind kind, @Nullable SqlType targetType) {

@@ -42,6 +42,7 @@ final class SchemaCommands {
         String feature = switch (name) {
             case "plpgsql" -> "PL/pgSQL";
             case "pg_stat_statements" -> "the view with its reset function";
+            case "btree_gist" -> "the use of scalar types in exclusion constraints";
             case "pgcrypto" -> "gen_random_uuid()";
             case "uuid-ossp" -> "uuid_generate_v4()";
             default -> throw SqlException.unsupported("the extension \"" + name + "\"");

@@ -70,6 +70,7 @@ final class TableCommands {
     private static int getCreationRank(TableConstraint constraint) {
         return switch (constraint) {
             case TableConstraint.Key key -> key.isPrimary() ? 0 : 1;
+            case TableConstraint.Exclusion _ -> 1;
             case TableConstraint.Check _, TableConstraint.ForeignKey _ -> 2;
         };
     }

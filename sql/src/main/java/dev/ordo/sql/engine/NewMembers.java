@@ -64,7 +64,7 @@ public final class NewMembers {
                         .map(column -> column.type().scalarType())
                         .allMatch(type ->
                                 Objects.equals(oldCatalog.findObject(type.oid()), newCatalog.findObject(type.oid())))
-                && selected.indexes().stream().noneMatch(Index::isDeferrable)
+                && selected.indexes().stream().noneMatch(index -> index.isDeferrable() || index.exclusion() != null)
                 && selected.foreignKeys().stream()
                         .allMatch(key -> oldCatalog.findObject(key.referencedTableOid()) instanceof Table parent
                                 && parent.findMember(key.referencedIndexOid()) != null

@@ -21,7 +21,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.executor.expression.StatefulFunctions;
-import dev.ordo.sql.executor.table.DeferrableKey;
+import dev.ordo.sql.executor.table.EntryConstraint;
 import dev.ordo.sql.executor.table.ForeignKeyLink;
 import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
@@ -198,20 +198,20 @@ public final class SqlEngine {
             }
         }
         for (byte[] prefix : context.getDeferredConstraints().getKeyChecks()) {
-            DeferrableKey key = environment.findDeferrableKey(prefix);
+            EntryConstraint key = environment.findDeferrableKey(prefix);
             if (key != null && (isCommit || !context.getDeferredConstraints().isDeferred(key.getIndex()))) {
                 key.checkPrefix(prefix, execution);
             }
         }
     }
 
-    /** Returns a consumer of written keys and values, which raises 23505 for one that violates a deferrable key. */
+    /** Returns a consumer of written keys and values, which throws for one that violates a deferrable key or exclusion. */
     public BiConsumer<byte[], byte[]> openDeferrableKeyChecker(
             KeyValueTransaction transaction, ExecutionContext context) {
         Execution execution = createExecution(transaction, context);
         Environment environment = plans.getEnvironment(execution);
         return (entryKey, entryValue) -> {
-            DeferrableKey key = environment.findDeferrableKey(entryKey);
+            EntryConstraint key = environment.findDeferrableKey(entryKey);
             if (key != null) {
                 key.checkEntry(entryKey, entryValue, execution);
             }
@@ -230,7 +230,7 @@ public final class SqlEngine {
         }
         plans.getEnvironment(execution)
                 .getWriter(table)
-                .listDeferrableKeys()
+                .listEntryConstraints()
                 .forEach(key -> key.checkAllEntries(execution));
     }
 

@@ -96,9 +96,7 @@ final class RangeFunctions {
                 .binary(testSpans((left, right) -> !right.upper().precedes(left.upper())));
         all.define("&>", BOOL, leftType, rightType)
                 .binary(testSpans((left, right) -> !left.lower().precedes(right.lower())));
-        all.define("-|-", BOOL, leftType, rightType)
-                .binary(testSpans((left, right) -> left.upper().compareTo(right.lower()) == 0
-                        || right.upper().compareTo(left.lower()) == 0));
+        all.define("-|-", BOOL, leftType, rightType).binary(Multiranges::isAdjacent);
     }
 
     private static Definitions.Pure2<Object, Object> testSpans(BiPredicate<Range, Range> predicate) {

@@ -155,7 +155,7 @@ final class CreateParser {
         return new DdlStatement.CreateIndex(name, table, isUnique, ifNotExists, elements, predicate);
     }
 
-    private IndexElement parseIndexElement() {
+    IndexElement parseIndexElement() {
         SourceExpression expression = tokens.isAt("(")
                 ? new TableElementParser(parser).parseParenthesizedExpression()
                 : parser.parseSourceExpression(parser.expressions::parseOperand);

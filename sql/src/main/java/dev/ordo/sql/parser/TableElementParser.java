@@ -1,6 +1,7 @@
 package dev.ordo.sql.parser;
 
 import dev.ordo.sql.ast.ColumnDefinition;
+import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SequenceOption;
 import dev.ordo.sql.ast.SourceExpression;
@@ -8,6 +9,7 @@ import dev.ordo.sql.ast.TableConstraint;
 import dev.ordo.sql.ast.TableConstraint.Deferrability;
 import dev.ordo.sql.ast.TableConstraint.ReferentialAction;
 import dev.ordo.sql.ast.TypeName;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -97,8 +99,8 @@ final class TableElementParser {
 
     /** Parses a constraint on {@code column}, or one that lists its columns if that is null. */
     private TableConstraint parseConstraint(@Nullable String name, @Nullable String column) {
-        if (tokens.isAt("exclude")) {
-            throw tokens.createUnsupportedError("an exclusion constraint");
+        if (column == null && tokens.accept("exclude")) {
+            return parseExclusion(name);
         }
         if (tokens.accept("check")) {
             SourceExpression condition = parseParenthesizedExpression();
@@ -132,6 +134,38 @@ final class TableElementParser {
             throw tokens.createUnsupportedError("a deferrable constraint USING INDEX");
         }
         return new TableConstraint.Key(name, isPrimary, columns, indexName, deferrability);
+    }
+
+    private TableConstraint parseExclusion(@Nullable String name) {
+        String method = tokens.accept("using") ? tokens.expectIdentifier() : "btree";
+        if (!List.of("gist", "btree", "hash").contains(method)) {
+            throw tokens.createUnsupportedError("an exclusion constraint with the index method " + method);
+        }
+        List<String> operators = new ArrayList<>();
+        List<DdlStatement.IndexElement> elements = tokens.parseParenthesizedList(() -> {
+            DdlStatement.IndexElement element = new CreateParser(parser).parseIndexElement();
+            if (element.descending() || element.nullsFirst()) {
+                throw tokens.createUnsupportedError("a sort order in an exclusion constraint");
+            }
+            tokens.expect("with");
+            operators.add(parseExclusionOperator());
+            return element;
+        });
+        skipIndexClauses();
+        SourceExpression predicate = tokens.accept("where") ? parseParenthesizedExpression() : null;
+        return new TableConstraint.Exclusion(name, method, elements, operators, predicate, parseDeferrability());
+    }
+
+    private String parseExclusionOperator() {
+        boolean isWrapped = tokens.accept("operator", "(");
+        tokens.accept("pg_catalog", ".");
+        String symbol =
+                tokens.peek().kind() == Token.Kind.OPERATOR ? tokens.peek().text() : "=";
+        tokens.expect(symbol);
+        if (isWrapped) {
+            tokens.expect(")");
+        }
+        return symbol;
     }
 
     private TableConstraint parseReferences(@Nullable String name, List<String> columns) {

@@ -6,7 +6,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
-import dev.ordo.sql.executor.table.DeferrableKey;
+import dev.ordo.sql.executor.table.EntryConstraint;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.executor.table.TableWriter;
 import dev.ordo.sql.function.FunctionRegistry;
@@ -73,12 +73,12 @@ public final class Environment {
     }
 
     /** Returns the deferrable constraint in whose index key lies, or null. */
-    public @Nullable DeferrableKey findDeferrableKey(byte[] key) {
+    public @Nullable EntryConstraint findDeferrableKey(byte[] key) {
         int storageId = TableLayout.readStorageId(new ByteReader(key));
         Table table = tablesByDeferrableStorageId.get().get(storageId);
         return table == null
                 ? null
-                : getWriter(table).listDeferrableKeys().stream()
+                : getWriter(table).listEntryConstraints().stream()
                         .filter(constraint -> constraint.getIndex().storageId() == storageId)
                         .findFirst()
                         .orElseThrow();

@@ -181,13 +181,17 @@ final class InsertCompiler {
         if (arbiters.stream().anyMatch(arbiter -> arbiter.getIndex().isDeferrable())) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "ON CONFLICT does not support deferrable unique constraints as arbiters");
+                    "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters");
         }
         if (!clause.keys().isEmpty() || clause.constraintOid() != 0) {
             context.checkPrivilege(table, Privilege.SELECT);
         }
         if (clause.assignments().isEmpty()) {
             return new Modifications.ConflictAction(arbiters, null, null, 0);
+        }
+        if (arbiters.stream().anyMatch(arbiter -> arbiter.getExclusion() != null)) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE, "ON CONFLICT DO UPDATE not supported with exclusion constraints");
         }
         context.checkPrivilege(table, Privilege.UPDATE);
         int firstExcludedSlot = context.budget.allocateSlots(table.columns().size());
@@ -210,14 +214,17 @@ final class InsertCompiler {
     }
 
     private List<IndexLayout> findArbiters(BoundStatement.OnConflict clause) {
-        List<IndexLayout> uniqueIndexes = modification.target.writer().getIndexes().stream()
+        List<IndexLayout> candidates = modification.target.writer().getIndexes().stream()
                 .filter(layout -> layout.getIndex().kind() != Index.Kind.PLAIN)
                 .filter(layout ->
                         clause.constraintOid() == 0 || layout.getIndex().oid() == clause.constraintOid())
                 .toList();
         if (clause.keys().isEmpty()) {
-            return uniqueIndexes;
+            return candidates;
         }
+        List<IndexLayout> uniqueIndexes = candidates.stream()
+                .filter(layout -> layout.getIndex().isDeclaredUnique())
+                .toList();
         List<IndexLayout> arbiters = inferArbiters(clause, uniqueIndexes);
         if (arbiters.isEmpty()) {
             // A unique index on the widened result of a NULLIF makes that result unique too.

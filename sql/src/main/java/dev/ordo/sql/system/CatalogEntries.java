@@ -76,7 +76,7 @@ final class CatalogEntries {
     /** Returns the keys of an index as the columns that pg_attribute shows. */
     static List<Column> listKeyColumns(Catalog catalog, TableIndex entry) {
         List<Column> columns = new ArrayList<>();
-        for (Index.Key key : entry.index().keys()) {
+        for (Index.Key key : entry.index().getDeclaredKeys()) {
             String name = key.columnId() != 0
                     ? entry.table().getColumn(key.columnId()).name()
                     : Index.getKeyName(Objects.requireNonNull(key.expression()), catalog);

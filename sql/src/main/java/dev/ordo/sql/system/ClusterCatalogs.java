@@ -146,11 +146,12 @@ final class ClusterCatalogs {
     }
 
     private static SystemRelation createAccessMethod() {
-        return inPgCatalog(2601, "pg_am", _ -> List.of(SystemOids.HEAP_ACCESS_METHOD, SystemOids.BTREE_ACCESS_METHOD))
-                .add("oid oid", oid -> oid)
-                .add("amname name", oid -> oid == SystemOids.HEAP_ACCESS_METHOD ? "heap" : "btree")
+        return inPgCatalog(
+                        2601, "pg_am", _ -> SystemOids.ACCESS_METHODS.keySet().asList())
+                .add("oid oid", name -> SystemOids.ACCESS_METHODS.get(name))
+                .add("amname name", name -> name)
                 .addConstants("amhandler regproc", 0)
-                .add("amtype char", oid -> oid == SystemOids.HEAP_ACCESS_METHOD ? 't' : 'i')
+                .add("amtype char", name -> name.equals("heap") ? 't' : 'i')
                 .build();
     }
 

@@ -32,10 +32,10 @@ final class ConstraintCatalogs {
                 .add("indrelid oid", entry -> entry.table().oid())
                 .add("indnatts int2", entry -> entry.index().keys().size())
                 .add("indnkeyatts int2", entry -> entry.index().keys().size())
-                .add("indisunique bool", entry -> entry.index().kind() != Index.Kind.PLAIN)
+                .add("indisunique bool", entry -> entry.index().isDeclaredUnique())
                 .addConstants("indnullsnotdistinct bool", false)
                 .add("indisprimary bool", entry -> entry.index().kind() == Index.Kind.PRIMARY_KEY)
-                .addConstants("indisexclusion bool", false)
+                .add("indisexclusion bool", entry -> entry.index().exclusion() != null)
                 .add("indimmediate bool", entry -> !entry.index().isDeferrable())
                 .addConstants("indisclustered bool", false)
                 .add("indisvalid bool", entry -> entry.index().isValid())
@@ -45,15 +45,17 @@ final class ConstraintCatalogs {
                 .add("indkey int2vector", entry -> entry.index().getColumnIds())
                 .add(
                         "indcollation oidvector",
-                        entry -> entry.index().keys().stream()
+                        entry -> entry.index().getDeclaredKeys().stream()
                                 .map(key -> CatalogEntries.getCollationOid(key.type()))
                                 .toList())
                 .add(
                         "indclass oidvector",
-                        entry -> entry.index().keys().stream().map(_ -> 0).toList())
+                        entry -> entry.index().getDeclaredKeys().stream()
+                                .map(_ -> 0)
+                                .toList())
                 .add(
                         "indoption int2vector",
-                        entry -> entry.index().keys().stream()
+                        entry -> entry.index().getDeclaredKeys().stream()
                                 .map(key -> (key.descending() ? 1 : 0) | (key.nullsFirst() ? 2 : 0))
                                 .toList())
                 .add(
@@ -91,7 +93,8 @@ final class ConstraintCatalogs {
                 .add("conname name", entry -> entry.member().name())
                 .add("connamespace oid", entry -> entry.table().schemaOid())
                 .add("contype char", entry -> switch (entry.member()) {
-                    case Index index -> index.kind() == Index.Kind.PRIMARY_KEY ? 'p' : 'u';
+                    case Index index ->
+                        index.kind() == Index.Kind.PRIMARY_KEY ? 'p' : index.exclusion() != null ? 'x' : 'u';
                     case CheckConstraint _ -> 'c';
                     case ForeignKey _ -> 'f';
                 })

@@ -9,6 +9,7 @@ import dev.ordo.sql.bound.StandardBody;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Exclusion;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.ObjectNames;
@@ -117,14 +118,15 @@ final class DefinitionFormatter {
 
     String formatIndex(TableIndex entry, boolean isPretty) {
         Index index = entry.index();
-        return "CREATE %sINDEX %s ON %s USING btree (%s)%s"
+        return "CREATE %sINDEX %s ON %s USING %s (%s)%s"
                 .formatted(
-                        index.kind() != Index.Kind.PLAIN ? "UNIQUE " : "",
+                        index.isDeclaredUnique() ? "UNIQUE " : "",
                         Identifiers.quote(index.name()),
                         isPretty
                                 ? names.format(entry.table())
                                 : Identifiers.quote(catalog.getQualifiedName(entry.table())),
-                        index.keys().stream()
+                        index.getMethod(),
+                        index.getDeclaredKeys().stream()
                                 .map(key -> formatKey(entry.table(), key, isPretty)
                                         + Deparser.formatDirection(key.descending(), key.nullsFirst()))
                                 .collect(Collectors.joining(", ")),
@@ -141,12 +143,25 @@ final class DefinitionFormatter {
 
     String formatConstraint(Table table, TableMember member, boolean isPretty) {
         String definition = switch (member) {
+            case Index index
+            when index.exclusion() != null -> formatExclusion(table, index, index.exclusion(), isPretty);
             case Index index ->
                 formatKeyKind(index) + " " + formatColumns(table, index.getColumnIds()) + formatDeferrability(index);
             case CheckConstraint check -> "CHECK (" + formatExpression(table, check.condition(), isPretty) + ")";
             case ForeignKey key -> formatForeignKey(table, key);
         };
         return member.isComplete() ? definition : definition + " NOT VALID";
+    }
+
+    private String formatExclusion(Table table, Index index, Exclusion exclusion, boolean isPretty) {
+        return exclusion.keyIndexes().stream()
+                        .map(i -> formatKey(table, index.keys().get(i), isPretty) + " WITH "
+                                + exclusion.operators().get(i))
+                        .collect(Collectors.joining(", ", "EXCLUDE USING " + exclusion.method() + " (", ")"))
+                + (index.predicate() == null
+                        ? ""
+                        : " WHERE (" + formatExpression(table, index.predicate(), isPretty) + ")")
+                + formatDeferrability(index);
     }
 
     private String formatForeignKey(Table table, ForeignKey key) {

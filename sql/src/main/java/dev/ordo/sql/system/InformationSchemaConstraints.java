@@ -52,12 +52,17 @@ final class InformationSchemaConstraints {
     private static List<ConstraintEntry> listConstraints(Catalog catalog, Class<? extends TableMember> kind) {
         return CatalogEntries.listConstraints(catalog).stream()
                 .filter(entry -> kind.isInstance(entry.member()))
+                .filter(entry -> !(entry.member() instanceof Index index && index.exclusion() != null))
                 .toList();
     }
 
     private static SystemRelation createTableConstraints() {
         return addTableName(
-                        startView(13_010, "table_constraints", CatalogEntries::listConstraints, entry -> entry),
+                        startView(
+                                13_010,
+                                "table_constraints",
+                                catalog -> listConstraints(catalog, TableMember.class),
+                                entry -> entry),
                         ConstraintEntry::table)
                 .add("constraint_type varchar", entry -> switch (entry.member()) {
                     case Index index -> DefinitionFormatter.formatKeyKind(index);
@@ -82,7 +87,7 @@ final class InformationSchemaConstraints {
     /** Lists the columns of each constraint; for a foreign key the referenced ones if {@code isReferenced}. */
     private static List<ColumnUsage> listUsages(Catalog catalog, boolean isReferenced) {
         List<ColumnUsage> usages = new ArrayList<>();
-        for (ConstraintEntry entry : CatalogEntries.listConstraints(catalog)) {
+        for (ConstraintEntry entry : listConstraints(catalog, TableMember.class)) {
             Table table = entry.table();
             List<Integer> columnIds =
                     entry.getColumnIds(catalog).stream().filter(id -> id != 0).toList();

@@ -13,6 +13,7 @@ import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** pg_class, pg_attribute and the other relations that describe tables, views and sequences. */
@@ -91,7 +92,9 @@ final class RelationCatalogs {
                 .add("relowner oid", entry -> entry.relation().header().ownerOid())
                 .add("relam oid", entry -> switch (entry.getKind()) {
                     case 'r' -> SystemOids.HEAP_ACCESS_METHOD;
-                    case 'i' -> SystemOids.BTREE_ACCESS_METHOD;
+                    case 'i' ->
+                        SystemOids.ACCESS_METHODS.getOrDefault(
+                                Objects.requireNonNull(entry.index()).index().getMethod(), 0);
                     default -> 0;
                 })
                 .addConstants("relfilenode oid, reltablespace oid, relpages int4", 0)

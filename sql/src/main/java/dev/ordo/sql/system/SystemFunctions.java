@@ -253,7 +253,8 @@ public final class SystemFunctions {
         boolean exists = keyNumber > 0 && keyNumber <= entry.index().keys().size();
         return exists
                 ? call.getFormatter()
-                        .formatKey(entry.table(), entry.index().keys().get(keyNumber - 1), call.getFlag())
+                        .formatKey(
+                                entry.table(), entry.index().getDeclaredKeys().get(keyNumber - 1), call.getFlag())
                 : "";
     }
 

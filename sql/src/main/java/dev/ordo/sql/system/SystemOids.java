@@ -1,5 +1,6 @@
 package dev.ordo.sql.system;
 
+import com.google.common.collect.ImmutableMap;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.EnumDefinition;
 import dev.ordo.sql.catalog.Publication;
@@ -12,7 +13,8 @@ import dev.ordo.sql.catalog.Schema;
 final class SystemOids {
     static final int DATABASE = 5;
     static final int HEAP_ACCESS_METHOD = 2;
-    static final int BTREE_ACCESS_METHOD = 403;
+    static final ImmutableMap<String, Integer> ACCESS_METHODS =
+            ImmutableMap.of("heap", HEAP_ACCESS_METHOD, "btree", 403, "hash", 405, "gist", 783);
     static final int DEFAULT_COLLATION = 100;
     static final int DEFAULT_TABLESPACE = 1663;
     static final int SQL_LANGUAGE = 14;

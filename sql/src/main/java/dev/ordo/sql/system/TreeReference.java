@@ -53,7 +53,8 @@ record TreeReference(Kind kind, int tableOid, int id) {
                         .map(column -> column.generation() != null ? column.generation() : column.defaultValue());
             case CHECK ->
                 table.checks().stream().filter(check -> check.oid() == id).map(CheckConstraint::condition);
-            case INDEX_KEYS -> indexes.flatMap(index -> index.keys().stream()).map(Index.Key::expression);
+            case INDEX_KEYS ->
+                indexes.flatMap(index -> index.getDeclaredKeys().stream()).map(Index.Key::expression);
             case INDEX_PREDICATE -> indexes.map(Index::predicate);
             case TRIGGER_CONDITION ->
                 table.triggers().stream().filter(trigger -> trigger.oid() == id).map(Trigger::condition);

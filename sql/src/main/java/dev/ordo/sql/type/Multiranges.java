@@ -43,9 +43,19 @@ public final class Multiranges {
 
     /** Returns whether two range or multirange values have an element in common. */
     public static boolean overlaps(Object left, Object right) {
-        return left instanceof Range first && right instanceof Range second
+        return (left instanceof Range first && right instanceof Range second)
                 ? first.overlaps(second)
                 : !intersect(of(left), of(right)).isEmpty();
+    }
+
+    /** Returns whether one of two range or multirange values ends where the other starts. */
+    public static boolean isAdjacent(Object left, Object right) {
+        Range first = getSpan(left);
+        Range second = getSpan(right);
+        return !first.isEmpty()
+                && !second.isEmpty()
+                && (first.upper().compareTo(second.lower()) == 0
+                        || second.upper().compareTo(first.lower()) == 0);
     }
 
     public static List<Range> subtract(List<Range> left, List<Range> right) {

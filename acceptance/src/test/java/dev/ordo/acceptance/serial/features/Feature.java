@@ -11,6 +11,7 @@ public interface Feature {
                 new Checkouts(),
                 new GeneratedRoutines(),
                 new WideRows(),
+                new Exclusions(),
                 new Savepoints(),
                 new RowLocks(),
                 new Cursors(),

@@ -211,7 +211,10 @@ public final class Modifications {
             target.writer.checkDefinitionIsCurrent(frame.execution);
             if (onConflict != null) {
                 for (IndexLayout arbiter : onConflict.arbiters) {
-                    byte[] key = arbiter.findUniqueKey(row);
+                    if (arbiter.excludesRow(row)) {
+                        return false;
+                    }
+                    byte[] key = arbiter.getExclusion() != null ? null : arbiter.findUniqueKey(row);
                     if (key != null && arbiter.hasRow(key, frame.execution)) {
                         return writtenKeys != null
                                 && updateConflictingRow(onConflict, arbiter, key, row, frame, writtenKeys);

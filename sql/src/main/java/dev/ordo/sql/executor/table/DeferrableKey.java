@@ -7,7 +7,6 @@ import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
-import dev.ordo.sql.executor.StatementEvents;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.Arrays;
@@ -20,8 +19,7 @@ import java.util.Arrays;
  * one entry at most, so a concurrent transaction can add one only to an empty range, or by removing the one that was
  * read. Later checks of the prefix therefore stay out of the read set. See journal/decisions/deferrable-keys.md.
  */
-public final class DeferrableKey {
-    private static final int EVENT_BYTES = 96;
+public final class DeferrableKey extends EntryConstraint {
 
     private final TableLayout tableLayout;
     private final IndexLayout layout;
@@ -43,30 +41,23 @@ public final class DeferrableKey {
         }
     }
 
-    /** Has the values of entry checked when the statement ends, or at the commit if the constraint is deferred by then. */
     void queueCheck(IndexLayout.Entry entry, Execution execution) {
-        byte[] prefix = getValuePrefix(entry.key(), entry.value());
-        String triggerName =
-                getIndex().kind() == Index.Kind.PRIMARY_KEY ? "PK_ConstraintTrigger_" : "Unique_ConstraintTrigger_";
-        StatementEvents.of(execution).addEvent(triggerName, EVENT_BYTES + prefix.length, execution, _ -> {
-            if (execution.getDeferredConstraints().isDeferred(layout.getIndex())) {
-                execution.getDeferredConstraints().addKeyCheck(prefix);
-            } else {
-                checkPrefix(prefix, execution);
-            }
-        });
+        queuePrefixCheck(getValuePrefix(entry.key(), entry.value()), execution);
     }
 
+    @Override
     public Index getIndex() {
         return layout.getIndex();
     }
 
     /** Raises 23505 if several rows have the values of the entry, which need not be stored any more. */
+    @Override
     public void checkEntry(byte[] entryKey, byte[] entryValue, Execution execution) {
         checkPrefix(getValuePrefix(entryKey, entryValue), execution);
     }
 
     /** Raises 23505 if several rows have the values that prefix encodes, and none of those is null. */
+    @Override
     public void checkPrefix(byte[] prefix, Execution execution) {
         execution.chargeRows(1);
         KeyValueTransaction transaction = execution.getTransaction();
@@ -83,6 +74,7 @@ public final class DeferrableKey {
     }
 
     /** Raises 23505 if any two rows have the same values. */
+    @Override
     public void checkAllEntries(Execution execution) {
         byte[] start = TableLayout.encodePrefix(getIndex().storageId());
         byte[] previousPrefix = {};

@@ -44,6 +44,7 @@ public final class IndexLayout {
     private final Scalar[] keyExpressions;
     private final @Nullable Scalar predicate;
     private final int[] inputColumns;
+    private final @Nullable ExclusionConstraint exclusion;
 
     /** The slots of keyExpressions and predicate are the table's column indexes. */
     public IndexLayout(TableLayout tableLayout, Index index, List<Scalar> keyExpressions, @Nullable Scalar predicate) {
@@ -52,6 +53,9 @@ public final class IndexLayout {
         this.prefix = TableLayout.encodePrefix(index.storageId());
         this.keyExpressions = keyExpressions.toArray(new Scalar[0]);
         this.predicate = predicate;
+        this.exclusion = index.exclusion() == null
+                ? null
+                : new ExclusionConstraint(tableLayout.getTable(), index, index.exclusion());
         BitSet columns = predicate == null ? new BitSet() : predicate.getSlots();
         keyExpressions.forEach(expression -> expression.collectSlots(columns));
         this.inputColumns = columns.stream().toArray();
@@ -59,6 +63,10 @@ public final class IndexLayout {
 
     public Index getIndex() {
         return index;
+    }
+
+    public @Nullable ExclusionConstraint getExclusion() {
+        return exclusion;
     }
 
     public boolean isClustered() {
@@ -87,7 +95,10 @@ public final class IndexLayout {
         StatementTrace trace = rowFrame.execution.trace;
         // The checks of these indexes inspect the entry's bytes.
         if (trace != null
-                && (index.deferral() != null || index.state() == Index.State.OUTDATED || !index.isReadable())) {
+                && (index.deferral() != null
+                        || exclusion != null
+                        || index.state() == Index.State.OUTDATED
+                        || !index.isReadable())) {
             trace.guardKey(rowKey);
             values = TracedValue.guardAll(values);
         }
@@ -133,7 +144,10 @@ public final class IndexLayout {
         (isUnique ? value : key).writeSuffix(rowKey, locatorStart, !isUnique, trace);
         checkKeyLength(key.getSize(), index.name());
         return new Entry(
-                key.toByteArray(), value.toByteArray(), isUnique, index.deferral() != null && !Call.hasNull(values));
+                key.toByteArray(),
+                value.toByteArray(),
+                isUnique,
+                index.deferral() != null && exclusion == null && !Call.hasNull(values));
     }
 
     /** Returns the key under which this unique index would hold the row in rowFrame, or null if none can conflict. */
@@ -149,6 +163,12 @@ public final class IndexLayout {
         if (index.state() == Index.State.OUTDATED) {
             new UnindexedRows(tableLayout, this).addMissingEntry(uniqueKey, ownEntryValue, execution);
         }
+    }
+
+    /** Returns whether this is an exclusion constraint, and a stored row conflicts with the row in rowFrame. */
+    public boolean excludesRow(Frame rowFrame) {
+        @Nullable Object[] values = exclusion == null ? null : evaluateKeys(rowFrame);
+        return exclusion != null && values != null && exclusion.hasConflict(values, rowFrame.execution);
     }
 
     /** Returns whether a row has uniqueKey. If so, it has an entry afterwards. */

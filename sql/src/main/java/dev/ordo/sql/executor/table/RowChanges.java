@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
-import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.lock.RowLockMode;
@@ -72,7 +71,7 @@ public final class RowChanges {
     /** As in PostgreSQL, the key columns are those that a foreign key could reference. A generated column follows its inputs. */
     private static Columns classifyColumns(Table table) {
         int[] keyIndexes = table.indexes().stream()
-                .filter(index -> index.kind() != Index.Kind.PLAIN
+                .filter(index -> index.isDeclaredUnique()
                         && index.predicate() == null
                         && !index.getColumnIds().contains(0))
                 .flatMap(index -> index.getColumnIds().stream())

@@ -125,10 +125,10 @@ public final class TableWriter {
         return indexes;
     }
 
-    public List<DeferrableKey> listDeferrableKeys() {
+    public List<EntryConstraint> listEntryConstraints() {
         return indexes.stream()
-                .filter(index -> index.getIndex().isDeferrable())
-                .map(index -> new DeferrableKey(layout, index))
+                .filter(index -> index.getIndex().isDeferrable() || index.getExclusion() != null)
+                .map(index -> index.getExclusion() != null ? index.getExclusion() : new DeferrableKey(layout, index))
                 .toList();
     }
 
@@ -313,6 +313,9 @@ public final class TableWriter {
         if (entry == null) {
             return;
         }
+        if (index.getExclusion() != null) {
+            index.getExclusion().checkExistingRow(entry.key(), execution);
+        }
         byte[] existing = entry.isUnique() ? execution.getTransaction().get(entry.key()) : null;
         if (existing == null && !(entry.isDeferrable() && DeferrableKey.hasDuplicate(entry, execution))) {
             execution.getTransaction().put(entry.key(), entry.value());
@@ -339,6 +342,8 @@ public final class TableWriter {
             if (entry.isUnique()) {
                 index.completeEntries(entry.key(), entry.value(), row.execution);
                 checkIsAbsent(index, entry.key(), row);
+            } else if (index.getExclusion() != null) {
+                index.getExclusion().checkNewEntry(entry.key(), defersKeyChecks, row.execution);
             } else if (entry.isDeferrable() && DeferrableKey.hasDuplicate(entry, row.execution)) {
                 if (!defersKeyChecks) {
                     throw index.createDuplicateError(row);

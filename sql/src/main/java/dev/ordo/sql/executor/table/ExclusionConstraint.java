@@ -1,0 +1,195 @@
+package dev.ordo.sql.executor.table;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.sql.catalog.Exclusion;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.codec.KeyCodec;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.type.Multiranges;
+import dev.ordo.sql.type.Range;
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Values;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enforces one exclusion constraint, whose index is stored like a non-unique one. A check scans the entries with the same
+ * equality keys.
+ *
+ * <p>If the only other key is a range with {@code &&}, those entries are disjoint and sorted, so the scan ends at the first one
+ * that starts before the new range. While a deferrable constraint is violated, some two adjacent entries overlap, and this
+ * transaction has written one of them. So every written entry is checked again. See journal/decisions/exclusion-constraints.md.
+ */
+public final class ExclusionConstraint extends EntryConstraint {
+    private final Table table;
+    private final Index index;
+    private final Exclusion exclusion;
+    private final byte[] indexPrefix;
+    private final int equalityKeyCount;
+    /** Whether the first key after the equality keys is a range with {@code &&}. */
+    private final boolean isSortedByRange;
+
+    ExclusionConstraint(Table table, Index index, Exclusion exclusion) {
+        this.table = table;
+        this.index = index;
+        this.exclusion = exclusion;
+        this.indexPrefix = TableLayout.encodePrefix(index.storageId());
+        this.equalityKeyCount = exclusion.countEqualityKeys();
+        this.isSortedByRange = equalityKeyCount < index.keys().size()
+                && exclusion.operators().get(equalityKeyCount).equals("&&")
+                && index.keys().get(equalityKeyCount).type().kind() == TypeKind.RANGE;
+    }
+
+    @Override
+    public Index getIndex() {
+        return index;
+    }
+
+    /** Returns whether a stored row conflicts with a row that has these key values. */
+    public boolean hasConflict(@Nullable Object[] values, Execution execution) {
+        return findConflict(IndexLayout.encodeValues(indexPrefix, index, values).toByteArray(), true, execution)
+                != null;
+    }
+
+    /** Checks an entry before it is written. This records all the reads that its later checks depend on. */
+    void checkNewEntry(byte[] entryKey, boolean mayDefer, Execution execution) {
+        byte[] conflictKey = findConflict(entryKey, true, execution);
+        if (mayDefer && index.isDeferrable()) {
+            queuePrefixCheck(entryKey, execution);
+        } else {
+            checkNoConflict(entryKey, conflictKey, execution);
+        }
+    }
+
+    /** Checks the entry of a row that existed before the constraint. */
+    public void checkExistingRow(byte[] entryKey, Execution execution) {
+        byte[] conflictKey = findConflict(entryKey, true, execution);
+        if (conflictKey != null) {
+            throw createViolation("could not create", entryKey, "key", conflictKey, execution);
+        }
+    }
+
+    @Override
+    public void checkEntry(byte[] entryKey, byte[] entryValue, Execution execution) {
+        checkPrefix(entryKey, execution);
+    }
+
+    @Override
+    public void checkPrefix(byte[] entryKey, Execution execution) {
+        KeyValueTransaction transaction = execution.getTransaction();
+        // Replay has no read set, and charges only for recorded reads.
+        if ((execution.isReplay() ? transaction.get(entryKey) : transaction.getUnrecorded(entryKey)) != null) {
+            checkNoConflict(entryKey, findConflict(entryKey, execution.isReplay(), execution), execution);
+        }
+    }
+
+    @Override
+    public void checkAllEntries(Execution execution) {
+        try (KeyValueCursor entries =
+                execution.getTransaction().scan(indexPrefix, KeyCodec.getPrefixEnd(indexPrefix), false)) {
+            while (entries.next()) {
+                checkExistingRow(entries.getKey(), execution);
+            }
+        }
+    }
+
+    /** Returns the key of another entry that conflicts with entryKey, or null. */
+    private byte @Nullable [] findConflict(byte[] entryKey, boolean isRecorded, Execution execution) {
+        Object[] values = decodeValues(entryKey);
+        if (values == null) {
+            return null;
+        }
+        byte[] start = IndexLayout.encodeValues(indexPrefix, index, Arrays.copyOf(values, equalityKeyCount))
+                .toByteArray();
+        Range range = isSortedByRange ? (Range) values[equalityKeyCount] : null;
+        byte[] end = range == null
+                ? KeyCodec.getPrefixEnd(start)
+                : KeyCodec.encodeBound(
+                                new ByteWriter().writeBytes(start),
+                                index.keys().get(equalityKeyCount).type(),
+                                range.upper())
+                        .toByteArray();
+        KeyValueTransaction transaction = execution.getTransaction();
+        byte[] conflictKey = null;
+        try (KeyValueCursor entries =
+                isRecorded ? transaction.scan(start, end, true) : transaction.scanUnrecorded(start, end, true)) {
+            while ((conflictKey == null || index.isDeferrable()) && entries.next()) {
+                execution.chargeRows(1);
+                Object[] other = Arrays.equals(entries.getKey(), entryKey) ? null : decodeValues(entries.getKey());
+                if (other == null) {
+                    continue;
+                }
+                conflictKey = isConflict(values, other) ? entries.getKey() : conflictKey;
+                if (range != null
+                        && values.length == equalityKeyCount + 1
+                        && ((Range) other[equalityKeyCount]).lower().precedes(range.lower())) {
+                    break;
+                }
+            }
+        }
+        return conflictKey;
+    }
+
+    /** Returns null if a value is null. */
+    private Object @Nullable [] decodeValues(byte[] entryKey) {
+        ByteReader in = new ByteReader(entryKey);
+        in.skip(indexPrefix.length);
+        Object[] values = new Object[index.keys().size()];
+        for (int i = 0; i < values.length; i++) {
+            Object value = KeyCodec.decode(in, index.keys().get(i).type(), false);
+            if (value == null) {
+                return null;
+            }
+            values[i] = value;
+        }
+        return values;
+    }
+
+    private boolean isConflict(Object[] left, Object[] right) {
+        boolean isConflict = true;
+        for (int i = equalityKeyCount; isConflict && i < left.length; i++) {
+            isConflict = switch (exclusion.operators().get(i)) {
+                case "&&" -> Multiranges.overlaps(left[i], right[i]);
+                case "-|-" -> Multiranges.isAdjacent(left[i], right[i]);
+                default -> Values.compare(index.keys().get(i).type(), left[i], right[i]) != 0;
+            };
+        }
+        return isConflict;
+    }
+
+    private void checkNoConflict(byte[] entryKey, byte @Nullable [] conflictKey, Execution execution) {
+        if (conflictKey != null) {
+            throw createViolation("conflicting key value violates", entryKey, "existing key", conflictKey, execution);
+        }
+    }
+
+    private SqlException createViolation(
+            String messageStart, byte[] entryKey, String conflictName, byte[] conflictKey, Execution execution) {
+        return TableWriter.createViolation(
+                        SqlState.EXCLUSION_VIOLATION,
+                        "%s exclusion constraint \"%s\"".formatted(messageStart, index.name()),
+                        table,
+                        "Key %s conflicts with %s %s."
+                                .formatted(
+                                        describeEntry(entryKey, execution),
+                                        conflictName,
+                                        describeEntry(conflictKey, execution)),
+                        execution)
+                .withConstraint(index.name());
+    }
+
+    private String describeEntry(byte[] entryKey, Execution execution) {
+        List<Object> values = exclusion.toDeclaredOrder(List.of(requireNonNull(decodeValues(entryKey))));
+        return TableLayout.describeKey(
+                execution.getCatalog(), table, index.getDeclaredKeys(), values.toArray(), execution);
+    }
+}
