@@ -9,10 +9,11 @@ import dev.ordo.broadcast.message.Channel;
 import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
-import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.engine.Engine;
 import dev.ordo.engine.EngineConfig;
 import dev.ordo.sql.auth.ScramVerifier;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.storage.MemoryStore;
@@ -154,11 +155,10 @@ final class EngineReplica implements Application.Replica, Cluster, Scheduler {
         return process.getClockNanos();
     }
 
+    /** The only thread cannot wait, so the client repeats its statement instead. */
     @Override
     public void awaitCompletion(CompletableFuture<?> future) {
-        if (!cluster.loop.runUntil(future::isDone, 10 * EventLoop.SECOND)) {
-            throw Futures.createUnreachableError();
-        }
+        throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the statement would wait for the order");
     }
 
     @Override

@@ -60,8 +60,8 @@ final class EventLoop {
                 addToDigest(nowNanos);
                 event.action.run();
             }
-            nowNanos = Math.max(nowNanos, sliceEndNanos); // An event that waits runs later events.
-            if (nowNanos >= deadlineNanos) {
+            nowNanos = sliceEndNanos;
+            if (nowNanos == deadlineNanos) {
                 return condition.getAsBoolean();
             }
         }

@@ -6,9 +6,10 @@ import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.broadcast.site.BroadcastSettings;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
-import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.engine.Engine;
 import dev.ordo.engine.EngineConfig;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.ReplicaHeader;
 import dev.ordo.storage.MemoryStore;
@@ -140,11 +141,10 @@ final class ReplicaProcess implements SqlServer, Cluster, Scheduler {
         return loop.getNowNanos();
     }
 
+    /** The only thread cannot wait, so the client repeats its statement instead. */
     @Override
     public void awaitCompletion(CompletableFuture<?> future) {
-        if (!loop.runUntil(future::isDone, 10 * EventLoop.SECOND)) {
-            throw Futures.createUnreachableError();
-        }
+        throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the statement would wait for the order");
     }
 
     @Override

@@ -29,6 +29,7 @@ public final class CatalogIdBlocks implements IdAllocator {
     private final Submitter submitter;
     private final Block oids = new Block();
     private final Block storageIds = new Block();
+    private CompletableFuture<?> reservation = Futures.DONE;
 
     public CatalogIdBlocks(int siteId, Scheduler scheduler, Submitter submitter) {
         this.scheduler = scheduler;
@@ -42,9 +43,9 @@ public final class CatalogIdBlocks implements IdAllocator {
     /** Waits for one commit latency if the block is used up, or another site's objects have passed it. Thread-safe. */
     @Override
     public int allocateIds(IdAllocator.Kind kind, int minId, int idCount) {
-        Block block = kind == IdAllocator.Kind.OID ? oids : storageIds;
+        Block block = getBlock(kind);
         while (true) {
-            int blockSize;
+            CompletableFuture<?> awaited;
             synchronized (this) {
                 long firstId = Math.max(block.nextId, minId);
                 if (firstId + idCount <= block.endId) {
@@ -52,19 +53,31 @@ public final class CatalogIdBlocks implements IdAllocator {
                     block.usedCount += idCount;
                     return (int) firstId;
                 }
-                blockSize = Math.clamp(
-                        4L * block.usedCount,
-                        kind == IdAllocator.Kind.OID ? MIN_OID_COUNT : MIN_STORAGE_ID_COUNT,
-                        MAX_ID_COUNT);
+                if (reservation.isDone()) {
+                    // If another site has passed the oids, it has probably passed the storage ids too.
+                    reservation = kind == IdAllocator.Kind.OID && minId > block.endId
+                            ? CompletableFuture.allOf(reserveIds(kind), reserveIds(IdAllocator.Kind.STORAGE_ID))
+                            : reserveIds(kind);
+                }
+                awaited = reservation;
             }
-            extendBlock(block, reserveIds(kind, blockSize));
+            scheduler.awaitCompletion(awaited.handle((_, _) -> true));
+            Futures.getResult(awaited.thenApply(_ -> true));
         }
     }
 
-    private Outcome.Block reserveIds(IdAllocator.Kind kind, int idCount) {
-        CompletableFuture<Submitter.Delivery> delivery = submitter.submit(new Message.ReserveCatalogIds(kind, idCount));
-        scheduler.awaitCompletion(delivery);
-        return (Outcome.Block) Futures.getOutcome(delivery.resultNow());
+    private Block getBlock(IdAllocator.Kind kind) {
+        return kind == IdAllocator.Kind.OID ? oids : storageIds;
+    }
+
+    private CompletableFuture<?> reserveIds(IdAllocator.Kind kind) {
+        int idCount = Math.clamp(
+                4L * getBlock(kind).usedCount,
+                kind == IdAllocator.Kind.OID ? MIN_OID_COUNT : MIN_STORAGE_ID_COUNT,
+                MAX_ID_COUNT);
+        return submitter
+                .submit(new Message.ReserveCatalogIds(kind, idCount))
+                .thenAccept(delivery -> extendBlock(getBlock(kind), (Outcome.Block) Futures.getOutcome(delivery)));
     }
 
     private synchronized void extendBlock(Block block, Outcome.Block reserved) {

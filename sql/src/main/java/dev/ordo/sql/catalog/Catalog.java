@@ -84,6 +84,11 @@ public final class Catalog {
         return new Catalog(version, objects.withLookups(null)).getObjects(kind);
     }
 
+    /** Makes the result depend on the constraints of schema that are called name. */
+    public void recordConstraintLookup(Schema schema, String name) {
+        objects.recordKey(CertificationKeys.ofConstraints(schema.oid(), name));
+    }
+
     /** Returns the unfinished changes of a table. */
     public List<SchemaChange> getSchemaChanges(int tableOid) {
         return objects.findAll(new ReferenceKey(SchemaChange.class, tableOid, 0), SchemaChange.class);

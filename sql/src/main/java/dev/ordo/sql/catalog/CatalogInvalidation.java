@@ -40,6 +40,12 @@ public final class CatalogInvalidation {
         for (ForeignKey key : Sets.symmetricDifference(listForeignKeys(oldObject), listForeignKeys(newObject))) {
             addStorage(before.findObject(key.referencedTableOid()), CertificationKeys::ofWriteRules);
         }
+        for (CatalogObject object : Arrays.asList(oldObject, newObject)) {
+            if (object instanceof Table table) {
+                table.getConstraints()
+                        .forEach(member -> keys.add(CertificationKeys.ofConstraints(table.schemaOid(), member.name())));
+            }
+        }
         addStorage(oldObject, CertificationKeys::ofStorage);
         addStorage(newObject, CertificationKeys::ofStorage);
         if (newObject instanceof SchemaObject named

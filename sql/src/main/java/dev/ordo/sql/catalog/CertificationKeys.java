@@ -55,6 +55,11 @@ public final class CertificationKeys {
         return hashText("name\0" + schemaName + "\0" + name);
     }
 
+    /** Returns the key of the constraints of a schema that are called name. */
+    static long ofConstraints(int schemaOid, String name) {
+        return hashText("constraint\0" + schemaOid + "\0" + name);
+    }
+
     /** Returns the key of the set of objects that lookup finds among objects. */
     static long ofLookup(ObjectIndex.Key lookup, ObjectIndex objects) {
         return switch (lookup) {

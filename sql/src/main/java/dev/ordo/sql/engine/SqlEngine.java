@@ -247,9 +247,10 @@ public final class SqlEngine {
     }
 
     private static List<TableMember> resolveConstraints(QualifiedName name, boolean isDeferred, Execution execution) {
-        Catalog catalog = execution.getCatalog();
+        Catalog catalog = execution.trackLookups(execution.getCatalog());
         for (Schema schema : catalog.getCandidateSchemas(name, execution.getExpandedSearchPath())) {
-            List<Table> tables = catalog.getObjects(Table.class);
+            List<Table> tables = catalog.getPossibleUsers(Table.class);
+            catalog.recordConstraintLookup(schema, name.name());
             execution.chargeCost(tables.size() * CONSTRAINT_LOOKUP_COST);
             List<TableMember> constraints = tables.stream()
                     .filter(table -> table.schemaOid() == schema.oid())
