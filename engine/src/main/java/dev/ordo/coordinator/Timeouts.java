@@ -23,6 +23,9 @@ public record Timeouts(
     /** No setting changes it: a site waits out its peers' leases, so safety needs the same value at all sites. */
     public static final long LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+    /** The lease for the transactions of a client that is attached at several sites. It too must be the same at all sites. */
+    public static final long SHORT_LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
     public static final long LEASE_RENEWAL_NANOS = LEASE_NANOS * 2 / 15;
 
     /** Statements wait for a renewal once less than this remains, so that the lease does not expire before they start. */

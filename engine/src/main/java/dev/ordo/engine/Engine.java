@@ -275,6 +275,7 @@ public final class Engine implements AutoCloseable {
                 () -> {
                     long nowNanos = site.scheduler.getNanoTime();
                     site.progress.handleReport(sourceSiteId, message, nowNanos);
+                    site.attachments.handleHoldMessage(sourceSiteId, message, mayReleaseCommits(), nowNanos);
                     site.attachments.releaseWaiters(sourceSiteId, nowNanos);
                 },
                 0);
@@ -380,16 +381,24 @@ public final class Engine implements AutoCloseable {
             site.admission.handlePublished(entry.getOriginId(), messages.size());
             if (isRemote(entry)) {
                 discardEntry(entry);
+                if (!messages.isEmpty()) {
+                    site.attachments.handleBatch(entry.getOriginId(), entry.getBatchId());
+                }
             } else {
                 site.confirmation.deliverOutcomes(entry);
             }
         }
-        // A report releases commits, so a second process with a replica's id, which gets no lease, must not send any.
-        if (!ReplicaTable.isReplicaId(site.config.siteId()) || site.lease.isCurrent()) {
+        site.progress.setHandledSeqno(entries.getLast().getSeqno());
+        if (mayReleaseCommits()) {
             site.attachments.reportProgress(originSites);
         }
         site.admission.handleApplyDelay(queueDelayNanos);
         site.seqnoWaiters.releaseWaiters(nowNanos);
+    }
+
+    /** Reports and confirmations release commits, so a second process with a replica's id, which gets no lease, must not send any. */
+    private boolean mayReleaseCommits() {
+        return !ReplicaTable.isReplicaId(site.config.siteId()) || site.lease.isCurrent();
     }
 
     private void handlePublishedMessage(DecodedEntry entry, Message message, Outcome outcome, long nowNanos) {
@@ -449,7 +458,7 @@ public final class Engine implements AutoCloseable {
         site.progress.tick(nowNanos);
         site.heapLimit.tick();
         ReplicationSlots.dropUnsafeSlots(site.slots);
-        site.attachments.tick(nowNanos);
+        site.attachments.tick(site.lease, nowNanos);
         site.replicas.tick(site.lease.isCurrent(), nowNanos);
         site.admission.tick(nowNanos);
         site.intents.tick(nowNanos);

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  *     finds incomplete read sets and nondeterminism. Off by default because it multiplies the cost of the apply stage;
  *     tests turn it on (journal/decisions/replay.md)
  * @param initialWindowBytes the least congestion window while there is no sign of congestion
+ * @param holdDelayNanos the commit latency from which another site of the client holds that client's reads instead. A value near the
+ *     longest round trip shortens COMMIT, and lengthens the client's next transactions by as much
+ *     (journal/decisions/short-lease-and-read-holds.md)
  * @param spillSpace null if sorts and aggregates must fit in memory
  */
 public record EngineConfig(
@@ -21,9 +24,11 @@ public record EngineConfig(
         boolean isEarlyAbortEnabled,
         boolean isOracleEnabled,
         long initialWindowBytes,
+        long holdDelayNanos,
         Timeouts timeouts,
         @Nullable SpillSpace spillSpace) {
     public static final long DEFAULT_INITIAL_WINDOW_BYTES = 128 << 10;
+    public static final long DEFAULT_HOLD_DELAY_NANOS = 220_000_000;
 
     /** Uses the default congestion window and timeouts. */
     public EngineConfig(int siteId, long batchIntervalNanos, boolean isEarlyAbortEnabled, boolean isOracleEnabled) {
@@ -33,6 +38,7 @@ public record EngineConfig(
                 isEarlyAbortEnabled,
                 isOracleEnabled,
                 DEFAULT_INITIAL_WINDOW_BYTES,
+                DEFAULT_HOLD_DELAY_NANOS,
                 Timeouts.DEFAULT,
                 null);
     }
@@ -44,6 +50,13 @@ public record EngineConfig(
 
     public EngineConfig withOracle() {
         return new EngineConfig(
-                siteId, batchIntervalNanos, isEarlyAbortEnabled, true, initialWindowBytes, timeouts, spillSpace);
+                siteId,
+                batchIntervalNanos,
+                isEarlyAbortEnabled,
+                true,
+                initialWindowBytes,
+                holdDelayNanos,
+                timeouts,
+                spillSpace);
     }
 }

@@ -133,7 +133,8 @@ final class EngineWiring {
         progress = new PeerProgress(config.siteId(), store, cluster, scheduler, lease::isCurrent);
         ClientSites clientSites = new ClientSites(
                 config.siteId(), () -> stateMachine.getClusterVersion() >= ClusterVersion.IDENTITY_WITHOUT_ADDRESS);
-        attachments = new Attachments(clientSites, store, progress, scheduler, submitter, counters);
+        attachments = new Attachments(
+                clientSites, store, progress, cluster, scheduler, submitter, counters, config.holdDelayNanos());
         admission = new AdmissionControl(
                 config.siteId(),
                 store,

@@ -246,6 +246,9 @@ public final class VirtualCluster {
         /** The time that the apply thread takes for each message. */
         public long applyNanosPerMessage;
 
+        /** How long each entry waits for the apply thread. */
+        public long applyDelayNanos;
+
         /** An extra delay of what the site submits. */
         public long submitDelayNanos;
 
@@ -356,7 +359,7 @@ public final class VirtualCluster {
             }
             while (!decodedEntries.isEmpty() && applyIdleNanos <= nowNanos) {
                 long delayNanos = getAgeNanos(decodedEntries.element().getSeqno()) - 2 * LINK_DELAY_NANOS;
-                if (delayNanos < 0) {
+                if (delayNanos < applyDelayNanos) {
                     break;
                 }
                 DecodedEntry entry = decodedEntries.remove();

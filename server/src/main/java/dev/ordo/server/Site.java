@@ -250,6 +250,7 @@ final class Site implements Node, SiteMonitor.Source {
                 configuration.get(Setting.EARLY_ABORT),
                 configuration.get(Setting.REPLAY_ORACLE),
                 configuration.get(Setting.INITIAL_WINDOW),
+                configuration.get(Setting.READ_HOLD_DELAY).toNanos(),
                 Timeouts.deriveFrom(configuration.get(Setting.FAILURE_TIMEOUT).toNanos()),
                 DiskSpillSpace.create(directory.getPath()));
     }

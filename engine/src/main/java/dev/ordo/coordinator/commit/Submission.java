@@ -3,6 +3,7 @@ package dev.ordo.coordinator.commit;
 import dev.ordo.sql.codec.ByteWriter;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A message between its submission and its answer. */
@@ -21,6 +22,10 @@ final class Submission {
     final Kind kind;
     final long submitNanos;
     final long deadlineNanos;
+    /** Gets the id of the message's batch when that is built. It is set before the submission is queued. */
+    @Nullable
+    LongConsumer sendListener;
+
     private @Nullable ByteWriter encoding;
 
     Submission(ByteWriter encoding, Kind kind, long submitNanos, long deadlineNanos) {

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -145,7 +146,7 @@ public final class Submitter {
 
     /** Submits a message that begins an update, and that {@link #shedNewUpdates} therefore rejects like a commit. */
     public CompletableFuture<Delivery> submitNewUpdate(Message message) {
-        return enqueueMessage(message, true, timeouts.submissionNanos(), null);
+        return enqueueMessage(message, true, timeouts.submissionNanos(), null, null);
     }
 
     /**
@@ -155,11 +156,21 @@ public final class Submitter {
      * @param successor a message whose loss is harmless, to be ordered after message whatever its class
      */
     public CompletableFuture<Delivery> submit(Message message, long timeoutNanos, @Nullable Message successor) {
-        return enqueueMessage(message, message instanceof Message.Commit, timeoutNanos, successor);
+        return enqueueMessage(message, message instanceof Message.Commit, timeoutNanos, successor, null);
+    }
+
+    /** Submits commit with a request for progress reports. sendListener gets the id of its batch, on any thread, and must not block. */
+    public CompletableFuture<Delivery> submitSharedCommit(
+            Message.Commit commit, long timeoutNanos, LongConsumer sendListener) {
+        return enqueueMessage(commit, true, timeoutNanos, new Message.RequestProgress(), sendListener);
     }
 
     private CompletableFuture<Delivery> enqueueMessage(
-            Message message, boolean isUpdate, long timeoutNanos, @Nullable Message successor) {
+            Message message,
+            boolean isUpdate,
+            long timeoutNanos,
+            @Nullable Message successor,
+            @Nullable LongConsumer sendListener) {
         ByteWriter encoding = MessageCodec.encodeMessage(message);
         if (encoding.size() > MAX_MESSAGE_BYTES) {
             return CompletableFuture.completedFuture(new Rejected());
@@ -170,6 +181,7 @@ public final class Submitter {
         long deadlineNanos = nowNanos + Math.max(timeoutNanos, timeouts.minSubmissionNanos());
         Submission.Kind kind = isUpdate ? classifyUpdate(message, trafficClass) : Submission.Kind.OTHER;
         Submission submission = new Submission(encoding, kind, nowNanos, deadlineNanos);
+        submission.sendListener = sendListener;
         queue.add(submission);
         if (successor != null) {
             queue.add(new Submission(MessageCodec.encodeMessage(successor), kind, nowNanos, deadlineNanos));
@@ -390,6 +402,9 @@ public final class Submitter {
             Submission submission = queue.removeFirst();
             submission.moveEncoding(messages);
             submissions.add(submission);
+            if (submission.sendListener != null) {
+                submission.sendListener.accept(nextBatchId);
+            }
             if (queue.equals(transactionQueue)) {
                 transactionBytes += submission.byteCount;
                 creditBytes.addAndGet(-submission.byteCount);

@@ -1,5 +1,7 @@
 package dev.ordo.coordinator.consistency;
 
+import com.google.common.hash.Hashing;
+import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.commit.Futures;
@@ -9,9 +11,9 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.cluster.AttachmentTable;
 import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -26,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Makes a client's own commits visible at every site where it reads.
  *
  * <p>A client reads at a site only after its attach message is applied there, which covers all earlier commits. A later
- * commit is acknowledged only when each other site of the client has reported that it applied it, or when every lease
- * that the site got before the commit has expired. A replica counts as a site here.
+ * commit is acknowledged only when each other site of the client has reported that it applied it, has confirmed that it holds the
+ * client's reads until then, or has lost every lease that it got before the commit. A site that knows of the client's other attachments
+ * serves it under a short lease. A replica counts as a site here.
  * Methods run on the scheduler unless they say otherwise.
  */
 public final class Attachments {
@@ -40,6 +43,14 @@ public final class Attachments {
     /** A client identity at this site. Thread-safe. */
     public static final class LocalClient {
         private final String identity;
+        /** The identity without an address, and its hash. */
+        private final String name;
+
+        private final long key;
+
+        /** The last batch for which holds were requested in advance. */
+        private volatile long lastAnnouncedBatchId;
+
         private volatile boolean isAttached;
         private volatile boolean isUsed = true;
 
@@ -50,6 +61,8 @@ public final class Attachments {
 
         private LocalClient(String identity) {
             this.identity = identity;
+            this.name = ClientIdentities.removeAddress(identity);
+            this.key = Hashing.murmur3_128().hashUnencodedChars(name).asLong();
         }
 
         public String getIdentity() {
@@ -68,9 +81,6 @@ public final class Attachments {
             return isAttached && !isRetired;
         }
     }
-
-    /** A commit that waits for one site. */
-    private record Waiter(long seqno, long deadlineNanos, Runnable release) {}
 
     /** A commit that waits for all other sites of its client. */
     private final class VisibilityWait {
@@ -103,15 +113,16 @@ public final class Attachments {
     private final int siteId;
     private final ClientSites clientSites;
     private final PeerProgress progress;
+    private final Cluster cluster;
     private final Scheduler scheduler;
     private final Submitter submitter;
     private final Counters counters;
     private final ConcurrentHashMap<String, LocalClient> localClients = new ConcurrentHashMap<>();
 
-    private final List<PeerLease> leasesBySite = new ArrayList<>();
+    private final List<PeerWaiters> waitersBySite = new ArrayList<>();
+    private final ReadHolds holds = new ReadHolds();
 
-    /** By site, in seqno order. */
-    private final List<ArrayDeque<Waiter>> waitersBySite = new ArrayList<>();
+    private volatile boolean hasLatePeer;
 
     private long nextIdleCheckNanos;
 
@@ -119,9 +130,12 @@ public final class Attachments {
             ClientSites clientSites,
             Store store,
             PeerProgress progress,
+            Cluster cluster,
             Scheduler scheduler,
             Submitter submitter,
-            Counters counters) {
+            Counters counters,
+            long holdDelayNanos) {
+        this.cluster = cluster;
         this.siteId = clientSites.getLocalSiteId();
         this.clientSites = clientSites;
         this.progress = progress;
@@ -131,8 +145,7 @@ public final class Attachments {
         long nowNanos = scheduler.getNanoTime();
         nextIdleCheckNanos = nowNanos + IDLE_PERIOD_NANOS;
         for (int id = 0; id <= ReplicaTable.MAX_REPLICA_ID; id++) {
-            waitersBySite.add(new ArrayDeque<>());
-            leasesBySite.add(new PeerLease(nowNanos));
+            waitersBySite.add(new PeerWaiters(id, progress, cluster, scheduler, holdDelayNanos));
         }
         try (Snapshot snapshot = store.acquireSnapshot()) {
             for (AttachmentTable.Attachment row : AttachmentTable.readAll(snapshot)) {
@@ -184,7 +197,8 @@ public final class Attachments {
     public void handleRunEnd(int replicaId, long seqno) {
         detachAllAt(replicaId);
         progress.resetAppliedSeqno(replicaId, seqno);
-        leasesBySite.get(replicaId).forgetRenewals();
+        waitersBySite.get(replicaId).lease.forgetRenewals();
+        waitersBySite.get(replicaId).handlePeerStart(scheduler.getNanoTime());
         if (replicaId == siteId) {
             for (LocalClient client : localClients.values()) {
                 client.isRetired = true;
@@ -199,7 +213,7 @@ public final class Attachments {
 
     /** Returns a time after which none of the peer's leases that were applied so far is valid. */
     long getLeaseEndNanos(int peerSiteId) {
-        return leasesBySite.get(peerSiteId).getEndNanos();
+        return waitersBySite.get(peerSiteId).lease.getEndNanos();
     }
 
     /** Notes a lease message. It also shows its origin's progress, for the case that no direct link carries reports. */
@@ -207,9 +221,10 @@ public final class Attachments {
         if (lease.isStarting()) {
             releaseWaiters(originSiteId, nowNanos);
             progress.resetAppliedSeqno(originSiteId, 0);
+            waitersBySite.get(originSiteId).handlePeerStart(nowNanos);
             detachAllAt(originSiteId);
         }
-        leasesBySite.get(originSiteId).handleRenewal(lease, nowNanos);
+        waitersBySite.get(originSiteId).lease.handleRenewal(lease, nowNanos);
         progress.recordAppliedSeqno(originSiteId, lease.digestSeqno());
         releaseWaiters(originSiteId, nowNanos);
     }
@@ -220,39 +235,123 @@ public final class Attachments {
      * delivery runs on the submitting thread.
      */
     public void awaitVisibility(LocalClient client, long seqno, long deadlineNanos, Consumer<Boolean> listener) {
+        awaitClientSites(client, seqno, null, deadlineNanos, listener);
+    }
+
+    /**
+     * As {@link #awaitVisibility}, but the commit need only be visible to the transactions that begin afterwards. So the short lease
+     * and holds apply. It needs {@link ClusterVersion#SHORT_LEASES}.
+     */
+    public void awaitCommitVisibility(
+            LocalClient client,
+            Submitter.Applied applied,
+            long submitNanos,
+            long deadlineNanos,
+            Consumer<Boolean> listener) {
+        PeerWaiters.Commit commit = isAttachedElsewhere(client)
+                ? new PeerWaiters.Commit(
+                        client.key,
+                        applied.batchId(),
+                        submitNanos,
+                        scheduler.getNanoTime(),
+                        scheduler.getWallClockMicros())
+                : null;
+        awaitClientSites(client, applied.seqno(), commit, deadlineNanos, listener);
+    }
+
+    /** As {@link #awaitVisibility}, at the given sites and replicas. */
+    void awaitVisibilityAt(Set<Integer> otherSites, long seqno, long deadlineNanos, Consumer<Boolean> listener) {
+        awaitSites(otherSites, seqno, "", null, deadlineNanos, listener);
+    }
+
+    private void awaitClientSites(
+            LocalClient client,
+            long seqno,
+            PeerWaiters.@Nullable Commit commit,
+            long deadlineNanos,
+            Consumer<Boolean> listener) {
         Set<Integer> otherSites = clientSites.getOtherSites(client.identity);
         if (otherSites.isEmpty()) {
             listener.accept(true);
             return;
         }
         long startNanos = scheduler.getNanoTime();
-        awaitVisibilityAt(otherSites, seqno, deadlineNanos, isVisible -> {
+        awaitSites(otherSites, seqno, client.identity, commit, deadlineNanos, isVisible -> {
             clientSites.recordWait(client.identity, scheduler.getNanoTime() - startNanos);
             listener.accept(isVisible);
         });
     }
 
-    /** As {@link #awaitVisibility}, at the given sites and replicas. */
-    void awaitVisibilityAt(Set<Integer> otherSites, long seqno, long deadlineNanos, Consumer<Boolean> listener) {
+    private void awaitSites(
+            Set<Integer> otherSites,
+            long seqno,
+            String identity,
+            PeerWaiters.@Nullable Commit commit,
+            long deadlineNanos,
+            Consumer<Boolean> listener) {
         if (otherSites.isEmpty()) {
             listener.accept(true);
             return;
         }
         if (!scheduler.isInTask()) {
-            scheduler.schedule(() -> awaitVisibilityAt(otherSites, seqno, deadlineNanos, listener), 0);
+            scheduler.schedule(() -> awaitSites(otherSites, seqno, identity, commit, deadlineNanos, listener), 0);
             return;
         }
         VisibilityWait wait = new VisibilityWait(otherSites.size(), listener);
+        long attachSeqno = clientSites.getLocalAttachSeqno(identity);
         boolean mayPassDeadline = false;
         for (int peerSiteId : otherSites) {
-            long leaseEndNanos = leasesBySite.get(peerSiteId).getEndNanos();
+            PeerWaiters peer = waitersBySite.get(peerSiteId);
+            // A peer that has not applied the attachment here still serves the client under its full lease.
+            long leaseEndNanos =
+                    commit != null && peer.lease.hasShortLease() && progress.getAppliedSeqno(peerSiteId) >= attachSeqno
+                            ? peer.lease.getShortEndNanos()
+                            : peer.lease.getEndNanos();
             mayPassDeadline |= leaseEndNanos - deadlineNanos > 0;
-            waitersBySite.get(peerSiteId).add(new Waiter(seqno, leaseEndNanos, wait::releaseSite));
-            releaseWaiters(peerSiteId, wait.startNanos);
+            peer.addWaiter(seqno, leaseEndNanos, commit, wait::releaseSite);
         }
         if (mayPassDeadline) {
             scheduler.schedule(() -> wait.finish(false), Math.max(0, deadlineNanos - wait.startNanos));
         }
+    }
+
+    /** Notes that a commit of client has left in the batch with batchId, and asks the sites that have been late for holds. Thread-safe. */
+    public void handleCommitSent(LocalClient client, long batchId) {
+        if (hasLatePeer && client.lastAnnouncedBatchId != batchId) {
+            client.lastAnnouncedBatchId = batchId;
+            scheduler.schedule(() -> scheduleHoldRequests(client, batchId), 0);
+        }
+    }
+
+    private void scheduleHoldRequests(LocalClient client, long batchId) {
+        for (int peerSiteId : clientSites.getOtherSites(client.identity)) {
+            if (waitersBySite.get(peerSiteId).isLate(scheduler.getNanoTime())) {
+                waitersBySite.get(peerSiteId).scheduleRequest(client.key, batchId);
+            }
+        }
+    }
+
+    /** Ignores a message of another type. mayConfirm tells whether no other process can serve under this one's id. */
+    public void handleHoldMessage(int sourceId, byte[] message, boolean mayConfirm, long nowNanos) {
+        HoldMessage hold = HoldMessage.decode(message);
+        if (hold != null && hold.isConfirmation()) {
+            waitersBySite.get(sourceId).handleConfirmation(hold, nowNanos);
+        } else if (hold != null && mayConfirm && holds.addHold(sourceId, hold, nowNanos)) {
+            cluster.sendToPeer(sourceId, hold.createConfirmation().encode());
+        }
+    }
+
+    /** Notes a published batch of another site or replica. */
+    public void handleBatch(int originId, long batchId) {
+        holds.handlePublished(originId, batchId);
+    }
+
+    /** Returns what a transaction of client that begins now must wait for, or null if the lease and the attachment suffice. Thread-safe. */
+    public @Nullable ReadFence createFence(LocalClient client, LeaseKeeper lease) {
+        CompletableFuture<Void> holdsEnd = holds.getEnd(client.key);
+        return holdsEnd.isDone() && !clientSites.isShared(client.name)
+                ? null
+                : new ReadFence(lease, scheduler, holdsEnd);
     }
 
     /** Returns whether the client's commits wait for another site. Thread-safe. */
@@ -271,10 +370,14 @@ public final class Attachments {
         }
     }
 
-    public void tick(long nowNanos) {
-        for (int peerSiteId = 1; peerSiteId <= ReplicaTable.MAX_REPLICA_ID; peerSiteId++) {
-            releaseWaiters(peerSiteId, nowNanos);
+    public void tick(LeaseKeeper lease, long nowNanos) {
+        boolean isAnyLate = false;
+        for (PeerWaiters peer : waitersBySite) {
+            peer.tick(nowNanos);
+            isAnyLate |= peer.isLate(nowNanos);
         }
+        hasLatePeer = isAnyLate;
+        holds.expireHolds(lease.getRenewalNanos());
         if (nowNanos - nextIdleCheckNanos >= 0) {
             nextIdleCheckNanos = nowNanos + IDLE_PERIOD_NANOS;
             detachIdleClients();
@@ -307,12 +410,6 @@ public final class Attachments {
 
     /** Releases the commits that the site has applied, or for which its lease has expired. */
     public void releaseWaiters(int peerSiteId, long nowNanos) {
-        ArrayDeque<Waiter> waiters = waitersBySite.get(peerSiteId);
-        for (Waiter waiter = waiters.peek(); waiter != null; waiter = waiters.peek()) {
-            if (progress.getAppliedSeqno(peerSiteId) < waiter.seqno() && nowNanos - waiter.deadlineNanos() < 0) {
-                return;
-            }
-            waiters.remove().release().run();
-        }
+        waitersBySite.get(peerSiteId).releaseFirstWaiters(nowNanos);
     }
 }

@@ -12,6 +12,7 @@ import dev.ordo.statemachine.cluster.ReplicaTable;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,6 +51,8 @@ public final class ClientSites {
 
     /** By client, and also by each identity that has an address. */
     private final Map<String, SiteSet> sitesByIdentity = new ConcurrentHashMap<>();
+
+    private final Set<String> sharedClients = ConcurrentHashMap.newKeySet();
 
     /** By site: the number of clients that are attached both there and here. */
     private final int[] sharedClientCountBySite = new int[ReplicaTable.MAX_REPLICA_ID + 1];
@@ -102,6 +105,16 @@ public final class ClientSites {
         return sites == null ? Set.of() : sites.otherSiteIds;
     }
 
+    /** Returns whether client, an identity without an address, is attached here and at another site. Thread-safe. */
+    boolean isShared(String client) {
+        return !sharedClients.isEmpty() && sharedClients.contains(client);
+    }
+
+    /** Returns the seqno of the attach of identity at this site, or the highest value if it has none. */
+    long getLocalAttachSeqno(String identity) {
+        return Objects.requireNonNullElse(attachSeqnos.get(localSiteId, identity), Long.MAX_VALUE);
+    }
+
     boolean sharesClientWith(int siteId) {
         return sharedClientCountBySite[siteId] > 0;
     }
@@ -125,6 +138,12 @@ public final class ClientSites {
             }
         }
         addToSharedCounts(client, 1);
+        SiteSet remaining = sitesByIdentity.get(client);
+        if (remaining != null && remaining.siteIds.size() > 1 && remaining.siteIds.contains(localSiteId)) {
+            sharedClients.add(client);
+        } else {
+            sharedClients.remove(client);
+        }
     }
 
     private void addToSharedCounts(String client, int difference) {

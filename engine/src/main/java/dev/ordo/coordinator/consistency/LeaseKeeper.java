@@ -104,6 +104,26 @@ public final class LeaseKeeper {
                 TimeUnit.MICROSECONDS.toNanos(deadlineWallClockMicros - scheduler.getWallClockMicros()));
     }
 
+    /** Returns when the latest applied renewal was sent. */
+    long getRenewalNanos() {
+        return deadlineNanos - Timeouts.LEASE_NANOS;
+    }
+
+    /** Returns whether the latest applied renewal was sent after the given time, on both clocks. */
+    boolean hasRenewalAfter(long nanos, long wallClockMicros) {
+        return getRenewalNanos() - nanos > 0
+                && deadlineWallClockMicros - TimeUnit.NANOSECONDS.toMicros(Timeouts.LEASE_NANOS) > wallClockMicros;
+    }
+
+    CompletableFuture<Void> getNextChange() {
+        return nextChange;
+    }
+
+    /** Returns whether the site has held a lease, and has been in contact with a majority lately. */
+    public boolean isConnected() {
+        return isConnected;
+    }
+
     public boolean hasHeldLease() {
         return hasHeldLease;
     }

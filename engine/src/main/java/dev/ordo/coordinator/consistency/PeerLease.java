@@ -2,6 +2,7 @@ package dev.ordo.coordinator.consistency;
 
 import dev.ordo.coordinator.Timeouts;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.version.ClusterVersion;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
@@ -29,6 +30,7 @@ final class PeerLease {
     private final ArrayDeque<Renewal> renewals = new ArrayDeque<>();
 
     private long endNanos;
+    private boolean hasShortLease;
 
     /** Assumes a lease that starts at nowNanos. */
     PeerLease(long nowNanos) {
@@ -40,12 +42,23 @@ final class PeerLease {
         return endNanos;
     }
 
+    /** Returns whether the peer's release observes the short lease, and grants holds. */
+    boolean hasShortLease() {
+        return hasShortLease;
+    }
+
+    /** As {@link #getEndNanos}, for the clients that the peer knows to be attached at another site too. */
+    long getShortEndNanos() {
+        return endNanos - addClockTolerance(Timeouts.LEASE_NANOS - Timeouts.SHORT_LEASE_NANOS);
+    }
+
     /** Must precede the first renewal of another process, whose uptime is not comparable. */
     void forgetRenewals() {
         renewals.clear();
     }
 
     void handleRenewal(Message.Lease lease, long nowNanos) {
+        hasShortLease = lease.supportedVersion() >= ClusterVersion.SHORT_LEASES;
         long sendNanos = nowNanos;
         if (lease.isStarting() || lease.uptimeMicros() == 0) {
             forgetRenewals(); // They may stem from an earlier run of the peer.
@@ -69,7 +82,7 @@ final class PeerLease {
         endNanos += Math.max(0, sendNanos + addClockTolerance(Timeouts.LEASE_NANOS) - endNanos);
     }
 
-    private static long addClockTolerance(long durationNanos) {
+    static long addClockTolerance(long durationNanos) {
         return durationNanos + durationNanos / CLOCK_RATE_TOLERANCE_DIVISOR;
     }
 }

@@ -40,6 +40,9 @@ public final class PeerProgress {
     /** This site's applied seqno at each of its last reports, oldest first. */
     private final ArrayDeque<Long> reportedSeqnos = new ArrayDeque<>();
 
+    /** A report must not pass this seqno, because it also tells that this site knows the attachments up to it. */
+    private long handledSeqno;
+
     private long nextReportNanos;
     private boolean hasCaughtUp;
 
@@ -48,6 +51,7 @@ public final class PeerProgress {
         this.siteId = siteId;
         this.store = store;
         this.cluster = cluster;
+        this.handledSeqno = store.getPublishedSeqno();
         this.nextReportNanos = scheduler.getNanoTime();
         Arrays.fill(reportNanosBySite, nextReportNanos - MAX_REPORT_AGE_NANOS);
         Arrays.fill(advanceNanosBySite, nextReportNanos - MAX_REPORT_AGE_NANOS);
@@ -56,6 +60,11 @@ public final class PeerProgress {
     /** Returns the highest seqno that the site has reported as applied, or 0. Thread-safe. */
     public long getAppliedSeqno(int peerSiteId) {
         return peerSiteId == siteId ? store.getPublishedSeqno() : appliedSeqnoBySite.get(peerSiteId);
+    }
+
+    /** Notes that the messages of the published entries up to seqno have been handled. */
+    public void setHandledSeqno(long seqno) {
+        handledSeqno = seqno;
     }
 
     void recordAppliedSeqno(int peerSiteId, long seqno) {
@@ -98,7 +107,7 @@ public final class PeerProgress {
 
     void sendReport(int peerSiteId) {
         ByteWriter message = new ByteWriter(MESSAGE_BYTES).writeByte(FORMAT_VERSION);
-        message.writeLong(store.getPublishedSeqno()).writeLong(delayNanosBySite[siteId]);
+        message.writeLong(handledSeqno).writeLong(delayNanosBySite[siteId]);
         cluster.sendToPeer(peerSiteId, message.toByteArray());
     }
 

@@ -65,6 +65,7 @@ final class PendingCommit {
     private final @Nullable CommitIntents intents;
 
     private long deadlineNanos;
+    private long submitNanos;
     private State state = State.NEW;
 
     PendingCommit(
@@ -203,12 +204,15 @@ final class PendingCommit {
         boolean needsProgress = (path.attachments().isAttachedElsewhere(client)
                         || path.attachments().isAttachedElsewhere(firstClient))
                 && path.database().getClusterVersion() >= ClusterVersion.PROGRESS_REQUESTS;
+        submitNanos = path.scheduler().getNanoTime();
         Futures.whenDone(
-                path.submitter()
-                        .submit(
-                                message,
-                                deadlineNanos - path.scheduler().getNanoTime(),
-                                needsProgress ? new Message.RequestProgress() : null),
+                needsProgress
+                        ? path.submitter()
+                                .submitSharedCommit(
+                                        message,
+                                        deadlineNanos - submitNanos,
+                                        batchId -> path.attachments().handleCommitSent(client, batchId))
+                        : path.submitter().submit(message, deadlineNanos - submitNanos, null),
                 this::handleDelivery,
                 this::handleInternalError);
     }
@@ -218,7 +222,7 @@ final class PendingCommit {
         switch (delivery) {
             case Submitter.Applied applied -> {
                 enterState(State.ANSWERING);
-                handleOutcome(applied.seqno(), applied.outcome());
+                handleOutcome(applied);
             }
             case Submitter.Dropped _ -> abandon(createDroppedError());
             case Submitter.Rejected _ ->
@@ -231,21 +235,32 @@ final class PendingCommit {
         }
     }
 
-    private void awaitVisibility(long seqno, Consumer<Boolean> listener) {
+    private void awaitClientSites(
+            Attachments.LocalClient reader, Submitter.Applied applied, Consumer<Boolean> listener) {
+        if (path.database().getClusterVersion() >= ClusterVersion.SHORT_LEASES) {
+            path.attachments().awaitCommitVisibility(reader, applied, submitNanos, deadlineNanos, listener);
+        } else {
+            path.attachments().awaitVisibility(reader, applied.seqno(), deadlineNanos, listener);
+        }
+    }
+
+    private void awaitVisibility(Submitter.Applied applied, Consumer<Boolean> listener) {
         if (affectsLogins) {
-            path.logins().awaitVisibility(seqno, deadlineNanos, listener);
+            path.logins().awaitVisibility(applied.seqno(), deadlineNanos, listener);
             return;
         }
-        path.attachments().awaitVisibility(client, seqno, deadlineNanos, isVisible -> {
+        awaitClientSites(client, applied, isVisible -> {
             if (isVisible && !firstClient.getIdentity().equals(clientIdentity)) {
-                path.attachments().awaitVisibility(firstClient, seqno, deadlineNanos, listener);
+                awaitClientSites(firstClient, applied, listener);
             } else {
                 listener.accept(isVisible);
             }
         });
     }
 
-    private void handleOutcome(long seqno, Outcome outcome) {
+    private void handleOutcome(Submitter.Applied applied) {
+        long seqno = applied.seqno();
+        Outcome outcome = applied.outcome();
         if (outcome instanceof Outcome.Conflict conflict) {
             if (intents != null) {
                 path.intents().handleLocalAbort(conflict.key());
@@ -262,7 +277,7 @@ final class PendingCommit {
         if (outcome instanceof Outcome.Replayed replayed) {
             recordContender(-1, replayed.conflictKey());
         }
-        awaitVisibility(seqno, isVisible -> {
+        awaitVisibility(applied, isVisible -> {
             if (!isVisible) {
                 fail(createUnknownOutcomeError("cannot confirm it in time at another site of this client"));
             } else if (error != null) {

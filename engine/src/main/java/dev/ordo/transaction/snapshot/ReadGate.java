@@ -3,6 +3,7 @@ package dev.ordo.transaction.snapshot;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.Attachments;
+import dev.ordo.coordinator.consistency.ReadFence;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.message.Message;
@@ -30,6 +31,12 @@ public final class ReadGate {
 
     private @Nullable String lastIdentity;
 
+    /** The fence of the request that takes the snapshot, with the client and the barrier epoch for which it was created. */
+    private @Nullable ReadFence fence;
+
+    private Attachments.@Nullable LocalClient fenceClient;
+    private int fenceEpoch;
+
     public ReadGate(ClientVisibility visibility) {
         this.visibility = visibility;
         this.authority = visibility.authority;
@@ -56,6 +63,7 @@ public final class ReadGate {
 
     /** Returns whether a first statement needs no wait, and passes {@link #checkOpen} with an answer that is not stale. */
     public boolean isOpenWithoutWait(TransactionOptions options) {
+        fenceClient = null; // The gate outlives the statement.
         return isStateConfirmed() && isUsable(options, false);
     }
 
@@ -146,6 +154,11 @@ public final class ReadGate {
     /** Continues the request of aborted, which has taken durationNanos so far. */
     public void continueRequest(ReadGate aborted, long durationNanos) {
         waitedNanos = durationNanos;
+        if (aborted.fenceEpoch == aborted.barrierEpoch.get()) {
+            fence = aborted.fence;
+            fenceClient = aborted.fenceClient;
+            fenceEpoch = barrierEpoch.get();
+        }
         if (aborted.hasPassedBarrier()) {
             passedBarrierEpoch.set(barrierEpoch.get());
         }
@@ -172,7 +185,22 @@ public final class ReadGate {
     }
 
     private boolean isFreshEnough(TransactionOptions options) {
-        return visibility.getLocalClient().touchIfAttached() && hasReachedSeqnos(options);
+        Attachments.LocalClient client = visibility.getLocalClient();
+        return client.touchIfAttached() && hasPassed(getFence(client)) && hasReachedSeqnos(options);
+    }
+
+    /** Returns the fence as of the request's first call. The client must be attached. */
+    private @Nullable ReadFence getFence(Attachments.LocalClient client) {
+        if (!client.equals(fenceClient) || fenceEpoch != barrierEpoch.get()) {
+            fence = authority.attachments.createFence(client, authority.lease);
+            fenceClient = client;
+            fenceEpoch = barrierEpoch.get();
+        }
+        return fence;
+    }
+
+    private static boolean hasPassed(@Nullable ReadFence fence) {
+        return fence == null || fence.isPassed();
     }
 
     private boolean hasReachedSeqnos(TransactionOptions options) {
@@ -204,10 +232,17 @@ public final class ReadGate {
         }
 
         private void handleLeaseWaitEnd() {
+            if (result.isDone()) {
+                return;
+            }
+            boolean isAttached = client.touchIfAttached();
+            ReadFence pendingFence = isAttached ? getFence(client) : null;
+            boolean isFenced = !hasPassed(pendingFence);
             if (!authority.lease.isCurrent()
                     || authority.scheduler.getNanoTime() - deadlineNanos >= 0
                     || client.isRetired()
-                    || (client.touchIfAttached() && hasReachedSeqnos(options))) {
+                    || (isFenced && mayAnswerStale(options) && !authority.lease.isConnected())
+                    || (isAttached && !isFenced && hasReachedSeqnos(options))) {
                 Futures.complete(result);
                 return;
             }
@@ -216,7 +251,11 @@ public final class ReadGate {
                     ? authority.seqnoWaiters.awaitSeqno(options.minSeqno(), deadlineNanos)
                     : Futures.DONE;
             Futures.whenDone(
-                    CompletableFuture.allOf(authority.attachments.attach(client), barrier, seqnoWait),
+                    CompletableFuture.allOf(
+                            authority.attachments.attach(client),
+                            barrier,
+                            seqnoWait,
+                            pendingFence == null ? Futures.DONE : pendingFence.awaitChange()),
                     _ -> Futures.whenDone(
                             authority.lease.awaitUsable(mayAnswerStale(options), deadlineNanos),
                             _ -> handleLeaseWaitEnd()));

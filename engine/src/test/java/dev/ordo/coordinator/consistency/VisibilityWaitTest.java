@@ -28,8 +28,10 @@ class VisibilityWaitTest {
             store,
             progress,
             network,
+            network,
             new Submitter(network, network, Timeouts.deriveFrom(TimeUnit.MILLISECONDS.toNanos(400)), 0, 1, 1),
-            new Counters());
+            new Counters(),
+            0);
 
     @Test
     void coversLeaseThatWasSentAfterSuspension() {
@@ -89,9 +91,11 @@ class VisibilityWaitTest {
                 new ClientSites(1, () -> true),
                 store,
                 progress,
+                network,
                 scheduler,
                 new Submitter(network, network, Timeouts.DEFAULT, 0, 1, 1),
-                new Counters());
+                new Counters(),
+                0);
         shared.handleAttach("seller", 2, 10);
         progress.recordAppliedSeqno(2, 11);
         List<Boolean> results = new ArrayList<>();

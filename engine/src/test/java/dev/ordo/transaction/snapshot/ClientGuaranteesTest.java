@@ -134,14 +134,15 @@ class ClientGuaranteesTest {
 
     @Test
     void waitsForTheWholeLeaseOfARenewalThatWasDeliveredLate() {
-        cluster.connect(2, "writer").run(READ);
+        TestClient writerElsewhere = cluster.connect(2, "writer");
+        writerElsewhere.run(READ);
         delaySite(1, Duration.ofSeconds(1));
         cluster.runFor(Duration.ofMillis(990));
         cluster.getSite(2).setCutOff(true);
 
         writer.run(INCREMENT);
 
-        assertThat(cluster.getSite(2).engine.isCurrent()).isFalse();
+        assertThat(catchError(() -> writerElsewhere.run(READ)).code()).isEqualTo("57P03");
     }
 
     @Test

@@ -166,6 +166,11 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "128KB",
             "The updates that an idle site sends at once. A larger burst takes more round trips, which protects slow links.",
             text -> parseSize(text, 1L << 10));
+    public static final Setting<Duration> READ_HOLD_DELAY = define(
+            "engine.read_hold_delay",
+            "220ms",
+            "How long a commit may take until a lagging site of its client makes that client's reads wait instead.",
+            text -> parseDuration(text, Duration.ZERO));
     public static final Setting<Boolean> EARLY_ABORT = define(
             "engine.early_abort",
             "true",
