@@ -15,7 +15,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not serve; run ordo status there."
       - alert: OrdoMajorityAtRisk
-        expr: 2 * (count by (instance) (ordo_site_state{state!="active"}) + 1) >= count by (instance) (ordo_site_state)
+        expr: >-
+          2 * (count by (instance) (ordo_site_state{state!="active"} unless on (instance, site) ordo_site_is_standby == 1) + 1)
+          >= count by (instance) (ordo_site_state unless on (instance, site) ordo_site_is_standby == 1)
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -1,5 +1,6 @@
 package dev.ordo.broadcast;
 
+import dev.ordo.broadcast.site.Ordering;
 import dev.ordo.broadcast.election.Election;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
@@ -168,7 +169,7 @@ public final class Broadcast {
     }
 
     /**
-     * Proposes the result of {@link Configuration#putSite} or {@link Configuration#removeSite}. It is retried until a
+     * Proposes the result of {@link Configuration#putSite}, {@link Configuration#removeSite} or {@link Configuration#beginTakeover}. It is retried until a
      * configuration with that version is stable; compare the delivered entry to learn whether this proposal won.
      */
     public void proposeConfiguration(Configuration configuration) {
@@ -176,7 +177,10 @@ public final class Broadcast {
         proposedNanos = 0;
     }
 
-    /**
+    /** Sets the absence of a voter after which this site, as the sequencer, gives its vote to a standby. By default it never does. */
+public void setTakeoverTimeout(long timeoutNanos) { membership.setTakeoverTimeout(timeoutNanos); }
+
+/**
      * Recovers from a majority that is lost for good: this site becomes the only voter and its log becomes the order.
      * Commits that this site lacks are lost. The other survivors stay in the configuration and are promoted again.
      */
@@ -469,6 +473,7 @@ public final class Broadcast {
         submissions.runTimers();
         pacing.runTimers(election.getSequencerId());
         membership.runTimers();
+if (site.settings.ordering() == Ordering.TIMESTAMP && membership.hasPendingChange()) { timestampOrder.closePhase(); }
         timestampOrder.runTimers();
         placement.runTimers(heartbeats.isShuttingDown());
         heartbeats.runTimers(hasRouteChanged);

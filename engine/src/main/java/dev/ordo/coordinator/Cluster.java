@@ -6,11 +6,13 @@ import org.jspecify.annotations.Nullable;
 /** What an {@link Engine} needs from the other sites. All methods are thread-safe and return without blocking. */
 public interface Cluster {
     /**
-     * A voting site, as the local site sees it.
+     * A site, as the local site sees it.
      *
      * @param state for {@code ordo_sites}, such as {@code active} or {@code unreachable}
+ * @param isStandby a replica does not learn it
      */
-    public record Site(int id, String name, String state, boolean isSequencer) {}
+    public record Site(int id, String name, String state, boolean isSequencer, boolean isStandby) {
+public Site(int id, String name, String state, boolean isSequencer) { this(id, name, state, isSequencer, false); } }
 
     /** Submits payload to the total order. Within an epoch, payloads are delivered once and in submission order. */
     void submit(byte[] payload);

@@ -1,5 +1,6 @@
 package dev.ordo.recovery;
 
+import java.util.OptionalLong;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.entry.OrderState;
@@ -97,7 +98,7 @@ public final class Recovery implements AutoCloseable {
                 repair,
                 () -> Objects.requireNonNull(engine).isCurrent(),
                 host::getBroadcastStatus);
-        this.membership = new MembershipAdministration(host, transport, donor.recoveryConsent, () -> {
+        this.membership = new MembershipAdministration(host, transport, donor.recoveryConsent, () -> Objects.requireNonNull(engine).getClusterVersion(), () -> {
             try (Snapshot snapshot = store.acquireSnapshot()) {
                 return StoredOrderState.readState(snapshot).getConfiguration();
             }
@@ -127,7 +128,9 @@ public final class Recovery implements AutoCloseable {
             case ADD_SITE -> membership.addSite(((Number) arguments[0]).intValue(), (String) arguments[1]);
             case REPLACE_SITE -> membership.replaceSite(((Number) arguments[0]).intValue(), (String) arguments[1]);
             case REMOVE_SITE -> membership.removeSite(((Number) arguments[0]).intValue());
-            case RECOVER_MAJORITY -> membership.recoverMajority((Boolean) arguments[0]);
+            case PROMOTE_STANDBY -> membership.promoteStandby(((Number) arguments[0]).intValue());
+case SET_SITE_REGION -> membership.setRegion(((Number) arguments[0]).intValue(), (String) arguments[1]);
+case RECOVER_MAJORITY -> membership.recoverMajority((Boolean) arguments[0]);
             case LIST_UNREACHABLE_SITES -> membership.listUnreachableSites();
             case LIST_MEMBERS -> JSON.writeValueAsString(listMembers());
         };
@@ -279,7 +282,10 @@ public final class Recovery implements AutoCloseable {
             return isNewTransfer && isBehind ? "it is catching up" : null;
         }
 
-        @Override
+        @Override public OptionalLong findMaxBytesPerSecond(int joinerId) {
+return host.getBroadcastStatus().isInOwnRegion(joinerId) ? OptionalLong.of(configuration.get(Setting.REGION_TRANSFER_RATE)) : OptionalLong.empty(); }
+
+@Override
         public void startVerification() { // The requester repeats its request until it sees the command.
             var _ = submitCommand(new Command.StartVerification());
         }

@@ -209,7 +209,8 @@ final class Site implements Node, SiteMonitor.Source {
                 pipeline,
                 System::nanoTime,
                 new SplittableRandom(new SecureRandom().nextLong()));
-        disk.recordStart(broadcast.getIncarnation());
+        configuration.get(Setting.TAKEOVER_TIMEOUT).ifPresent(timeout -> broadcast.setTakeoverTimeout(timeout.toNanos()));
+disk.recordStart(broadcast.getIncarnation());
         cluster.setIncarnation(broadcast.getIncarnation());
         recovery.start(engine);
         protocolThread.start(broadcast, () -> {
@@ -418,7 +419,7 @@ final class Site implements Node, SiteMonitor.Source {
     /** The site stays until the successor works, because the successor's election may need its vote. */
     private static boolean isHandoverPending(BroadcastStatus status) {
         return status.hasMajority()
-                && status.configuration().sites().size() > 1
+                && Long.bitCount(status.configuration().getVoterSet()) > 1
                 && (status.isSequencer() || status.sequencerSiteId() == 0);
     }
 

@@ -105,7 +105,7 @@ final class SiteCluster implements Cluster, RecoveryHost {
     public List<Site> getSites() {
         return monitor.getMembers(protocolThread.getStatus()).stream()
                 .map(member ->
-                        new Site(member.id(), member.name(), member.state().getLabel(), member.isSequencer()))
+                        new Site(member.id(), member.name(), member.state().getLabel(), member.isSequencer(), member.isStandby()))
                 .toList();
     }
 

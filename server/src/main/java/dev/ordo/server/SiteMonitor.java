@@ -1,5 +1,6 @@
 package dev.ordo.server;
 
+import com.google.common.base.Strings;
 import com.google.common.primitives.Bytes;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
@@ -218,7 +219,7 @@ final class SiteMonitor implements AutoCloseable {
                         ? getLocalState(status)
                         : peer.map(known -> getPeerState(known, report)).orElse(SiteState.UNREACHABLE),
                 site.id() == status.sequencerSiteId(),
-                site.isVoter(),
+                site.isVoter(), site.isStandby(), Strings.emptyToNull(site.region()),
                 appliedSeqno,
                 Math.max(0, status.clusterStableSeqno() - appliedSeqno),
                 (double) peer.map(PeerStatus::roundTripNanos).orElse(0L) / 1e6,

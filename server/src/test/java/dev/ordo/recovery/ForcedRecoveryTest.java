@@ -26,7 +26,7 @@ class ForcedRecoveryTest implements RecoveryHost {
                     .mapToObj(id -> new Configuration.Site(id, true, ""))
                     .toList());
     private final MembershipAdministration membership =
-            new MembershipAdministration(this, network.getTransport(1), new RecoveryConsent(), () -> configuration);
+            new MembershipAdministration(this, network.getTransport(1), new RecoveryConsent(), () -> 0, () -> configuration);
     private List<PeerStatus> peers = List.of();
     private int statusCountWithoutMajority = Integer.MAX_VALUE;
 

@@ -1,5 +1,6 @@
 package dev.ordo.simulation;
 
+import dev.ordo.broadcast.entry.SiteSet;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.awaitility.Awaitility.await;
@@ -23,7 +24,9 @@ final class RandomSimulation {
     enum Variant {
         DEFAULT,
         TIMESTAMP_ORDER,
-        /** The failure timeout and the sites' bandwidths are random too. */
+/** Regions have standbys, which take over on commands and after short absences. */
+STANDBYS,
+/** The failure timeout and the sites' bandwidths are random too. */
         RANDOM_LIMITS
     }
 
@@ -44,7 +47,9 @@ final class RandomSimulation {
         long failureTimeoutNanos = drawsLimits
                 ? loop.random.nextLong(150 * MILLISECOND, 600 * MILLISECOND)
                 : BroadcastSettings.DEFAULT.failureTimeoutNanos();
-        cluster = new SimulatedCluster(loop, drawOptions(ordering, failureTimeoutNanos), applicationFactory);
+        ClusterOptions options = drawOptions(ordering, failureTimeoutNanos);
+if (variant == Variant.STANDBYS) { options = options.withStandbys(loop.random.nextInt(Math.min(3, options.siteCount())) + 1, loop.drawDuration(100 * MILLISECOND, 3 * SECOND)); }
+cluster = new SimulatedCluster(loop, options, applicationFactory);
         loop.trace("options", cluster.options);
         long maxDelayNanos = loop.drawDuration(MILLISECOND, 160 * MILLISECOND);
         for (int firstId = 1; firstId <= SimulatedNetwork.MAX_SITE_COUNT; firstId++) {
@@ -67,7 +72,9 @@ final class RandomSimulation {
                 .sum();
     }
 
-    Application getApplication() {
+    long countTakeoverSteps() { return cluster.checker.getOrder().stream().filter(entry -> entry.body() instanceof Configuration configuration && configuration.takeover() != null).count(); }
+
+Application getApplication() {
         return cluster.application;
     }
 
@@ -76,6 +83,7 @@ final class RandomSimulation {
         FaultInjector faults = new FaultInjector(cluster);
         cluster.startAll();
         faults.start();
+for (int index = 0; index < 3 * cluster.options.standbyCount(); index++) { loop.schedule(loop.random.nextLong(FAULT_PERIOD_NANOS), faults::requestTakeover); }
         loop.runFor(FAULT_PERIOD_NANOS);
         faults.stop();
         await("all sites rejoin", this::areMembersActive, RECOVERY_TIMEOUT_NANOS);
@@ -110,7 +118,8 @@ final class RandomSimulation {
     }
 
     private boolean areMembersActive() {
-        return cluster.checker.getConfiguration().sites().stream().allMatch(Configuration.Site::isVoter)
+        Configuration configuration = cluster.checker.getConfiguration();
+return configuration.takeover() == null && configuration.sites().stream().allMatch(member -> member.isVoter() || (member.isStandby() && configuration.listRegionPeers(member).stream().anyMatch(Configuration.Site::isVoter)))
                 && getMembers().stream()
                         .allMatch(site ->
                                 site.isRunning() && site.process.getStatus().participation() == Participation.ACTIVE);
@@ -134,6 +143,7 @@ final class RandomSimulation {
         loop.runFor(2 * SECOND); // Lets the frames arrive that the faults have held back.
         await("the cluster stays settled", this::isSettled, RECOVERY_TIMEOUT_NANOS);
         List<SimulatedSite> survivors = new ArrayList<>(getMembers());
+survivors.removeIf(site -> !SiteSet.contains(cluster.checker.getConfiguration().getVoterSet(), site.id));
         int sequencerId = cluster.findSequencerId();
         for (int count = (survivors.size() - 1) / 2; count > 0; count--) {
             SimulatedSite targetSite = survivors.stream()

@@ -31,11 +31,12 @@ final class SimulatedCluster {
         this.options = options;
         this.network = new SimulatedNetwork(loop);
         this.application = applicationFactory.apply(this);
-        Configuration configuration = new Configuration(
-                1,
-                IntStream.rangeClosed(1, options.siteCount())
-                        .mapToObj(id -> new Configuration.Site(id, true, "site-" + id))
-                        .toList());
+List<Configuration.Site> founders = new ArrayList<>();
+for (int id = 1; id <= options.siteCount(); id++) {
+String region = id <= options.standbyCount() ? "region-" + id : "";
+founders.add(new Configuration.Site(id, true, "site-" + id, region, false));
+if (!region.isEmpty()) { int standbyId = ClusterOptions.getStandbyId(id); founders.add(new Configuration.Site(standbyId, false, "site-" + standbyId, region, true)); } }
+Configuration configuration = new Configuration(1, founders);
         Application.Checkpoint founding = application.createFoundingCheckpoint(configuration);
         this.checker = new OrderChecker(founding.getOrderState());
         for (Configuration.Site site : configuration.sites()) {

@@ -1,5 +1,6 @@
 package dev.ordo.broadcast.membership;
 
+import dev.ordo.broadcast.message.Role;
 import dev.ordo.broadcast.election.Election;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.OrderState;
@@ -32,6 +33,7 @@ public final class Membership {
     private final Election election;
     private final Sequencer sequencer;
     private final Placement placement;
+private final VoterChanges voterChanges;
     private long memberSet;
     private long membersUnchangedNanos;
     private long viewEntryNanos;
@@ -54,6 +56,7 @@ public final class Membership {
         this.election = election;
         this.sequencer = sequencer;
         this.placement = placement;
+this.voterChanges = new VoterChanges(site, peers, log, placement);
     }
 
     public void startView() {
@@ -69,7 +72,7 @@ public final class Membership {
         Configuration configuration = log.getConfiguration();
         List<Configuration.Site> sites = configuration.sites().stream()
                 .filter(member -> member.id() == site.id || survivorSiteIds.contains(member.id()))
-                .map(member -> new Configuration.Site(member.id(), member.id() == site.id, member.descriptor()))
+                .map(member -> member.id() == site.id ? member.asVoter() : new Configuration.Site(member.id(), false, member.descriptor(), member.region(), member.isStandby()))
                 .toList();
         forcedConfiguration = new Configuration(configuration.version() + 1, sites);
         election.forceCampaign();
@@ -94,14 +97,16 @@ public final class Membership {
                 || !SiteSet.isMajority(peers.selectWithSelf(Peer::canAck), voterSet)) {
             return;
         }
-        if (SiteSet.contains(voterSet, site.id)) {
-            sequencer.order(configuration);
-        } else {
-            placement.handOver(View.Reason.REMOVED); // The proposer repeats its request to the successor.
-        }
-    }
+orderConfiguration(configuration);
+}
+
+public void setTakeoverTimeout(long timeoutNanos) { voterChanges.setTakeoverTimeout(timeoutNanos); }
+
+/** Returns whether this site is the sequencer, and has a change of the voters to make. */
+public boolean hasPendingChange() { return election.getRole() == Role.SEQUENCER && voterChanges.findNextChange() != null; }
 
     public void runTimers() {
+voterChanges.recordPresence(election.getRole() == Role.SEQUENCER);
         if (!sequencer.isOrdering()) {
             return;
         }
@@ -114,7 +119,8 @@ public final class Membership {
             sequencer.order(
                     new View(election.getView(), site.id, SiteSet.toList(memberSet), View.Reason.MEMBERS_CHANGED));
         }
-        promoteSite();
+        Configuration change = canChangeConfiguration() ? voterChanges.findNextChange() : null;
+if (change != null) { orderConfiguration(change); }
     }
 
     private void recordViewEntry(long nextMemberSet) {
@@ -132,19 +138,10 @@ public final class Membership {
                 != SiteSet.EMPTY;
     }
 
-    private void promoteSite() {
-        for (Configuration.Site member : log.getConfiguration().sites()) {
-            if (!member.isVoter() && canChangeConfiguration() && hasCaughtUp(peers.get(member.id()))) {
-                Configuration.Site voter = new Configuration.Site(member.id(), true, member.descriptor());
-                sequencer.order(log.getConfiguration().replaceSite(voter));
-                return;
-            }
-        }
-    }
-
-    private boolean hasCaughtUp(Peer peer) {
-        return placement.isCurrent(peer) && peer.getStanding().participation() == BroadcastStatus.Participation.ACTIVE;
-    }
+/** The sequencer cannot take its own vote away. Its successor makes that change, or the proposer repeats its request. */
+private void orderConfiguration(Configuration configuration) {
+if (SiteSet.contains(configuration.getVoterSet(), site.id)) { sequencer.order(configuration); } else { placement.handOver(View.Reason.REMOVED); }
+}
 
     private boolean canChangeConfiguration() {
         OrderState stableState = log.getStableState();

@@ -82,7 +82,10 @@ public record BroadcastStatus(
             long forwardedFrameCount,
             long mergedEntryCount) {}
 
-    /** Returns whether this site is the sequencer. */
+    /** Returns whether peerId is another site of this site's region. */
+public boolean isInOwnRegion(int peerId) { return configuration.findSite(siteId).stream().flatMap(site -> configuration.listRegionPeers(site).stream()).anyMatch(peer -> peer.id() == peerId); }
+
+/** Returns whether this site is the sequencer. */
     public boolean isSequencer() {
         return sequencerSiteId == siteId;
     }

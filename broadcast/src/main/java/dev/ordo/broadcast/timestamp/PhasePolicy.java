@@ -1,5 +1,6 @@
 package dev.ordo.broadcast.timestamp;
 
+import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.SiteSet;
 import dev.ordo.broadcast.link.PathDelays;
 import dev.ordo.broadcast.link.Peer;
@@ -94,7 +95,7 @@ public final class PhasePolicy {
     private boolean isReady(Peer peer, long connectedSet) {
         long linkedSet = SiteReport.getLinkedSites(peer.report.roundTripMicros()) | SiteSet.of(peer.id);
         return peer.ordering == Ordering.TIMESTAMP
-                && peer.getStanding().isEligible()
+                && (peer.getStanding().isEligible() || log.getConfiguration().findSite(peer.id).filter(Configuration.Site::isStandby).isPresent())
                 && peer.getStanding().participation() == Participation.ACTIVE
                 && peer.hasTimelyHeartbeats()
                 && placement.isCurrent(peer)

@@ -38,7 +38,10 @@ public final class ClusterCommand {
         @Nullable
         Integer siteCount;
 
-        @Option(
+        @Option(names = "--standbys", paramLabel = "COUNT", description = "Gives this many of the sites a standby, with the ids after theirs (default: 0).")
+@Nullable Integer standbyCount;
+
+@Option(
                 names = "--base-port",
                 paramLabel = "PORT",
                 description = "Site i serves clients on this port plus i (default: 5440).")
@@ -67,7 +70,7 @@ public final class ClusterCommand {
 
         ClusterLayout createLayout() throws IOException {
             DelayMatrix matrix = readMatrix(Objects.requireNonNullElse(siteCount, ClusterLayout.DEFAULT_SITE_COUNT));
-            return ClusterLayout.of(Objects.requireNonNullElse(basePort, ClusterLayout.DEFAULT_BASE_PORT), matrix);
+            return ClusterLayout.of(Objects.requireNonNullElse(basePort, ClusterLayout.DEFAULT_BASE_PORT), matrix).withStandbys(Objects.requireNonNullElse(standbyCount, 0));
         }
 
         LocalCluster create(Path directory, ClusterLayout layout) throws IOException {
@@ -90,12 +93,12 @@ public final class ClusterCommand {
         /** A resumed cluster accepts the options that created it, and no others. */
         void checkCompatible(LocalCluster cluster) throws IOException {
             ClusterLayout layout = cluster.getLayout();
-            if ((siteCount != null && siteCount != layout.countSites())
+            if ((siteCount != null && siteCount != layout.countRegions()) || (standbyCount != null && standbyCount != layout.standbyCount())
                     || (basePort != null && basePort != layout.basePort())
-                    || (wan != null && !readMatrix(layout.countSites()).equals(layout.matrix()))) {
+                    || (wan != null && !readMatrix(layout.countRegions()).addStandbys(layout.standbyCount()).equals(layout.matrix()))) {
                 throw new IllegalArgumentException(
-                        "--sites, --base-port or --wan differs from the existing cluster (%d sites, base port %d); omit it, or choose another --data-dir"
-                                .formatted(layout.countSites(), layout.basePort()));
+                        "--sites, --standbys, --base-port or --wan differs from the existing cluster (%d sites, base port %d); omit it, or choose another --data-dir"
+                                .formatted(layout.countRegions(), layout.basePort()));
             }
             if (backupDirectory != null || archive.isPresent()) {
                 throw new IllegalArgumentException("--restore applies to a new cluster; choose another --data-dir");
@@ -246,11 +249,11 @@ public final class ClusterCommand {
 
     private static void printStatuses(List<SiteStatus> statuses) {
         System.out.printf(
-                "%4s  %-12s %8s %6s  %-13s %5s %14s%n",
+                "%4s  %-16s %8s %6s  %-13s %5s %14s%n",
                 "site", "name", "pid", "port", "state", "view", "applied seqno");
         for (SiteStatus status : statuses) {
             System.out.printf(
-                    "%4d  %-12s %8s %6d  %-13s %5d %14d%s%n",
+                    "%4d  %-16s %8s %6d  %-13s %5d %14d%s%n",
                     status.id(),
                     status.name(),
                     Objects.toString(status.pid(), "-"),
@@ -258,7 +261,7 @@ public final class ClusterCommand {
                     status.state(),
                     status.view(),
                     status.appliedSeqno(),
-                    status.isSequencer() ? "  sequencer" : "");
+                    status.isSequencer() ? "  sequencer" : status.isStandby() ? "  standby" : "");
         }
     }
 }

@@ -4,9 +4,8 @@ import dev.ordo.statemachine.cluster.ReplicaTable;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The ports and delays of a local cluster, stored as {@code cluster.json}. */
-public record ClusterLayout(int formatVersion, int basePort, DelayMatrix matrix) {
-    public static final int DEFAULT_BASE_PORT = 5440;
+/** The ports and delays of a local cluster, stored as {@code cluster.json}. Its last standbyCount sites are founded as standbys of its first ones. */
+public record ClusterLayout(int formatVersion, int basePort, DelayMatrix matrix, int standbyCount) { public static final int DEFAULT_BASE_PORT = 5440;
     public static final int DEFAULT_SITE_COUNT = 9;
     /** All ports lie between the base port and this many above it. */
     public static final int PORT_RANGE = 79;
@@ -30,8 +29,17 @@ public record ClusterLayout(int formatVersion, int basePort, DelayMatrix matrix)
     }
 
     public static ClusterLayout of(int basePort, DelayMatrix matrix) {
-        return new ClusterLayout(FORMAT_VERSION, basePort, matrix);
-    }
+        return new ClusterLayout(FORMAT_VERSION, basePort, matrix, 0); }
+
+/** Returns this layout with a standby beside each of its first count sites. */
+public ClusterLayout withStandbys(int count) {
+if (count < 0 || count > countSites()) { throw new IllegalArgumentException("a local cluster of %d sites has 0 to %d standbys, not %d".formatted(countSites(), countSites(), count)); }
+return new ClusterLayout(formatVersion, basePort, matrix.addStandbys(count), count); }
+
+public int countRegions() { return countSites() - standbyCount; }
+
+/** Returns the founding voter of the site's region. */
+public int getRegionSiteId(int site) { return site > countRegions() && site <= countSites() ? site - countRegions() : site; }
 
     public int countSites() {
         return matrix.names().size();
@@ -65,7 +73,7 @@ public record ClusterLayout(int formatVersion, int basePort, DelayMatrix matrix)
 
     /** Returns the site that the replica follows. The replicas are spread evenly. */
     public int getUpstreamId(int replicaId) {
-        return (replicaId - ReplicaTable.MIN_REPLICA_ID) % countSites() + 1;
+        return (replicaId - ReplicaTable.MIN_REPLICA_ID) % countRegions() + 1;
     }
 
     String getName(int site) {

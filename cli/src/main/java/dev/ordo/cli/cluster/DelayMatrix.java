@@ -1,5 +1,6 @@
 package dev.ordo.cli.cluster;
 
+import java.util.function.IntFunction;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
@@ -21,7 +22,9 @@ public record DelayMatrix(List<String> names, List<List<Double>> delayMillis) {
     /** The delay between two sites that share a row of the built-in matrix, in a cluster of more than 9. */
     private static final double SHARED_ROW_DELAY_MILLIS = 20;
 
-    private static final CharMatcher SEPARATORS = CharMatcher.anyOf(",;\t");
+    private static final double REGION_DELAY_MILLIS = 0.25;
+
+private static final CharMatcher SEPARATORS = CharMatcher.anyOf(",;\t");
     private static final CharMatcher PADDING = CharMatcher.anyOf(" \"\uFEFF");
 
     public static DelayMatrix createWithoutDelay(int siteCount) {
@@ -50,7 +53,10 @@ public record DelayMatrix(List<String> names, List<List<Double>> delayMillis) {
         return matrix.resize(siteCount);
     }
 
-    double getDelayMillis(int source, int destination) {
+    /** Returns this matrix with a further site beside each of its first standbyCount sites. */
+DelayMatrix addStandbys(int standbyCount) { return resize(names.size() + standbyCount, REGION_DELAY_MILLIS, _ -> "standby"); }
+
+double getDelayMillis(int source, int destination) {
         return delayMillis.get(source - 1).get(destination - 1);
     }
 
@@ -99,25 +105,27 @@ public record DelayMatrix(List<String> names, List<List<Double>> delayMillis) {
         return Double.parseDouble(cell);
     }
 
-    private DelayMatrix resize(int siteCount) {
+    private DelayMatrix resize(int siteCount) { return resize(siteCount, SHARED_ROW_DELAY_MILLIS, String::valueOf); }
+
+private DelayMatrix resize(int siteCount, double sharedRowDelayMillis, IntFunction<String> copySuffix) {
         int size = names.size();
         List<Integer> indexes = IntStream.range(0, siteCount).boxed().toList();
         return new DelayMatrix(
                 indexes.stream()
-                        .map(index -> names.get(index % size) + (index < size ? "" : "-" + (index / size + 1)))
+                        .map(index -> names.get(index % size) + (index < size ? "" : "-" + copySuffix.apply(index / size + 1)))
                         .toList(),
                 indexes.stream()
                         .map(source -> indexes.stream()
-                                .map(destination -> getRepeatedDelayMillis(source, destination))
+                                .map(destination -> getRepeatedDelayMillis(source, destination, sharedRowDelayMillis))
                                 .toList())
                         .toList());
     }
 
-    private double getRepeatedDelayMillis(int sourceIndex, int destinationIndex) {
+    private double getRepeatedDelayMillis(int sourceIndex, int destinationIndex, double sharedRowDelayMillis) {
         int size = names.size();
         boolean isSharedRow = sourceIndex != destinationIndex && sourceIndex % size == destinationIndex % size;
         return isSharedRow
-                ? SHARED_ROW_DELAY_MILLIS
+                ? sharedRowDelayMillis
                 : delayMillis.get(sourceIndex % size).get(destinationIndex % size);
     }
 }

@@ -90,8 +90,7 @@ public final class LocalCluster {
         PrivateFiles.createDirectories(directory);
         var cluster = new LocalCluster(directory.toRealPath(), layout);
         var sites = new ArrayList<ClusterInitializer.Site>();
-        for (int site : cluster.getSiteIds()) {
-            sites.add(cluster.describeSite(site));
+        for (int site = 1; site <= layout.countSites(); site++) { sites.add(cluster.describeSite(site));
         }
         Map<String, String> allSettings = getDefaultSettings(layout);
         allSettings.putAll(settings);
@@ -143,9 +142,11 @@ public final class LocalCluster {
         return network;
     }
 
-    public List<Integer> getSiteIds() {
-        return IntStream.rangeClosed(1, layout.countSites()).boxed().toList();
-    }
+    /** Returns the founding voters, one for each region. */
+public List<Integer> getSiteIds() { return IntStream.rangeClosed(1, layout.countRegions()).boxed().toList(); }
+
+/** Returns the sites that were founded as standbys. */
+public List<Integer> getStandbyIds() { return IntStream.rangeClosed(layout.countRegions() + 1, layout.countSites()).boxed().toList(); }
 
     public List<Integer> getReplicaIds() {
         return layout.listReplicaIds(layout.countMaxReplicas()).stream()
@@ -153,12 +154,13 @@ public final class LocalCluster {
                 .toList();
     }
 
-    /** Returns the ids of the sites, and then those of the replicas. */
+    /** Returns the ids of the sites, those of the standbys, and those of the replicas. */
     public List<Integer> getNodeIds() {
-        return Stream.concat(getSiteIds().stream(), getReplicaIds().stream()).toList();
+        return Stream.of(getSiteIds(), getStandbyIds(), getReplicaIds()).flatMap(List::stream).toList();
     }
 
     private ClusterInitializer.Site describeSite(int site) {
+boolean isStandby = getStandbyIds().contains(site);
         return new ClusterInitializer.Site(
                 new SiteAddress(
                         site,
@@ -166,8 +168,7 @@ public final class LocalCluster {
                         HOST,
                         layout.getClientPort(site),
                         layout.getPeerPort(site),
-                        layout.getAdminPort(site)),
-                directory.resolve("site-" + site));
+                        layout.getAdminPort(site), isStandby ? layout.getName(layout.getRegionSiteId(site)) : "", isStandby), directory.resolve("site-" + site));
     }
 
     /** Adds replicas to the running cluster until it has {@code count}, and returns when they serve. Each gets its upstream's settings. */
@@ -215,13 +216,13 @@ public final class LocalCluster {
         return new Endpoint("jdbc:postgresql://" + hosts + "/ordo?sslmode=disable" + parameters, USER, password);
     }
 
-    /** Returns an endpoint for each site, which falls back on the following sites if {@code failsOver}. */
+    /** Returns an endpoint for each site, which falls back on its standby and the following sites if {@code failsOver}. */
     public List<Endpoint> getEndpoints(boolean failsOver) throws IOException {
         var endpoints = new ArrayList<Endpoint>();
         for (int site : getSiteIds()) {
-            endpoints.add(getEndpoint(IntStream.range(0, failsOver ? layout.countSites() : 1)
-                    .mapToObj(offset -> (site - 1 + offset) % layout.countSites() + 1)
-                    .toList()));
+            List<Integer> sites = IntStream.range(0, layout.countRegions()).map(offset -> (site - 1 + offset) % layout.countRegions() + 1)
+.flatMap(regionSite -> IntStream.of(regionSite, regionSite + layout.countRegions())).filter(id -> id <= layout.countSites()).boxed().toList();
+endpoints.add(getEndpoint(failsOver ? sites : List.of(site)));
         }
         return endpoints;
     }
@@ -321,7 +322,7 @@ public final class LocalCluster {
                 process.map(ProcessHandle::pid).orElse(null),
                 layout.getClientPort(site),
                 report.path("state").asText(process.isPresent() ? SiteStatus.UNRESPONSIVE : SiteStatus.DOWN),
-                report.path("is_sequencer").asBoolean(),
+                report.path("is_sequencer").asBoolean(), report.path("sites").valueStream().anyMatch(member -> member.path("id").asInt() == site && member.path("is_standby").asBoolean()),
                 report.path("view").asLong(),
                 report.path("applied_seqno").asLong());
     }

@@ -78,7 +78,11 @@ final class RejoinFaults {
         faults.kill(Set.of(joiner));
         new SiteDisk(faults.cluster, joiner).wipe();
         faults.start(Set.of(joiner));
-        var donor = new AtomicInteger();
+        return new Transfer(joiner, waitForDonor(faults, joiner)); }
+
+/** Returns the donor of joiner, once it copies the rows. */
+static int waitForDonor(FaultInjector faults, int joiner) throws IOException, InterruptedException {
+var donor = new AtomicInteger();
         faults.waitUntil("site %d copies the rows".formatted(joiner), () -> {
             for (JsonNode member : faults.cluster.fetchReport(joiner).path("sites")) {
                 var matcher = DONOR_PATTERN.matcher(member.at("/report/detail").asText());
@@ -89,6 +93,6 @@ final class RejoinFaults {
             return donor.get() != 0;
         });
         faults.log("site %d copies from site %d".formatted(joiner, donor.get()));
-        return new Transfer(joiner, donor.get());
+        return donor.get();
     }
 }

@@ -1,5 +1,6 @@
 package dev.ordo.cli.site;
 
+import java.util.Objects;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.AdminClient;
 import dev.ordo.server.status.SiteReport;
@@ -54,15 +55,14 @@ public final class StatusCommand implements Callable<Integer> {
         output.printf(
                 "Site %d (%s) is %s, in view %d.%n%n",
                 status.id(), status.name(), status.state().getLabel(), status.view());
-        printRow(output, "ID", "NAME", "STATE", "ROLE", "APPLIED", "LAG", "RTT MS", "P99 MS", "RELEASE", "DETAIL");
+        printRow(output, "ID", "NAME", "REGION",  "STATE", "ROLE", "APPLIED", "LAG", "RTT MS", "P99 MS", "RELEASE", "DETAIL");
         for (SiteStatus.Member site : status.sites()) {
             SiteReport report = site.report();
             String detail = site.relayId() == 0 ? "" : "relayed by site " + site.relayId();
             printRow(
                     output,
                     site.id(),
-                    site.name(),
-                    site.state().getLabel(),
+                    site.name(), Objects.requireNonNullElse(site.region(), site.name()), site.state().getLabel(),
                     getRole(site),
                     site.appliedSeqno(),
                     site.lag(),
@@ -80,7 +80,7 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     private static void printRow(PrintWriter output, Object... cells) {
-        output.println("%3s  %-14s %-15s %-10s %12s %8s %7s %7s  %-8s %s"
+        output.println("%3s  %-14s %-10s %-15s %-10s %12s %8s %7s %7s  %-8s %s"
                 .formatted(cells)
                 .stripTrailing());
     }
@@ -89,7 +89,7 @@ public final class StatusCommand implements Callable<Integer> {
         if (site.isSequencer()) {
             return "sequencer";
         }
-        return site.isVoter() ? "voter" : "joining";
+        return site.isVoter() ? "voter" : site.isStandby() ? "standby" : "joining";
     }
 
     private static String formatMillis(double millis) {

@@ -1,5 +1,6 @@
 package dev.ordo.coordinator.consistency;
 
+import java.util.List;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
@@ -68,6 +69,7 @@ public final class DigestMonitor {
                     originSiteId);
         }
         differingSites |= originBit;
-        return 2 * Long.bitCount(differingSites) > cluster.getSites().size();
+        List<Cluster.Site> voters = cluster.getSites().stream().filter(site -> !site.isStandby()).toList();
+return 2 * voters.stream().filter(voter -> (differingSites & (1L << voter.id())) != 0).count() > voters.size();
     }
 }

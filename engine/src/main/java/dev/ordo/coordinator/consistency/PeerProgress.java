@@ -84,11 +84,11 @@ public final class PeerProgress {
     }
 
     /**
-     * Returns the delay that a majority of all sites has reached; a silent site has none. The order advances only with a
+     * Returns the delay that a majority of the voters has reached; a silent site has none. The order advances only with a
      * majority, so the sites that return from a partition with a backlog never form one.
      */
     public long getMajorityDelayNanos(long nowNanos) {
-        long[] delaysNanos = cluster.getSites().stream()
+        long[] delaysNanos = cluster.getSites().stream().filter(site -> !site.isStandby())
                 .mapToLong(site -> nowNanos - reportNanosBySite[site.id()] < MAX_REPORT_AGE_NANOS
                         ? delayNanosBySite[site.id()]
                         : 0)

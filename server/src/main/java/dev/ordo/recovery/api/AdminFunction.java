@@ -21,8 +21,7 @@ public enum AdminFunction {
     BACKUP_STALE,
     ADD_SITE,
     REPLACE_SITE,
-    REMOVE_SITE,
-    RECOVER_MAJORITY,
+    REMOVE_SITE, PROMOTE_STANDBY, SET_SITE_REGION, RECOVER_MAJORITY,
     LIST_UNREACHABLE_SITES,
     LIST_MEMBERS;
 
@@ -50,8 +49,8 @@ public enum AdminFunction {
         return switch (this) {
             case VERIFY, LIST_UNREACHABLE_SITES, LIST_MEMBERS -> List.of();
             case BACKUP, BACKUP_STALE -> List.of(Types.TEXT);
-            case ADD_SITE, REPLACE_SITE -> List.of(Types.INT4, Types.TEXT);
-            case REMOVE_SITE -> List.of(Types.INT4);
+            case ADD_SITE, REPLACE_SITE, SET_SITE_REGION -> List.of(Types.INT4, Types.TEXT);
+            case REMOVE_SITE, PROMOTE_STANDBY -> List.of(Types.INT4);
             case RECOVER_MAJORITY -> List.of(Types.BOOL);
         };
     }

@@ -1,5 +1,6 @@
 package dev.ordo.recovery.transfer;
 
+import java.util.OptionalLong;
 import static dev.ordo.recovery.transfer.TransferChannel.CHUNK_BYTES;
 
 import com.google.common.base.Ticker;
@@ -43,6 +44,9 @@ public final class Donor implements BulkTransport.Handler {
         OrderState createCheckpoint(Path directory) throws IOException;
 
         void startVerification();
+
+/** Returns the rate for a copy to joinerId, if it differs from the usual one. */
+default OptionalLong findMaxBytesPerSecond(int joinerId) { return OptionalLong.empty(); }
     }
 
     /** More would divide the rate while other donors are idle; a refused joiner asks the next site. */
@@ -66,6 +70,7 @@ public final class Donor implements BulkTransport.Handler {
     private final Semaphore replicaPermits = new Semaphore(MAX_JOINER_COUNT);
 
     private final Map<String, Manifest> manifests = new ConcurrentHashMap<>();
+private final Map<String, Long> maxRatesByCheckpoint = new ConcurrentHashMap<>();
 
     public Donor(Source source, Path checkpointsDirectory, TransferSettings settings) {
         this.source = source;
@@ -96,7 +101,7 @@ public final class Donor implements BulkTransport.Handler {
 
     /** Adapts the rate to the site's recent commit latency. One thread calls it every {@link TransferPacer#INTERVAL}. */
     public void adjustRate(long latencyNanos) {
-        double maxBytesPerSecond = (double) settings.maxBytesPerSecond();
+        double maxBytesPerSecond = maxRatesByCheckpoint.values().stream().mapToDouble(Long::doubleValue).min().orElse((double) settings.maxBytesPerSecond());
         double bytesPerSecond = (double) sentBytes.getAndSet(0) * 1e3 / (double) TransferPacer.INTERVAL.toMillis();
         double share = manifests.isEmpty()
                 ? pacer.recordIdleInterval(latencyNanos)
@@ -125,7 +130,8 @@ public final class Donor implements BulkTransport.Handler {
                                 .sum(),
                         Files.getFileStore(directory).getUsableSpace());
             }
-            manifests.put(checkpointId, manifest);
+            maxRatesByCheckpoint.put(checkpointId, source.findMaxBytesPerSecond(channel.getPeerId()).orElse(settings.maxBytesPerSecond()));
+manifests.put(checkpointId, manifest);
             LOG.info("Serving the checkpoint at seqno={} to site {}", state.getSeqno(), channel.getPeerId());
             channel.send(manifest);
             while (refusalReason == null) {
@@ -139,7 +145,8 @@ public final class Donor implements BulkTransport.Handler {
             if (manifests.remove(checkpointId) != null && isReplica) {
                 replicaLogRetention.endCopy();
             }
-            permits.release();
+            maxRatesByCheckpoint.remove(checkpointId);
+permits.release();
             StoreDirectories.deleteRecursively(directory);
             LOG.info("Released the checkpoint for site {}", channel.getPeerId());
         }

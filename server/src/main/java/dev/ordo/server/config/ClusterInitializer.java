@@ -1,5 +1,7 @@
 package dev.ordo.server.config;
 
+import java.util.Set;
+import java.util.stream.Collectors;
 import com.google.common.collect.Lists;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.OrderState;
@@ -37,14 +39,10 @@ public final class ClusterInitializer {
 
     private ClusterInitializer() {}
 
-    /** Returns the first configuration of a cluster of {@code addresses}, all of them voters. */
+    /** Returns the first configuration of a cluster of {@code addresses}, in which all but the standbys vote. */
     public static Configuration createMembership(List<SiteAddress> addresses) {
-        return new Configuration(
-                0,
-                addresses.stream()
-                        .map(address -> new Configuration.Site(address.id(), true, address.format()))
-                        .toList());
-    }
+return SiteAddress.assignNamedRegions(new Configuration(0, addresses.stream().map(address -> address.toMember(true)).toList()));
+}
 
     /**
      * Creates a cluster, and returns the configuration of each of {@code sites}. Writes nothing if an argument is wrong.
@@ -78,7 +76,8 @@ public final class ClusterInitializer {
         if (sites.isEmpty()) {
             throw new ConfigurationException("a cluster needs at least one site");
         }
-        UUID clusterId = UUID.randomUUID();
+        checkStandbys(sites.stream().map(Site::address).toList());
+UUID clusterId = UUID.randomUUID();
         List<SiteAddress> addresses = sites.stream().map(Site::address).toList();
         List<String> contents = new ArrayList<>();
         for (Site site : sites) {
@@ -133,7 +132,13 @@ public final class ClusterInitializer {
                 member.getSecurityFiles().readMonitorPassword());
     }
 
-    private static String formatConfiguration(
+    private static void checkStandbys(List<SiteAddress> addresses) {
+Set<String> votingRegions = addresses.stream().filter(address -> !address.isStandby()).map(address -> address.region().isEmpty() ? address.name() : address.region()).collect(Collectors.toSet());
+for (SiteAddress address : addresses) {
+if (address.isStandby() && !votingRegions.contains(address.region())) {
+throw new ConfigurationException("standby %s is in region '%s', which has no voter".formatted(address.name(), address.region())); } } }
+
+private static String formatConfiguration(
             UUID clusterId, Site site, List<SiteAddress> addresses, Map<String, String> settings, boolean isFounding) {
         Path file = site.getConfigurationFile();
         String content = SiteConfiguration.format(clusterId, site.address().id(), addresses, settings);

@@ -19,7 +19,7 @@ public final class ViewDescriptions {
             case PLACEMENT -> "its round trips give a lower commit latency";
             case SHUTDOWN -> "the previous sequencer handed over to shut down";
             case DISK_STALLED -> "the previous sequencer's disk is stalled or full";
-            case REMOVED -> "the previous sequencer was removed from the cluster";
+            case REMOVED -> "the previous sequencer was removed, or gave its vote to a standby";
             case FORCED -> "an operator forced a new configuration";
             case MEMBERS_CHANGED -> "";
         };

@@ -34,7 +34,7 @@ function getRole(site) {
   if (site.is_sequencer) {
     return "sequencer";
   }
-  return site.is_voter ? "voter" : "joining";
+  return site.is_voter ? "voter" : site.is_standby ? `standby of ${site.region}` : "joining";
 }
 
 function renderTable(id, rows, emptyText = "None") {
