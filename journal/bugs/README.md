@@ -5,7 +5,6 @@
 - [A backup after a second forced recovery is not rolled forward from a shared archive](backup-after-second-forced-recovery.md)
 - [A bridge that has just restarted stalls the sites behind it](restarted-bridge.md)
 - [A new job aborts a worker whose SKIP LOCKED batch is short](new-job-aborts-short-batch.md)
-- [A replica stays on a link that is too slow for small rows](replica-stays-at-slow-upstream.md)
 - [A restart beside an absent voter stops commits for 10 s](restart-beside-absent-voter-stalls-commits.md)
 - [A restarted site answers late after it reports ready](restarted-site-loses-lease.md)
 - [A stalled upload holds the budget for large messages for 20 s](stalled-upload-holds-budget.md)
@@ -17,7 +16,6 @@
 - [One large message on slow links ends leases](large-message-on-slow-links-ends-leases.md)
 - [The first queue after a deep fall of the bandwidth outlasts the deadline](deep-link-cap-outlasts-the-deadline.md)
 - [The routes of a long chain form slowly](long-chain-forms-slowly.md)
-- [`ordo cluster restart` fails if the killed site's main thread exits last](restart-races-last-main-thread.md)
 
 ## Stated limits
 
@@ -195,6 +193,8 @@
 - [A replica deletes the last copy of commits that a forced recovery has lost](replica-deletes-lost-commits.md)
 - [A replica drops commits while it sends large rows](replica-drops-commits-beside-large-rows.md)
 - [A replica halted at each start after two recoveries with the same view number](replica-halts-after-two-recoveries.md)
+- [A replica stays on a link that is too slow for small rows](replica-stays-at-slow-upstream.md)
+- [`ordo cluster restart` fails if the killed site's main thread exits last](restart-races-last-main-thread.md)
 - [A replica stays with an upstream that receives nothing from it](replica-stays-after-one-way-failure.md)
 - [A replica that is ahead of a forced recovery hangs](replica-ahead-after-recovery.md)
 - [A replica that is removed during its copy still receives all rows](removed-replica-keeps-copying.md)

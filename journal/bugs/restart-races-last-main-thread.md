@@ -1,6 +1,6 @@
 # `ordo cluster restart` fails if the killed site's main thread exits last
 
-Status: open
+Status: fixed
 
 Found by the independent test of the fixes at 74c840a6. 13a8d40 has it too.
 
@@ -8,6 +8,6 @@ Symptom: with that thread at nice 19 on a busy core, the new site ends with "Add
 
 Cause: `ManagedProcess.isExiting` takes a single thread without descriptors for a zombie.
 
-Failed attempts: none; no fix has been tried.
+Fix: it reads the process's state from `/proc`.
 
-Test: `ManagedProcessTest.killWaitsForMainThreadThatExitsLast` is expected to fail.
+Test: `ManagedProcessTest.killWaitsForMainThreadThatExitsLast`.

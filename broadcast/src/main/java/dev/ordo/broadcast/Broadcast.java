@@ -1,6 +1,5 @@
 package dev.ordo.broadcast;
 
-import dev.ordo.broadcast.site.Ordering;
 import dev.ordo.broadcast.election.Election;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
@@ -52,6 +51,7 @@ import dev.ordo.broadcast.site.BroadcastSettings;
 import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.broadcast.site.BroadcastStatus.PeerStatus;
 import dev.ordo.broadcast.site.LocalSite;
+import dev.ordo.broadcast.site.Ordering;
 import dev.ordo.broadcast.timestamp.PhasePolicy;
 import dev.ordo.broadcast.timestamp.TimestampOrder;
 import dev.ordo.broadcast.wire.WireFormatException;
@@ -178,9 +178,11 @@ public final class Broadcast {
     }
 
     /** Sets the absence of a voter after which this site, as the sequencer, gives its vote to a standby. By default it never does. */
-public void setTakeoverTimeout(long timeoutNanos) { membership.setTakeoverTimeout(timeoutNanos); }
+    public void setTakeoverTimeout(long timeoutNanos) {
+        membership.setTakeoverTimeout(timeoutNanos);
+    }
 
-/**
+    /**
      * Recovers from a majority that is lost for good: this site becomes the only voter and its log becomes the order.
      * Commits that this site lacks are lost. The other survivors stay in the configuration and are promoted again.
      */
@@ -473,7 +475,9 @@ public void setTakeoverTimeout(long timeoutNanos) { membership.setTakeoverTimeou
         submissions.runTimers();
         pacing.runTimers(election.getSequencerId());
         membership.runTimers();
-if (site.settings.ordering() == Ordering.TIMESTAMP && membership.hasPendingChange()) { timestampOrder.closePhase(); }
+        if (site.settings.ordering() == Ordering.TIMESTAMP && membership.hasPendingChange()) {
+            timestampOrder.closePhase();
+        }
         timestampOrder.runTimers();
         placement.runTimers(heartbeats.isShuttingDown());
         heartbeats.runTimers(hasRouteChanged);

@@ -9,10 +9,13 @@ public interface Cluster {
      * A site, as the local site sees it.
      *
      * @param state for {@code ordo_sites}, such as {@code active} or {@code unreachable}
- * @param isStandby a replica does not learn it
+     * @param isStandby a replica does not learn it
      */
     public record Site(int id, String name, String state, boolean isSequencer, boolean isStandby) {
-public Site(int id, String name, String state, boolean isSequencer) { this(id, name, state, isSequencer, false); } }
+        public Site(int id, String name, String state, boolean isSequencer) {
+            this(id, name, state, isSequencer, false);
+        }
+    }
 
     /** Submits payload to the total order. Within an epoch, payloads are delivered once and in submission order. */
     void submit(byte[] payload);

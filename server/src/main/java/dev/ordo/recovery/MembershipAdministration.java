@@ -1,8 +1,5 @@
 package dev.ordo.recovery;
 
-import dev.ordo.statemachine.version.ClusterVersion;
-import java.util.Comparator;
-import java.util.function.IntSupplier;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.broadcast.site.BroadcastStatus.Participation;
@@ -13,13 +10,16 @@ import dev.ordo.server.config.ConfigurationException;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.transport.BulkTransport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -35,17 +35,19 @@ final class MembershipAdministration {
     private final RecoveryHost host;
     private final BulkTransport transport;
     private final RecoveryConsent consent;
-private final IntSupplier clusterVersion;
+    private final IntSupplier clusterVersion;
     private final Supplier<Configuration> appliedConfiguration;
 
     MembershipAdministration(
             RecoveryHost host,
             BulkTransport transport,
-            RecoveryConsent consent, IntSupplier clusterVersion, Supplier<Configuration> appliedConfiguration) {
+            RecoveryConsent consent,
+            IntSupplier clusterVersion,
+            Supplier<Configuration> appliedConfiguration) {
         this.host = host;
         this.transport = transport;
         this.consent = consent;
-this.clusterVersion = clusterVersion;
+        this.clusterVersion = clusterVersion;
         this.appliedConfiguration = appliedConfiguration;
     }
 
@@ -60,7 +62,8 @@ this.clusterVersion = clusterVersion;
                     "site %d already exists; choose another id, or replace it".formatted(siteId));
         }
         putSite(current, address);
-return "site %d is in the configuration; it %s once it has started and caught up".formatted(siteId, address.isStandby() ? "can take over its region's vote" : "votes");
+        return "site %d is in the configuration; it %s once it has started and caught up"
+                .formatted(siteId, address.isStandby() ? "can take over its region's vote" : "votes");
     }
 
     /** Gives a site that is down a new address. */
@@ -75,34 +78,50 @@ return "site %d is in the configuration; it %s once it has started and caught up
     }
 
     synchronized String setRegion(int siteId, String region) throws InterruptedException {
-Configuration current = appliedConfiguration.get();
-checkExists(current, siteId);
-SiteAddress address = parseAddress(current, siteId, current.findSite(siteId).orElseThrow().descriptor() + ", " + region);
-if (address.region().isEmpty() || address.isStandby()) { throw SqlException.invalidParameter("region '%s' is not a name".formatted(region)); }
-putSite(current, address);
-return "site %d is in region %s".formatted(siteId, address.region());
-}
+        Configuration current = appliedConfiguration.get();
+        checkExists(current, siteId);
+        SiteAddress address = parseAddress(
+                current, siteId, current.findSite(siteId).orElseThrow().descriptor() + ", " + region);
+        if (address.region().isEmpty() || address.isStandby()) {
+            throw SqlException.invalidParameter("region '%s' is not a name".formatted(region));
+        }
+        putSite(current, address);
+        return "site %d is in region %s".formatted(siteId, address.region());
+    }
 
-/** Moves a vote of the standby's region to it, preferably that of an absent voter. Repeating the call has no effect. */
-synchronized String promoteStandby(int siteId) throws InterruptedException {
-Configuration current = appliedConfiguration.get();
-BroadcastStatus status = host.getBroadcastStatus();
-checkExists(current, siteId);
-checkNoTakeover(current);
-Configuration.Site standby = current.findSite(siteId).orElseThrow();
-if (standby.isVoter()) { return "site %d is a voter already".formatted(siteId); }
-if (!standby.isStandby() || !canAck(status, siteId)) { throw createWrongState("site %d is not a standby that is reachable and active".formatted(siteId)); }
-int voterId = current.listRegionPeers(standby).stream().filter(Configuration.Site::isVoter).map(Configuration.Site::id).min(Comparator.comparing(id -> canAck(status, id)))
- .orElseThrow(() -> createWrongState("region %s has no voter, so its standby gets a vote by itself".formatted(standby.region())));
-applyChange(current.beginTakeover(voterId, siteId), _ -> true);
-Configuration result = appliedConfiguration.get();
-while (result.takeover() != null) { result = awaitVersion(result.version() + 1); }
-if (result.findSite(siteId).filter(Configuration.Site::isVoter).isEmpty()) {
-throw new SqlException(SqlState.SERIALIZATION_FAILURE, "site %d did not stay current, or another change came first; repeat the command".formatted(siteId)); }
-return "site %d has the vote of site %d, which is now a standby".formatted(siteId, voterId);
-}
+    /** Moves a vote of the standby's region to it, preferably that of an absent voter. Repeating the call has no effect. */
+    synchronized String promoteStandby(int siteId) throws InterruptedException {
+        Configuration current = appliedConfiguration.get();
+        BroadcastStatus status = host.getBroadcastStatus();
+        checkExists(current, siteId);
+        checkNoTakeover(current);
+        Configuration.Site standby = current.findSite(siteId).orElseThrow();
+        if (standby.isVoter()) {
+            return "site %d is a voter already".formatted(siteId);
+        }
+        if (!standby.isStandby() || !canAck(status, siteId)) {
+            throw createWrongState("site %d is not a standby that is reachable and active".formatted(siteId));
+        }
+        int voterId = current.listRegionPeers(standby).stream()
+                .filter(Configuration.Site::isVoter)
+                .map(Configuration.Site::id)
+                .min(Comparator.comparing(id -> canAck(status, id)))
+                .orElseThrow(() -> createWrongState(
+                        "region %s has no voter, so its standby gets a vote by itself".formatted(standby.region())));
+        applyChange(current.beginTakeover(voterId, siteId), _ -> true);
+        Configuration result = appliedConfiguration.get();
+        while (result.takeover() != null) {
+            result = awaitVersion(result.version() + 1);
+        }
+        if (result.findSite(siteId).filter(Configuration.Site::isVoter).isEmpty()) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "site %d did not stay current, or another change came first; repeat the command".formatted(siteId));
+        }
+        return "site %d has the vote of site %d, which is now a standby".formatted(siteId, voterId);
+    }
 
-synchronized String removeSite(int siteId) throws InterruptedException {
+    synchronized String removeSite(int siteId) throws InterruptedException {
         Configuration current = appliedConfiguration.get();
         BroadcastStatus status = host.getBroadcastStatus();
         checkExists(current, siteId);
@@ -213,21 +232,40 @@ synchronized String removeSite(int siteId) throws InterruptedException {
         }
     }
 
-/** A known site keeps its role, and its region unless address has one. */
-private void putSite(Configuration current, SiteAddress address) throws InterruptedException {
-Predicate<Configuration> hasSite = configuration -> configuration.findSite(address.id())
- .filter(site -> site.descriptor().equals(address.formatDescriptor()) && (address.region().isEmpty() || site.region().equals(address.region()))).isPresent();
-if (hasSite.test(current)) { return; }
-Configuration.Site site = current.findSite(address.id()).isEmpty() ? address.toMember(false) : current.putSite(address.id(), address.formatDescriptor()).findSite(address.id()).orElseThrow();
-if (address.region().isEmpty()) { applyChange(current.replaceSite(site), hasSite); return; }
-if (clusterVersion.getAsInt() < ClusterVersion.REGIONS) { throw createWrongState("regions and standbys need cluster version %d; finalize the upgrade first".formatted(ClusterVersion.REGIONS)); }
-checkNoTakeover(current);
-Configuration proposal = SiteAddress.assignNamedRegions(current.replaceSite(site.withRegion(address.region())));
-for (Configuration.Site member : proposal.sites()) {
-if (member.isStandby() && proposal.listRegionPeers(member).stream().allMatch(Configuration.Site::isStandby)) {
-throw SqlException.invalidParameter("standby %d would be in region '%s' without a voter".formatted(member.id(), member.region())); } }
-applyChange(proposal, hasSite);
-}
+    /** A known site keeps its role, and its region unless address has one. */
+    private void putSite(Configuration current, SiteAddress address) throws InterruptedException {
+        Predicate<Configuration> hasSite = configuration -> configuration
+                .findSite(address.id())
+                .filter(site -> site.descriptor().equals(address.formatDescriptor())
+                        && (address.region().isEmpty() || site.region().equals(address.region())))
+                .isPresent();
+        if (hasSite.test(current)) {
+            return;
+        }
+        Configuration.Site site = current.findSite(address.id()).isEmpty()
+                ? address.toMember(false)
+                : current.putSite(address.id(), address.formatDescriptor())
+                        .findSite(address.id())
+                        .orElseThrow();
+        if (address.region().isEmpty()) {
+            applyChange(current.replaceSite(site), hasSite);
+            return;
+        }
+        if (clusterVersion.getAsInt() < ClusterVersion.REGIONS) {
+            throw createWrongState("regions and standbys need cluster version %d; finalize the upgrade first"
+                    .formatted(ClusterVersion.REGIONS));
+        }
+        checkNoTakeover(current);
+        Configuration proposal = SiteAddress.assignNamedRegions(current.replaceSite(site.withRegion(address.region())));
+        for (Configuration.Site member : proposal.sites()) {
+            if (member.isStandby()
+                    && proposal.listRegionPeers(member).stream().allMatch(Configuration.Site::isStandby)) {
+                throw SqlException.invalidParameter(
+                        "standby %d would be in region '%s' without a voter".formatted(member.id(), member.region()));
+            }
+        }
+        applyChange(proposal, hasSite);
+    }
 
     private void applyChange(Configuration proposal, Predicate<Configuration> isAchieved) throws InterruptedException {
         BroadcastStatus status = host.getBroadcastStatus();
@@ -311,9 +349,13 @@ applyChange(proposal, hasSite);
     }
 
     private static void checkNoTakeover(Configuration configuration) {
-if (configuration.takeover() != null) { throw createWrongState("site %d is taking over a vote; repeat the command afterwards".formatted(configuration.takeover().successorId())); } }
+        if (configuration.takeover() != null) {
+            throw createWrongState("site %d is taking over a vote; repeat the command afterwards"
+                    .formatted(configuration.takeover().successorId()));
+        }
+    }
 
-private static void checkExists(Configuration configuration, int siteId) {
+    private static void checkExists(Configuration configuration, int siteId) {
         if (configuration.findSite(siteId).isEmpty()) {
             throw SqlException.invalidParameter("site %d is not in the configuration".formatted(siteId));
         }

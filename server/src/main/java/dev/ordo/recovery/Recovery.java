@@ -1,6 +1,5 @@
 package dev.ordo.recovery;
 
-import java.util.OptionalLong;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.entry.OrderState;
@@ -44,6 +43,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -98,11 +98,16 @@ public final class Recovery implements AutoCloseable {
                 repair,
                 () -> Objects.requireNonNull(engine).isCurrent(),
                 host::getBroadcastStatus);
-        this.membership = new MembershipAdministration(host, transport, donor.recoveryConsent, () -> Objects.requireNonNull(engine).getClusterVersion(), () -> {
-            try (Snapshot snapshot = store.acquireSnapshot()) {
-                return StoredOrderState.readState(snapshot).getConfiguration();
-            }
-        });
+        this.membership = new MembershipAdministration(
+                host,
+                transport,
+                donor.recoveryConsent,
+                () -> Objects.requireNonNull(engine).getClusterVersion(),
+                () -> {
+                    try (Snapshot snapshot = store.acquireSnapshot()) {
+                        return StoredOrderState.readState(snapshot).getConfiguration();
+                    }
+                });
     }
 
     /** Returns the SQL functions for administrators. Each blocks its caller until it is done, and returns text. */
@@ -129,8 +134,8 @@ public final class Recovery implements AutoCloseable {
             case REPLACE_SITE -> membership.replaceSite(((Number) arguments[0]).intValue(), (String) arguments[1]);
             case REMOVE_SITE -> membership.removeSite(((Number) arguments[0]).intValue());
             case PROMOTE_STANDBY -> membership.promoteStandby(((Number) arguments[0]).intValue());
-case SET_SITE_REGION -> membership.setRegion(((Number) arguments[0]).intValue(), (String) arguments[1]);
-case RECOVER_MAJORITY -> membership.recoverMajority((Boolean) arguments[0]);
+            case SET_SITE_REGION -> membership.setRegion(((Number) arguments[0]).intValue(), (String) arguments[1]);
+            case RECOVER_MAJORITY -> membership.recoverMajority((Boolean) arguments[0]);
             case LIST_UNREACHABLE_SITES -> membership.listUnreachableSites();
             case LIST_MEMBERS -> JSON.writeValueAsString(listMembers());
         };
@@ -282,10 +287,14 @@ case RECOVER_MAJORITY -> membership.recoverMajority((Boolean) arguments[0]);
             return isNewTransfer && isBehind ? "it is catching up" : null;
         }
 
-        @Override public OptionalLong findMaxBytesPerSecond(int joinerId) {
-return host.getBroadcastStatus().isInOwnRegion(joinerId) ? OptionalLong.of(configuration.get(Setting.REGION_TRANSFER_RATE)) : OptionalLong.empty(); }
+        @Override
+        public OptionalLong findMaxBytesPerSecond(int joinerId) {
+            return host.getBroadcastStatus().isInOwnRegion(joinerId)
+                    ? OptionalLong.of(configuration.get(Setting.REGION_TRANSFER_RATE))
+                    : OptionalLong.empty();
+        }
 
-@Override
+        @Override
         public void startVerification() { // The requester repeats its request until it sees the command.
             var _ = submitCommand(new Command.StartVerification());
         }

@@ -170,6 +170,7 @@ public final class Follower implements AutoCloseable {
             if (deliverEntries(entries) < MAX_UNAPPLIED_BYTES) {
                 return;
             }
+            link.recordFullPipeline();
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
         }
     }

@@ -8,7 +8,9 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,14 @@ public final class UpstreamLink {
     /** A raised {@link #messageTimeoutNanos} ends this many failure timeouts after the last slow message. */
     private static final int SLOW_MESSAGE_TIMEOUTS = 25;
 
+    /** An upstream is slow once an own payload has not returned from it within this many failure timeouts, which is less than the lease. */
+    private static final double SLOW_UPSTREAM_TIMEOUTS = 2.5;
+
+    /** For this many failure timeouts, a slow upstream is chosen only if no other one works. */
+    private static final int AVOIDANCE_TIMEOUTS = 150;
+
+    private record PendingPayload(byte[] payload, long submitNanos) {}
+
     private record UnsentPayload(byte[] frame, long queuedNanos) {}
 
     private final int preferredId;
@@ -27,7 +37,7 @@ public final class UpstreamLink {
     private final long failureTimeoutNanos;
 
     /** A new upstream gets them again. The state machine ignores the duplicates. */
-    private final Deque<byte[]> pendingPayloads = new ArrayDeque<>();
+    private final Deque<PendingPayload> pendingPayloads = new ArrayDeque<>();
 
     /** The same for the replicas that follow this one, oldest first, each with the time of its arrival. */
     private final SequencedMap<ByteBuffer, Long> forwardedPayloads = new LinkedHashMap<>();
@@ -45,6 +55,12 @@ public final class UpstreamLink {
     private volatile long messageTimeoutNanos;
 
     private long slowMessageNanos;
+
+    /** Since when this replica has read from its upstream without a pause of its own. */
+    private volatile long readingSinceNanos;
+
+    /** By upstream id: when it was last found to be slow. */
+    private final Map<Integer, Long> slowNanosByUpstream = new ConcurrentHashMap<>();
 
     /** The replica that an upstream has last sent this one to, or 0. */
     private volatile int redirectId;
@@ -82,7 +98,20 @@ public final class UpstreamLink {
         int upstreamId = getUpstreamId();
         boolean isNearer = (candidateId == redirectId && upstreamId != redirectId)
                 || (candidateId == preferredId && !isNearby(upstreamId));
-        return upstreamId == 0 || (isNearer && messageTimeoutNanos == failureTimeoutNanos);
+        return upstreamId == 0
+                || ((isNearer || isSlow(upstreamId))
+                        && !isSlow(candidateId)
+                        && messageTimeoutNanos == failureTimeoutNanos);
+    }
+
+    private boolean isSlow(int upstreamId) {
+        Long slowNanos = slowNanosByUpstream.get(upstreamId);
+        return slowNanos != null && nanoClock.getAsLong() - slowNanos < AVOIDANCE_TIMEOUTS * failureTimeoutNanos;
+    }
+
+    /** Notes that the replica has stopped reading because it applies too slowly, which another upstream would not change. */
+    void recordFullPipeline() {
+        readingSinceNanos = nanoClock.getAsLong();
     }
 
     /** Returns whether candidateId is the configured upstream, or a replica below it. */
@@ -104,13 +133,14 @@ public final class UpstreamLink {
         if (previous != null && !isHealthy(previous) && isReceiving(previous, failureTimeoutNanos / 2)) {
             messageTimeoutNanos *= 2;
         }
+        readingSinceNanos = nanoClock.getAsLong();
         recordUpstreamState(true);
         channel = candidate;
         if (previous != null) {
             previous.close();
         }
         unsentPayloads.clear();
-        pendingPayloads.forEach(this::sendPayload);
+        pendingPayloads.forEach(pending -> sendPayload(pending.payload()));
         expireForwardedPayloads();
         forwardedPayloads.keySet().forEach(payload -> sendPayload(payload.array()));
         return true;
@@ -135,10 +165,19 @@ public final class UpstreamLink {
         long nowNanos = nanoClock.getAsLong();
         if (nowNanos - lastHealthyNanos >= failureTimeoutNanos) {
             slowMessageNanos = nowNanos;
+            readingSinceNanos = nowNanos;
         } else if (nowNanos - slowMessageNanos >= SLOW_MESSAGE_TIMEOUTS * failureTimeoutNanos) {
             messageTimeoutNanos = failureTimeoutNanos;
         }
         lastHealthyNanos = nowNanos;
+        PendingPayload oldest = pendingPayloads.peek();
+        FeedChannel current = channel;
+        if (oldest != null
+                && current != null
+                && (double) Math.min(nowNanos - oldest.submitNanos(), nowNanos - readingSinceNanos)
+                        > SLOW_UPSTREAM_TIMEOUTS * (double) failureTimeoutNanos) {
+            slowNanosByUpstream.put(current.getPeerId(), nowNanos);
+        }
     }
 
     FeedMessage.Sites getSites() {
@@ -150,7 +189,7 @@ public final class UpstreamLink {
     }
 
     synchronized void submitOwnPayload(byte[] payload) {
-        pendingPayloads.add(payload);
+        pendingPayloads.add(new PendingPayload(payload, nanoClock.getAsLong()));
         sendPayload(payload);
     }
 
@@ -207,8 +246,8 @@ public final class UpstreamLink {
 
     /** Forgets an ordered payload, and the earlier ones, which can no longer take effect. */
     synchronized void confirmPayload(byte[] payload) {
-        if (pendingPayloads.stream().anyMatch(pending -> Arrays.equals(pending, payload))) {
-            while (!Arrays.equals(pendingPayloads.remove(), payload)) {}
+        if (pendingPayloads.stream().anyMatch(pending -> Arrays.equals(pending.payload(), payload))) {
+            while (!Arrays.equals(pendingPayloads.remove().payload(), payload)) {}
         }
     }
 

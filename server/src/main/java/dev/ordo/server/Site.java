@@ -209,8 +209,10 @@ final class Site implements Node, SiteMonitor.Source {
                 pipeline,
                 System::nanoTime,
                 new SplittableRandom(new SecureRandom().nextLong()));
-        configuration.get(Setting.TAKEOVER_TIMEOUT).ifPresent(timeout -> broadcast.setTakeoverTimeout(timeout.toNanos()));
-disk.recordStart(broadcast.getIncarnation());
+        configuration
+                .get(Setting.TAKEOVER_TIMEOUT)
+                .ifPresent(timeout -> broadcast.setTakeoverTimeout(timeout.toNanos()));
+        disk.recordStart(broadcast.getIncarnation());
         cluster.setIncarnation(broadcast.getIncarnation());
         recovery.start(engine);
         protocolThread.start(broadcast, () -> {

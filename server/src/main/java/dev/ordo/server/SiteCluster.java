@@ -104,8 +104,12 @@ final class SiteCluster implements Cluster, RecoveryHost {
     @Override
     public List<Site> getSites() {
         return monitor.getMembers(protocolThread.getStatus()).stream()
-                .map(member ->
-                        new Site(member.id(), member.name(), member.state().getLabel(), member.isSequencer(), member.isStandby()))
+                .map(member -> new Site(
+                        member.id(),
+                        member.name(),
+                        member.state().getLabel(),
+                        member.isSequencer(),
+                        member.isStandby()))
                 .toList();
     }
 

@@ -219,7 +219,9 @@ final class SiteMonitor implements AutoCloseable {
                         ? getLocalState(status)
                         : peer.map(known -> getPeerState(known, report)).orElse(SiteState.UNREACHABLE),
                 site.id() == status.sequencerSiteId(),
-                site.isVoter(), site.isStandby(), Strings.emptyToNull(site.region()),
+                site.isVoter(),
+                site.isStandby(),
+                Strings.emptyToNull(site.region()),
                 appliedSeqno,
                 Math.max(0, status.clusterStableSeqno() - appliedSeqno),
                 (double) peer.map(PeerStatus::roundTripNanos).orElse(0L) / 1e6,

@@ -25,8 +25,8 @@ class ForcedRecoveryTest implements RecoveryHost {
             IntStream.rangeClosed(1, 5)
                     .mapToObj(id -> new Configuration.Site(id, true, ""))
                     .toList());
-    private final MembershipAdministration membership =
-            new MembershipAdministration(this, network.getTransport(1), new RecoveryConsent(), () -> 0, () -> configuration);
+    private final MembershipAdministration membership = new MembershipAdministration(
+            this, network.getTransport(1), new RecoveryConsent(), () -> 0, () -> configuration);
     private List<PeerStatus> peers = List.of();
     private int statusCountWithoutMajority = Integer.MAX_VALUE;
 

@@ -1,17 +1,18 @@
 package dev.ordo.recovery;
 
-import org.junit.jupiter.api.Test;
-import dev.ordo.recovery.files.StoreDirectories;
-import java.util.Map;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.List;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.io.TempDir;
-import dev.ordo.recovery.files.Lineage;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+
+import dev.ordo.recovery.files.Lineage;
+import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.server.TestSites;
 import dev.ordo.server.status.SiteStatus;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class StandbyTest {
     @TempDir
@@ -21,13 +22,18 @@ class StandbyTest {
     void copiesWithinItsRegionAndTakesOverOnCommandAndAfterAbsence() throws Exception {
         try (TestSites sites = new TestSites(directory, 3, Map.of("standby.takeover_timeout", "2s"))) {
             sites.startAll();
-            assertThatThrownBy(() -> sites.execute(1, "SELECT ordo_add_site(9, 'spare, localhost, 1, 2, 3, nowhere, standby')")).hasMessageContaining("without a voter");
-            assertThatThrownBy(() -> sites.execute(1, "SELECT ordo_add_site(9, 'spare, localhost, 1, 2, 3, standby')")).hasMessageContaining("not 'standby'");
+            assertThatThrownBy(() ->
+                            sites.execute(1, "SELECT ordo_add_site(9, 'spare, localhost, 1, 2, 3, nowhere, standby')"))
+                    .hasMessageContaining("without a voter");
+            assertThatThrownBy(() -> sites.execute(1, "SELECT ordo_add_site(9, 'spare, localhost, 1, 2, 3, standby')"))
+                    .hasMessageContaining("not 'standby'");
             // Without a region, the sequencer would be the last choice for a donor.
             int voterId = sites.getServer(1).getStatus().sequencerId();
             sites.addSite(4, ", site%d, standby".formatted(voterId));
             sites.startAll();
-            assertThat(Lineage.readOrigin(new StoreDirectories(sites.getConfiguration(4).getDataDirectory()).getStore(), 4)).isEqualTo(voterId);
+            assertThat(Lineage.readOrigin(
+                            new StoreDirectories(sites.getConfiguration(4).getDataDirectory()).getStore(), 4))
+                    .isEqualTo(voterId);
             sites.execute(4, "CREATE TABLE sales (id int)");
             assertThat(listStandbyIds(sites)).containsExactly(4);
 
@@ -42,6 +48,9 @@ class StandbyTest {
     }
 
     private static List<Integer> listStandbyIds(TestSites sites) {
-        return sites.getServer(1).getStatus().sites().stream().filter(SiteStatus.Member::isStandby).map(SiteStatus.Member::id).toList();
+        return sites.getServer(1).getStatus().sites().stream()
+                .filter(SiteStatus.Member::isStandby)
+                .map(SiteStatus.Member::id)
+                .toList();
     }
 }

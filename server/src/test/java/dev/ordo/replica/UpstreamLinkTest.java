@@ -1,6 +1,5 @@
 package dev.ordo.replica;
 
-import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -107,9 +106,22 @@ class UpstreamLinkTest {
             link.clearPendingPayloads();
         }
 
-        assertStillFails(
-                "needsCandidate",
-                () -> assertThat(link.needsCandidate(2)).as("needsCandidate").isTrue());
+        assertThat(link.offerChannel(createChannel(2))).isTrue();
+        assertThat(link.needsCandidate(1)).isFalse();
+        assertThat(link.needsCandidate(3)).isFalse();
+    }
+
+    @Test
+    void keepsUpstreamWhileItsOwnPipelineIsFull() {
+        UpstreamLink link = new UpstreamLink(1, Duration.ofMillis(400), () -> nowMillis * 1_000_000);
+        link.offerChannel(createChannel(1));
+        link.submitOwnPayload(new byte[] {1});
+        for (int step = 0; step < 100; step++) {
+            nowMillis += 100;
+            link.recordFullPipeline();
+            link.recordUpstreamState(true);
+        }
+        assertThat(link.needsCandidate(2)).isFalse();
     }
 
     private UpstreamLink leaveSlowUpstream() {

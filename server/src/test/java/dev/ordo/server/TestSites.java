@@ -72,13 +72,15 @@ public final class TestSites implements AutoCloseable {
 
     /** Creates the files of a further site or replica, and adds it at site 1. It is not started. */
     public void addSite(int id) throws IOException, SQLException {
-        addSite(id, ""); }
+        addSite(id, "");
+    }
 
-/** As {@link #addSite(int)}, with addressSuffix after the ports of its address. */
-public void addSite(int id, String addressSuffix) throws IOException, SQLException {
-ClusterInitializer.Site plain = describeSite(id);
-ClusterInitializer.Site site = new ClusterInitializer.Site(SiteAddress.parse(id, plain.address().format() + addressSuffix), plain.directory());
-configurations.add(ClusterInitializer.initializeJoiningSite(
+    /** As {@link #addSite(int)}, with addressSuffix after the ports of its address. */
+    public void addSite(int id, String addressSuffix) throws IOException, SQLException {
+        ClusterInitializer.Site plain = describeSite(id);
+        ClusterInitializer.Site site = new ClusterInitializer.Site(
+                SiteAddress.parse(id, plain.address().format() + addressSuffix), plain.directory());
+        configurations.add(ClusterInitializer.initializeJoiningSite(
                 site, getConfiguration(1), directory.resolve("authority"), allSettings));
         try (Connection connection = connect(1);
                 Statement statement = connection.createStatement()) {

@@ -87,17 +87,23 @@ final class FaultInjector {
     }
 
     /** Lets a random site ask for the promotion of a random standby. */
-void requestTakeover() {
-SiteProcess proposer = drawSite().process;
-Configuration configuration = cluster.checker.getConfiguration();
-List<Configuration> proposals = configuration.sites().stream().filter(Configuration.Site::isStandby)
-.flatMap(standby -> configuration.listRegionPeers(standby).stream().filter(Configuration.Site::isVoter).map(voter -> configuration.beginTakeover(voter.id(), standby.id()))).toList();
-if (proposer != null && configuration.takeover() == null && !proposals.isEmpty()) {
-Configuration next = proposals.get(loop.random.nextInt(proposals.size()));
-loop.trace("propose", proposer.site.id, next);
-proposer.execute(() -> proposer.broadcast.proposeConfiguration(next)); } }
+    void requestTakeover() {
+        SiteProcess proposer = drawSite().process;
+        Configuration configuration = cluster.checker.getConfiguration();
+        List<Configuration> proposals = configuration.sites().stream()
+                .filter(Configuration.Site::isStandby)
+                .flatMap(standby -> configuration.listRegionPeers(standby).stream()
+                        .filter(Configuration.Site::isVoter)
+                        .map(voter -> configuration.beginTakeover(voter.id(), standby.id())))
+                .toList();
+        if (proposer != null && configuration.takeover() == null && !proposals.isEmpty()) {
+            Configuration next = proposals.get(loop.random.nextInt(proposals.size()));
+            loop.trace("propose", proposer.site.id, next);
+            proposer.execute(() -> proposer.broadcast.proposeConfiguration(next));
+        }
+    }
 
-private double drawProbability(double maximum) {
+    private double drawProbability(double maximum) {
         return loop.drawChance(0.5) ? 0 : maximum * StrictMath.pow(0.01, loop.random.nextDouble());
     }
 

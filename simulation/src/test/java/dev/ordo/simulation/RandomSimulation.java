@@ -1,11 +1,11 @@
 package dev.ordo.simulation;
 
-import dev.ordo.broadcast.entry.SiteSet;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.awaitility.Awaitility.await;
 
 import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.SiteSet;
 import dev.ordo.broadcast.site.BroadcastSettings;
 import dev.ordo.broadcast.site.BroadcastStatus.Participation;
 import dev.ordo.broadcast.site.Ordering;
@@ -24,9 +24,9 @@ final class RandomSimulation {
     enum Variant {
         DEFAULT,
         TIMESTAMP_ORDER,
-/** Regions have standbys, which take over on commands and after short absences. */
-STANDBYS,
-/** The failure timeout and the sites' bandwidths are random too. */
+        /** Regions have standbys, which take over on commands and after short absences. */
+        STANDBYS,
+        /** The failure timeout and the sites' bandwidths are random too. */
         RANDOM_LIMITS
     }
 
@@ -48,8 +48,12 @@ STANDBYS,
                 ? loop.random.nextLong(150 * MILLISECOND, 600 * MILLISECOND)
                 : BroadcastSettings.DEFAULT.failureTimeoutNanos();
         ClusterOptions options = drawOptions(ordering, failureTimeoutNanos);
-if (variant == Variant.STANDBYS) { options = options.withStandbys(loop.random.nextInt(Math.min(3, options.siteCount())) + 1, loop.drawDuration(100 * MILLISECOND, 3 * SECOND)); }
-cluster = new SimulatedCluster(loop, options, applicationFactory);
+        if (variant == Variant.STANDBYS) {
+            options = options.withStandbys(
+                    loop.random.nextInt(Math.min(3, options.siteCount())) + 1,
+                    loop.drawDuration(100 * MILLISECOND, 3 * SECOND));
+        }
+        cluster = new SimulatedCluster(loop, options, applicationFactory);
         loop.trace("options", cluster.options);
         long maxDelayNanos = loop.drawDuration(MILLISECOND, 160 * MILLISECOND);
         for (int firstId = 1; firstId <= SimulatedNetwork.MAX_SITE_COUNT; firstId++) {
@@ -72,9 +76,14 @@ cluster = new SimulatedCluster(loop, options, applicationFactory);
                 .sum();
     }
 
-    long countTakeoverSteps() { return cluster.checker.getOrder().stream().filter(entry -> entry.body() instanceof Configuration configuration && configuration.takeover() != null).count(); }
+    long countTakeoverSteps() {
+        return cluster.checker.getOrder().stream()
+                .filter(entry ->
+                        entry.body() instanceof Configuration configuration && configuration.takeover() != null)
+                .count();
+    }
 
-Application getApplication() {
+    Application getApplication() {
         return cluster.application;
     }
 
@@ -83,7 +92,9 @@ Application getApplication() {
         FaultInjector faults = new FaultInjector(cluster);
         cluster.startAll();
         faults.start();
-for (int index = 0; index < 3 * cluster.options.standbyCount(); index++) { loop.schedule(loop.random.nextLong(FAULT_PERIOD_NANOS), faults::requestTakeover); }
+        for (int index = 0; index < 3 * cluster.options.standbyCount(); index++) {
+            loop.schedule(loop.random.nextLong(FAULT_PERIOD_NANOS), faults::requestTakeover);
+        }
         loop.runFor(FAULT_PERIOD_NANOS);
         faults.stop();
         await("all sites rejoin", this::areMembersActive, RECOVERY_TIMEOUT_NANOS);
@@ -119,7 +130,12 @@ for (int index = 0; index < 3 * cluster.options.standbyCount(); index++) { loop.
 
     private boolean areMembersActive() {
         Configuration configuration = cluster.checker.getConfiguration();
-return configuration.takeover() == null && configuration.sites().stream().allMatch(member -> member.isVoter() || (member.isStandby() && configuration.listRegionPeers(member).stream().anyMatch(Configuration.Site::isVoter)))
+        return configuration.takeover() == null
+                && configuration.sites().stream()
+                        .allMatch(member -> member.isVoter()
+                                || (member.isStandby()
+                                        && configuration.listRegionPeers(member).stream()
+                                                .anyMatch(Configuration.Site::isVoter)))
                 && getMembers().stream()
                         .allMatch(site ->
                                 site.isRunning() && site.process.getStatus().participation() == Participation.ACTIVE);
@@ -143,7 +159,8 @@ return configuration.takeover() == null && configuration.sites().stream().allMat
         loop.runFor(2 * SECOND); // Lets the frames arrive that the faults have held back.
         await("the cluster stays settled", this::isSettled, RECOVERY_TIMEOUT_NANOS);
         List<SimulatedSite> survivors = new ArrayList<>(getMembers());
-survivors.removeIf(site -> !SiteSet.contains(cluster.checker.getConfiguration().getVoterSet(), site.id));
+        survivors.removeIf(
+                site -> !SiteSet.contains(cluster.checker.getConfiguration().getVoterSet(), site.id));
         int sequencerId = cluster.findSequencerId();
         for (int count = (survivors.size() - 1) / 2; count > 0; count--) {
             SimulatedSite targetSite = survivors.stream()

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** The sites, the network and the checker of one simulation. */
 final class SimulatedCluster {
@@ -31,12 +30,16 @@ final class SimulatedCluster {
         this.options = options;
         this.network = new SimulatedNetwork(loop);
         this.application = applicationFactory.apply(this);
-List<Configuration.Site> founders = new ArrayList<>();
-for (int id = 1; id <= options.siteCount(); id++) {
-String region = id <= options.standbyCount() ? "region-" + id : "";
-founders.add(new Configuration.Site(id, true, "site-" + id, region, false));
-if (!region.isEmpty()) { int standbyId = ClusterOptions.getStandbyId(id); founders.add(new Configuration.Site(standbyId, false, "site-" + standbyId, region, true)); } }
-Configuration configuration = new Configuration(1, founders);
+        List<Configuration.Site> founders = new ArrayList<>();
+        for (int id = 1; id <= options.siteCount(); id++) {
+            String region = id <= options.standbyCount() ? "region-" + id : "";
+            founders.add(new Configuration.Site(id, true, "site-" + id, region, false));
+            if (!region.isEmpty()) {
+                int standbyId = ClusterOptions.getStandbyId(id);
+                founders.add(new Configuration.Site(standbyId, false, "site-" + standbyId, region, true));
+            }
+        }
+        Configuration configuration = new Configuration(1, founders);
         Application.Checkpoint founding = application.createFoundingCheckpoint(configuration);
         this.checker = new OrderChecker(founding.getOrderState());
         for (Configuration.Site site : configuration.sites()) {

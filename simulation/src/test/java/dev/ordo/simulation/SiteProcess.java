@@ -62,7 +62,7 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
                 this,
                 this::getClockNanos,
                 loop.random.split());
-broadcast.setTakeoverTimeout(cluster.options.takeoverTimeoutNanos());
+        broadcast.setTakeoverTimeout(cluster.options.takeoverTimeoutNanos());
         site.process = this;
         site.disk.incarnations.add(broadcast.getIncarnation());
         if (site.disk.hasUsableCheckpoint()) {

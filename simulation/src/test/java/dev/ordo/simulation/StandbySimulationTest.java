@@ -1,23 +1,25 @@
 package dev.ordo.simulation;
 
-import dev.ordo.broadcast.entry.Configuration;
+import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import java.util.function.Function;
-import org.junit.jupiter.params.provider.EnumSource;
+
+import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.SiteSet;
 import dev.ordo.broadcast.site.Ordering;
-import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
-import static dev.ordo.simulation.EventLoop.SECOND;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Three regions, of which the first two have a standby. Site 1 is the first sequencer. */
 class StandbySimulationTest {
     private static final int STANDBY_1 = ClusterOptions.getStandbyId(1);
     private static final int STANDBY_2 = ClusterOptions.getStandbyId(2);
-    private static final ClusterOptions OPTIONS = ClusterOptions.createDefault(3).withStandbys(2, 5 * SECOND);
+    private static final ClusterOptions OPTIONS =
+            ClusterOptions.createDefault(3).withStandbys(2, 5 * SECOND);
 
     private Scenario scenario = Scenario.start(1, OPTIONS);
 
@@ -35,7 +37,9 @@ class StandbySimulationTest {
     @EnumSource(Ordering.class)
     void movesTheSequencersVoteOnCommand(Ordering ordering) {
         scenario = Scenario.start(1, OPTIONS.withSettings(OPTIONS.settings().withOrdering(ordering)));
-        assertThat(scenario.measureWorstLatencyMillis(() -> requestTakeover(1, STANDBY_1), 3 * SECOND, scenario.getRunningSiteIds())).isLessThan(500);
+        assertThat(scenario.measureWorstLatencyMillis(
+                        () -> requestTakeover(1, STANDBY_1), 3 * SECOND, scenario.getRunningSiteIds()))
+                .isLessThan(500);
         awaitVoters(2, 3, STANDBY_1);
     }
 
@@ -95,7 +99,8 @@ class StandbySimulationTest {
     private static void runRandomFaults(int seedCount, Function<SimulatedCluster, Application> applicationFactory) {
         LongAdder stepCount = new LongAdder();
         SeedRunner.runSeeds(seedCount, seed -> {
-            RandomSimulation simulation = new RandomSimulation(seed, applicationFactory, RandomSimulation.Variant.STANDBYS);
+            RandomSimulation simulation =
+                    new RandomSimulation(seed, applicationFactory, RandomSimulation.Variant.STANDBYS);
             simulation.run();
             stepCount.add(simulation.countTakeoverSteps());
         });
@@ -115,7 +120,9 @@ class StandbySimulationTest {
     }
 
     private void awaitVoters(Integer... siteIds) {
-        scenario.waitUntil("the takeover ends", () -> getConfiguration().takeover() == null && getVoterIds().equals(List.of(siteIds)));
+        scenario.waitUntil(
+                "the takeover ends",
+                () -> getConfiguration().takeover() == null && getVoterIds().equals(List.of(siteIds)));
     }
 
     private List<Integer> getVoterIds() {

@@ -1,6 +1,5 @@
 package dev.ordo.broadcast.membership;
 
-import dev.ordo.broadcast.message.Role;
 import dev.ordo.broadcast.election.Election;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.OrderState;
@@ -11,8 +10,8 @@ import dev.ordo.broadcast.link.Peer;
 import dev.ordo.broadcast.link.Peers;
 import dev.ordo.broadcast.log.ReplicatedLog;
 import dev.ordo.broadcast.message.Message.RejoinRequest;
+import dev.ordo.broadcast.message.Role;
 import dev.ordo.broadcast.order.Sequencer;
-import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.broadcast.site.LocalSite;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +32,7 @@ public final class Membership {
     private final Election election;
     private final Sequencer sequencer;
     private final Placement placement;
-private final VoterChanges voterChanges;
+    private final VoterChanges voterChanges;
     private long memberSet;
     private long membersUnchangedNanos;
     private long viewEntryNanos;
@@ -56,7 +55,7 @@ private final VoterChanges voterChanges;
         this.election = election;
         this.sequencer = sequencer;
         this.placement = placement;
-this.voterChanges = new VoterChanges(site, peers, log, placement);
+        this.voterChanges = new VoterChanges(site, peers, log, placement);
     }
 
     public void startView() {
@@ -72,7 +71,10 @@ this.voterChanges = new VoterChanges(site, peers, log, placement);
         Configuration configuration = log.getConfiguration();
         List<Configuration.Site> sites = configuration.sites().stream()
                 .filter(member -> member.id() == site.id || survivorSiteIds.contains(member.id()))
-                .map(member -> member.id() == site.id ? member.asVoter() : new Configuration.Site(member.id(), false, member.descriptor(), member.region(), member.isStandby()))
+                .map(member -> member.id() == site.id
+                        ? member.asVoter()
+                        : new Configuration.Site(
+                                member.id(), false, member.descriptor(), member.region(), member.isStandby()))
                 .toList();
         forcedConfiguration = new Configuration(configuration.version() + 1, sites);
         election.forceCampaign();
@@ -97,16 +99,20 @@ this.voterChanges = new VoterChanges(site, peers, log, placement);
                 || !SiteSet.isMajority(peers.selectWithSelf(Peer::canAck), voterSet)) {
             return;
         }
-orderConfiguration(configuration);
-}
+        orderConfiguration(configuration);
+    }
 
-public void setTakeoverTimeout(long timeoutNanos) { voterChanges.setTakeoverTimeout(timeoutNanos); }
+    public void setTakeoverTimeout(long timeoutNanos) {
+        voterChanges.setTakeoverTimeout(timeoutNanos);
+    }
 
-/** Returns whether this site is the sequencer, and has a change of the voters to make. */
-public boolean hasPendingChange() { return election.getRole() == Role.SEQUENCER && voterChanges.findNextChange() != null; }
+    /** Returns whether this site is the sequencer, and has a change of the voters to make. */
+    public boolean hasPendingChange() {
+        return election.getRole() == Role.SEQUENCER && voterChanges.findNextChange() != null;
+    }
 
     public void runTimers() {
-voterChanges.recordPresence(election.getRole() == Role.SEQUENCER);
+        voterChanges.recordPresence(election.getRole() == Role.SEQUENCER);
         if (!sequencer.isOrdering()) {
             return;
         }
@@ -120,7 +126,9 @@ voterChanges.recordPresence(election.getRole() == Role.SEQUENCER);
                     new View(election.getView(), site.id, SiteSet.toList(memberSet), View.Reason.MEMBERS_CHANGED));
         }
         Configuration change = canChangeConfiguration() ? voterChanges.findNextChange() : null;
-if (change != null) { orderConfiguration(change); }
+        if (change != null) {
+            orderConfiguration(change);
+        }
     }
 
     private void recordViewEntry(long nextMemberSet) {
@@ -138,10 +146,14 @@ if (change != null) { orderConfiguration(change); }
                 != SiteSet.EMPTY;
     }
 
-/** The sequencer cannot take its own vote away. Its successor makes that change, or the proposer repeats its request. */
-private void orderConfiguration(Configuration configuration) {
-if (SiteSet.contains(configuration.getVoterSet(), site.id)) { sequencer.order(configuration); } else { placement.handOver(View.Reason.REMOVED); }
-}
+    /** The sequencer cannot take its own vote away. Its successor makes that change, or the proposer repeats its request. */
+    private void orderConfiguration(Configuration configuration) {
+        if (SiteSet.contains(configuration.getVoterSet(), site.id)) {
+            sequencer.order(configuration);
+        } else {
+            placement.handOver(View.Reason.REMOVED);
+        }
+    }
 
     private boolean canChangeConfiguration() {
         OrderState stableState = log.getStableState();

@@ -1,15 +1,15 @@
 package dev.ordo.broadcast.membership;
 
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Configuration.Site;
+import dev.ordo.broadcast.entry.SiteSet;
+import dev.ordo.broadcast.link.Peer;
+import dev.ordo.broadcast.link.Peers;
+import dev.ordo.broadcast.log.ReplicatedLog;
+import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.broadcast.site.LocalSite;
 import java.util.List;
-import dev.ordo.broadcast.site.BroadcastStatus;
 import org.jspecify.annotations.Nullable;
-import dev.ordo.broadcast.link.Peer;
-import dev.ordo.broadcast.entry.Configuration;
-import dev.ordo.broadcast.entry.SiteSet;
-import dev.ordo.broadcast.log.ReplicatedLog;
-import dev.ordo.broadcast.link.Peers;
-import dev.ordo.broadcast.entry.Configuration.Site;
 
 /**
  * Chooses the sequencer's own changes of the voters: it promotes added sites, and moves a region's vote to its standby. Each result
@@ -46,7 +46,10 @@ final class VoterChanges {
         long ackingSet = peers.selectWithSelf(Peer::canAck);
         boolean hasMajority = log.isMajority(ackingSet);
         for (Site member : log.getConfiguration().sites()) {
-            if (!hasMajority || !member.isVoter() || presentNanos[member.id()] == 0 || SiteSet.contains(ackingSet, member.id())) {
+            if (!hasMajority
+                    || !member.isVoter()
+                    || presentNanos[member.id()] == 0
+                    || SiteSet.contains(ackingSet, member.id())) {
                 presentNanos[member.id()] = site.getNowNanos();
             }
         }
@@ -60,14 +63,20 @@ final class VoterChanges {
     Configuration findNextChange() {
         Configuration current = log.getConfiguration();
         if (current.takeover() != null) {
-            return continueTakeover(current, current.findSite(current.takeover().predecessorId()).orElseThrow(), current.findSite(current.takeover().successorId()).orElseThrow());
+            return continueTakeover(
+                    current,
+                    current.findSite(current.takeover().predecessorId()).orElseThrow(),
+                    current.findSite(current.takeover().successorId()).orElseThrow());
         }
         for (Site candidate : current.sites()) {
             if (candidate.isVoter() || !hasCaughtUp(candidate)) {
                 continue;
             }
             List<Site> regionPeers = current.listRegionPeers(candidate);
-            if (!candidate.isStandby() || regionPeers.stream().noneMatch(peer -> peer.isVoter() || (!peer.isStandby() && peers.get(peer.id()).isConnected))) {
+            if (!candidate.isStandby()
+                    || regionPeers.stream()
+                            .noneMatch(peer ->
+                                    peer.isVoter() || (!peer.isStandby() && peers.get(peer.id()).isConnected))) {
                 return current.replaceSite(candidate.asVoter());
             }
             for (Site peer : regionPeers) {
@@ -89,7 +98,8 @@ final class VoterChanges {
                 return current.endTakeover(successor.asVoter());
             }
             // An absent voter leaves first, so that no majority depends on the successor.
-            return requireMajority(current.replaceSite(canAck(predecessor) ? successor.asVoter() : predecessor.asStandby()));
+            return requireMajority(
+                    current.replaceSite(canAck(predecessor) ? successor.asVoter() : predecessor.asStandby()));
         }
         // The vote stays with the predecessor, or returns to it, so the region never loses it.
         return site.getNanosSince(takeoverStartNanos) >= MAX_TAKEOVER_FAILURE_TIMEOUTS * site.timeouts.failureNanos

@@ -83,9 +83,13 @@ public record BroadcastStatus(
             long mergedEntryCount) {}
 
     /** Returns whether peerId is another site of this site's region. */
-public boolean isInOwnRegion(int peerId) { return configuration.findSite(siteId).stream().flatMap(site -> configuration.listRegionPeers(site).stream()).anyMatch(peer -> peer.id() == peerId); }
+    public boolean isInOwnRegion(int peerId) {
+        return configuration.findSite(siteId).stream()
+                .flatMap(site -> configuration.listRegionPeers(site).stream())
+                .anyMatch(peer -> peer.id() == peerId);
+    }
 
-/** Returns whether this site is the sequencer. */
+    /** Returns whether this site is the sequencer. */
     public boolean isSequencer() {
         return sequencerSiteId == siteId;
     }

@@ -95,7 +95,11 @@ public final class PhasePolicy {
     private boolean isReady(Peer peer, long connectedSet) {
         long linkedSet = SiteReport.getLinkedSites(peer.report.roundTripMicros()) | SiteSet.of(peer.id);
         return peer.ordering == Ordering.TIMESTAMP
-                && (peer.getStanding().isEligible() || log.getConfiguration().findSite(peer.id).filter(Configuration.Site::isStandby).isPresent())
+                && (peer.getStanding().isEligible()
+                        || log.getConfiguration()
+                                .findSite(peer.id)
+                                .filter(Configuration.Site::isStandby)
+                                .isPresent())
                 && peer.getStanding().participation() == Participation.ACTIVE
                 && peer.hasTimelyHeartbeats()
                 && placement.isCurrent(peer)

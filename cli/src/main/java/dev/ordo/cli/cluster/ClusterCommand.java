@@ -38,10 +38,14 @@ public final class ClusterCommand {
         @Nullable
         Integer siteCount;
 
-        @Option(names = "--standbys", paramLabel = "COUNT", description = "Gives this many of the sites a standby, with the ids after theirs (default: 0).")
-@Nullable Integer standbyCount;
+        @Option(
+                names = "--standbys",
+                paramLabel = "COUNT",
+                description = "Gives this many of the sites a standby, with the ids after theirs (default: 0).")
+        @Nullable
+        Integer standbyCount;
 
-@Option(
+        @Option(
                 names = "--base-port",
                 paramLabel = "PORT",
                 description = "Site i serves clients on this port plus i (default: 5440).")
@@ -70,7 +74,8 @@ public final class ClusterCommand {
 
         ClusterLayout createLayout() throws IOException {
             DelayMatrix matrix = readMatrix(Objects.requireNonNullElse(siteCount, ClusterLayout.DEFAULT_SITE_COUNT));
-            return ClusterLayout.of(Objects.requireNonNullElse(basePort, ClusterLayout.DEFAULT_BASE_PORT), matrix).withStandbys(Objects.requireNonNullElse(standbyCount, 0));
+            return ClusterLayout.of(Objects.requireNonNullElse(basePort, ClusterLayout.DEFAULT_BASE_PORT), matrix)
+                    .withStandbys(Objects.requireNonNullElse(standbyCount, 0));
         }
 
         LocalCluster create(Path directory, ClusterLayout layout) throws IOException {
@@ -93,9 +98,13 @@ public final class ClusterCommand {
         /** A resumed cluster accepts the options that created it, and no others. */
         void checkCompatible(LocalCluster cluster) throws IOException {
             ClusterLayout layout = cluster.getLayout();
-            if ((siteCount != null && siteCount != layout.countRegions()) || (standbyCount != null && standbyCount != layout.standbyCount())
+            if ((siteCount != null && siteCount != layout.countRegions())
+                    || (standbyCount != null && standbyCount != layout.standbyCount())
                     || (basePort != null && basePort != layout.basePort())
-                    || (wan != null && !readMatrix(layout.countRegions()).addStandbys(layout.standbyCount()).equals(layout.matrix()))) {
+                    || (wan != null
+                            && !readMatrix(layout.countRegions())
+                                    .addStandbys(layout.standbyCount())
+                                    .equals(layout.matrix()))) {
                 throw new IllegalArgumentException(
                         "--sites, --standbys, --base-port or --wan differs from the existing cluster (%d sites, base port %d); omit it, or choose another --data-dir"
                                 .formatted(layout.countRegions(), layout.basePort()));

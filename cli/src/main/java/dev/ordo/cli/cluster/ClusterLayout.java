@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** The ports and delays of a local cluster, stored as {@code cluster.json}. Its last standbyCount sites are founded as standbys of its first ones. */
-public record ClusterLayout(int formatVersion, int basePort, DelayMatrix matrix, int standbyCount) { public static final int DEFAULT_BASE_PORT = 5440;
+public record ClusterLayout(int formatVersion, int basePort, DelayMatrix matrix, int standbyCount) {
+    public static final int DEFAULT_BASE_PORT = 5440;
     public static final int DEFAULT_SITE_COUNT = 9;
     /** All ports lie between the base port and this many above it. */
     public static final int PORT_RANGE = 79;
@@ -29,17 +30,26 @@ public record ClusterLayout(int formatVersion, int basePort, DelayMatrix matrix,
     }
 
     public static ClusterLayout of(int basePort, DelayMatrix matrix) {
-        return new ClusterLayout(FORMAT_VERSION, basePort, matrix, 0); }
+        return new ClusterLayout(FORMAT_VERSION, basePort, matrix, 0);
+    }
 
-/** Returns this layout with a standby beside each of its first count sites. */
-public ClusterLayout withStandbys(int count) {
-if (count < 0 || count > countSites()) { throw new IllegalArgumentException("a local cluster of %d sites has 0 to %d standbys, not %d".formatted(countSites(), countSites(), count)); }
-return new ClusterLayout(formatVersion, basePort, matrix.addStandbys(count), count); }
+    /** Returns this layout with a standby beside each of its first count sites. */
+    public ClusterLayout withStandbys(int count) {
+        if (count < 0 || count > countSites()) {
+            throw new IllegalArgumentException("a local cluster of %d sites has 0 to %d standbys, not %d"
+                    .formatted(countSites(), countSites(), count));
+        }
+        return new ClusterLayout(formatVersion, basePort, matrix.addStandbys(count), count);
+    }
 
-public int countRegions() { return countSites() - standbyCount; }
+    public int countRegions() {
+        return countSites() - standbyCount;
+    }
 
-/** Returns the founding voter of the site's region. */
-public int getRegionSiteId(int site) { return site > countRegions() && site <= countSites() ? site - countRegions() : site; }
+    /** Returns the founding voter of the site's region. */
+    public int getRegionSiteId(int site) {
+        return site > countRegions() && site <= countSites() ? site - countRegions() : site;
+    }
 
     public int countSites() {
         return matrix.names().size();

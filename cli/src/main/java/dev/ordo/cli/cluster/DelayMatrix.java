@@ -1,6 +1,5 @@
 package dev.ordo.cli.cluster;
 
-import java.util.function.IntFunction;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -24,7 +24,7 @@ public record DelayMatrix(List<String> names, List<List<Double>> delayMillis) {
 
     private static final double REGION_DELAY_MILLIS = 0.25;
 
-private static final CharMatcher SEPARATORS = CharMatcher.anyOf(",;\t");
+    private static final CharMatcher SEPARATORS = CharMatcher.anyOf(",;\t");
     private static final CharMatcher PADDING = CharMatcher.anyOf(" \"\uFEFF");
 
     public static DelayMatrix createWithoutDelay(int siteCount) {
@@ -54,9 +54,11 @@ private static final CharMatcher SEPARATORS = CharMatcher.anyOf(",;\t");
     }
 
     /** Returns this matrix with a further site beside each of its first standbyCount sites. */
-DelayMatrix addStandbys(int standbyCount) { return resize(names.size() + standbyCount, REGION_DELAY_MILLIS, _ -> "standby"); }
+    DelayMatrix addStandbys(int standbyCount) {
+        return resize(names.size() + standbyCount, REGION_DELAY_MILLIS, _ -> "standby");
+    }
 
-double getDelayMillis(int source, int destination) {
+    double getDelayMillis(int source, int destination) {
         return delayMillis.get(source - 1).get(destination - 1);
     }
 
@@ -105,14 +107,17 @@ double getDelayMillis(int source, int destination) {
         return Double.parseDouble(cell);
     }
 
-    private DelayMatrix resize(int siteCount) { return resize(siteCount, SHARED_ROW_DELAY_MILLIS, String::valueOf); }
+    private DelayMatrix resize(int siteCount) {
+        return resize(siteCount, SHARED_ROW_DELAY_MILLIS, String::valueOf);
+    }
 
-private DelayMatrix resize(int siteCount, double sharedRowDelayMillis, IntFunction<String> copySuffix) {
+    private DelayMatrix resize(int siteCount, double sharedRowDelayMillis, IntFunction<String> copySuffix) {
         int size = names.size();
         List<Integer> indexes = IntStream.range(0, siteCount).boxed().toList();
         return new DelayMatrix(
                 indexes.stream()
-                        .map(index -> names.get(index % size) + (index < size ? "" : "-" + copySuffix.apply(index / size + 1)))
+                        .map(index -> names.get(index % size)
+                                + (index < size ? "" : "-" + copySuffix.apply(index / size + 1)))
                         .toList(),
                 indexes.stream()
                         .map(source -> indexes.stream()

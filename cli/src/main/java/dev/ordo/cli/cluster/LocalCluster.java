@@ -90,7 +90,8 @@ public final class LocalCluster {
         PrivateFiles.createDirectories(directory);
         var cluster = new LocalCluster(directory.toRealPath(), layout);
         var sites = new ArrayList<ClusterInitializer.Site>();
-        for (int site = 1; site <= layout.countSites(); site++) { sites.add(cluster.describeSite(site));
+        for (int site = 1; site <= layout.countSites(); site++) {
+            sites.add(cluster.describeSite(site));
         }
         Map<String, String> allSettings = getDefaultSettings(layout);
         allSettings.putAll(settings);
@@ -143,10 +144,16 @@ public final class LocalCluster {
     }
 
     /** Returns the founding voters, one for each region. */
-public List<Integer> getSiteIds() { return IntStream.rangeClosed(1, layout.countRegions()).boxed().toList(); }
+    public List<Integer> getSiteIds() {
+        return IntStream.rangeClosed(1, layout.countRegions()).boxed().toList();
+    }
 
-/** Returns the sites that were founded as standbys. */
-public List<Integer> getStandbyIds() { return IntStream.rangeClosed(layout.countRegions() + 1, layout.countSites()).boxed().toList(); }
+    /** Returns the sites that were founded as standbys. */
+    public List<Integer> getStandbyIds() {
+        return IntStream.rangeClosed(layout.countRegions() + 1, layout.countSites())
+                .boxed()
+                .toList();
+    }
 
     public List<Integer> getReplicaIds() {
         return layout.listReplicaIds(layout.countMaxReplicas()).stream()
@@ -156,11 +163,13 @@ public List<Integer> getStandbyIds() { return IntStream.rangeClosed(layout.count
 
     /** Returns the ids of the sites, those of the standbys, and those of the replicas. */
     public List<Integer> getNodeIds() {
-        return Stream.of(getSiteIds(), getStandbyIds(), getReplicaIds()).flatMap(List::stream).toList();
+        return Stream.of(getSiteIds(), getStandbyIds(), getReplicaIds())
+                .flatMap(List::stream)
+                .toList();
     }
 
     private ClusterInitializer.Site describeSite(int site) {
-boolean isStandby = getStandbyIds().contains(site);
+        boolean isStandby = getStandbyIds().contains(site);
         return new ClusterInitializer.Site(
                 new SiteAddress(
                         site,
@@ -168,7 +177,10 @@ boolean isStandby = getStandbyIds().contains(site);
                         HOST,
                         layout.getClientPort(site),
                         layout.getPeerPort(site),
-                        layout.getAdminPort(site), isStandby ? layout.getName(layout.getRegionSiteId(site)) : "", isStandby), directory.resolve("site-" + site));
+                        layout.getAdminPort(site),
+                        isStandby ? layout.getName(layout.getRegionSiteId(site)) : "",
+                        isStandby),
+                directory.resolve("site-" + site));
     }
 
     /** Adds replicas to the running cluster until it has {@code count}, and returns when they serve. Each gets its upstream's settings. */
@@ -220,9 +232,13 @@ boolean isStandby = getStandbyIds().contains(site);
     public List<Endpoint> getEndpoints(boolean failsOver) throws IOException {
         var endpoints = new ArrayList<Endpoint>();
         for (int site : getSiteIds()) {
-            List<Integer> sites = IntStream.range(0, layout.countRegions()).map(offset -> (site - 1 + offset) % layout.countRegions() + 1)
-.flatMap(regionSite -> IntStream.of(regionSite, regionSite + layout.countRegions())).filter(id -> id <= layout.countSites()).boxed().toList();
-endpoints.add(getEndpoint(failsOver ? sites : List.of(site)));
+            List<Integer> sites = IntStream.range(0, layout.countRegions())
+                    .map(offset -> (site - 1 + offset) % layout.countRegions() + 1)
+                    .flatMap(regionSite -> IntStream.of(regionSite, regionSite + layout.countRegions()))
+                    .filter(id -> id <= layout.countSites())
+                    .boxed()
+                    .toList();
+            endpoints.add(getEndpoint(failsOver ? sites : List.of(site)));
         }
         return endpoints;
     }
@@ -322,7 +338,11 @@ endpoints.add(getEndpoint(failsOver ? sites : List.of(site)));
                 process.map(ProcessHandle::pid).orElse(null),
                 layout.getClientPort(site),
                 report.path("state").asText(process.isPresent() ? SiteStatus.UNRESPONSIVE : SiteStatus.DOWN),
-                report.path("is_sequencer").asBoolean(), report.path("sites").valueStream().anyMatch(member -> member.path("id").asInt() == site && member.path("is_standby").asBoolean()),
+                report.path("is_sequencer").asBoolean(),
+                report.path("sites")
+                        .valueStream()
+                        .anyMatch(member -> member.path("id").asInt() == site
+                                && member.path("is_standby").asBoolean()),
                 report.path("view").asLong(),
                 report.path("applied_seqno").asLong());
     }

@@ -1,15 +1,13 @@
 package dev.ordo.cli.cluster;
 
-import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * A JVM that outlives the command that starts it, found again through a pid file.
@@ -106,18 +104,16 @@ record ManagedProcess(Path pidFile, Path logFile, List<String> arguments) {
         if (process.info().commandLine().isPresent()) {
             return false;
         }
-        // The last thread lists no descriptors while it closes them. Only the main thread remains in a zombie.
-        List<File> threads =
-                listFiles(new File("/proc/" + process.pid() + "/task")).toList();
-        return threads.size() > 1
-                || threads.stream()
-                        .anyMatch(thread ->
-                                listFiles(new File(thread, "fd")).findAny().isPresent());
-    }
-
-    /** Returns no files if {@code directory} has disappeared. */
-    private static Stream<File> listFiles(File directory) {
-        return Stream.ofNullable(directory.listFiles()).flatMap(Arrays::stream);
+        List<String> status;
+        try {
+            status = Files.readAllLines(Path.of("/proc/" + process.pid() + "/status"), StandardCharsets.ISO_8859_1);
+        } catch (IOException _) {
+            return false;
+        }
+        // A zombie with one thread has closed its files. A kernel thread, which has reused the pid, has no command line
+        // either.
+        boolean isZombie = status.contains("State:\tZ (zombie)") && status.contains("Threads:\t1");
+        return !isZombie && !status.contains("PPid:\t2");
     }
 
     void checkRunning(String name) throws IOException {

@@ -18,7 +18,8 @@ public record SiteStatus(
         @Nullable Long pid,
         int port,
         String state,
-        @JsonProperty("is_sequencer") boolean isSequencer, @JsonProperty("is_standby") boolean isStandby,
+        @JsonProperty("is_sequencer") boolean isSequencer,
+        @JsonProperty("is_standby") boolean isStandby,
         long view,
         long appliedSeqno) {
     public static final String ACTIVE = "active";

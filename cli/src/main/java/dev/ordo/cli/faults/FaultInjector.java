@@ -183,7 +183,7 @@ final class FaultInjector {
         stoppedSites.clear();
         recordOutages();
         waitUntilActive(new TreeSet<>(cluster.getNodeIds()));
-StandbyFaults.restoreVoters(this);
+        StandbyFaults.restoreVoters(this);
     }
 
     private void recordOutages() throws IOException {

@@ -74,8 +74,11 @@ public final class FaultTestCommand implements Callable<Integer> {
             description = "Replicas, whose clients are checked like those of the sites (default: 0).")
     int replicaCount;
 
-@Option(names = "--standbys", paramLabel = "COUNT", description = "Sites that have a standby, whose clients are checked too.")
-int standbyCount;
+    @Option(
+            names = "--standbys",
+            paramLabel = "COUNT",
+            description = "Sites that have a standby, whose clients are checked too.")
+    int standbyCount;
 
     @Option(
             names = "--consumers",
@@ -100,7 +103,8 @@ int standbyCount;
         Path directory = keptDirectory != null ? keptDirectory : Files.createTempDirectory("ordo-fault-test-");
         var allSettings = new HashMap<>(FaultTestRun.CLUSTER_SETTINGS);
         allSettings.putAll(settings);
-        var layout = ClusterLayout.of(FreePorts.findBasePort(), DelayMatrix.createDefault(siteCount)).withStandbys(standbyCount);
+        var layout = ClusterLayout.of(FreePorts.findBasePort(), DelayMatrix.createDefault(siteCount))
+                .withStandbys(standbyCount);
         LocalCluster cluster = LocalCluster.create(directory, layout, PrivateFiles.generatePassword(), allSettings);
         System.out.printf("%d sites in %s, seed %d%n", siteCount, directory, seed);
         var cleanup = new Thread(() -> shutDown(cluster));
@@ -143,12 +147,15 @@ int standbyCount;
         if (replicaCount == 0 && scenarios.stream().anyMatch(Scenario::needsReplicas)) {
             throw new IllegalArgumentException("the replica scenarios need --replicas");
         }
-        if (standbyCount == 0 && scenarios.stream().anyMatch(Scenario::needsStandbys)) { throw new IllegalArgumentException("the standby scenarios need --standbys"); }
-List<Scenario> candidates = !scenarios.isEmpty()
+        if (standbyCount == 0 && scenarios.stream().anyMatch(Scenario::needsStandbys)) {
+            throw new IllegalArgumentException("the standby scenarios need --standbys");
+        }
+        List<Scenario> candidates = !scenarios.isEmpty()
                 ? scenarios
                 : Arrays.stream(Scenario.values())
                         .filter(scenario -> usesDiskImages || !scenario.needsDiskImages())
-                        .filter(scenario -> replicaCount > 0 || !scenario.needsReplicas()).filter(scenario -> standbyCount > 0 || !scenario.needsStandbys())
+                        .filter(scenario -> replicaCount > 0 || !scenario.needsReplicas())
+                        .filter(scenario -> standbyCount > 0 || !scenario.needsStandbys())
                         .toList();
         return randomCount == 0 ? candidates : Scenario.drawSchedule(candidates, randomCount, seed);
     }

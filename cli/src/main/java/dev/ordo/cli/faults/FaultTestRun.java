@@ -24,8 +24,13 @@ import java.util.Map;
 /** Runs scenarios on a started cluster under the history workload and the rail workload, and then checks both. */
 public final class FaultTestRun {
     /** A short log and a slow copy make state transfers happen, and last long enough to be hit. */
-    public static final Map<String, String> CLUSTER_SETTINGS =
-            Map.of(Setting.LOG_RETENTION.key(), "32MB", Setting.TRANSFER_RATE.key(), "8MB", Setting.REGION_TRANSFER_RATE.key(), "8MB");
+    public static final Map<String, String> CLUSTER_SETTINGS = Map.of(
+            Setting.LOG_RETENTION.key(),
+            "32MB",
+            Setting.TRANSFER_RATE.key(),
+            "8MB",
+            Setting.REGION_TRANSFER_RATE.key(),
+            "8MB");
 
     private static final int WARM_UP_SECONDS = 8;
     private static final Duration PAUSE_BETWEEN_FAULTS = Duration.ofSeconds(2);

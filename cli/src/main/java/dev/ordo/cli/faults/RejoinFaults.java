@@ -78,11 +78,12 @@ final class RejoinFaults {
         faults.kill(Set.of(joiner));
         new SiteDisk(faults.cluster, joiner).wipe();
         faults.start(Set.of(joiner));
-        return new Transfer(joiner, waitForDonor(faults, joiner)); }
+        return new Transfer(joiner, waitForDonor(faults, joiner));
+    }
 
-/** Returns the donor of joiner, once it copies the rows. */
-static int waitForDonor(FaultInjector faults, int joiner) throws IOException, InterruptedException {
-var donor = new AtomicInteger();
+    /** Returns the donor of joiner, once it copies the rows. */
+    static int waitForDonor(FaultInjector faults, int joiner) throws IOException, InterruptedException {
+        var donor = new AtomicInteger();
         faults.waitUntil("site %d copies the rows".formatted(joiner), () -> {
             for (JsonNode member : faults.cluster.fetchReport(joiner).path("sites")) {
                 var matcher = DONOR_PATTERN.matcher(member.at("/report/detail").asText());

@@ -52,7 +52,11 @@ public enum Scenario {
     REPLICA_PAUSE_UPSTREAM,
     REPLICA_PAUSE,
     REPLICA_OUTRUN,
-    REPLICA_WIPE, STANDBY_TAKEOVER, STANDBY_PARTITION, STANDBY_CRASH, STANDBY_DIVERGED_DONOR;
+    REPLICA_WIPE,
+    STANDBY_TAKEOVER,
+    STANDBY_PARTITION,
+    STANDBY_CRASH,
+    STANDBY_DIVERGED_DONOR;
 
     /** Returns the scenario that {@link #toString} calls {@code name}. */
     static Scenario parse(String name) {
@@ -74,9 +78,11 @@ public enum Scenario {
         return name().startsWith("REPLICA_");
     }
 
-    boolean needsStandbys() { return name().startsWith("STANDBY_"); }
+    boolean needsStandbys() {
+        return name().startsWith("STANDBY_");
+    }
 
-boolean needsDiskImages() {
+    boolean needsDiskImages() {
         return this == FULL_DISK || this == STALLED_DISK || this == SCHEMA_CHANGE_FULL_DISK;
     }
 
@@ -84,10 +90,10 @@ boolean needsDiskImages() {
     void inject(FaultInjector faults, int inFlightCount) throws IOException, InterruptedException, SQLException {
         switch (this) {
             case STANDBY_TAKEOVER -> StandbyFaults.killVoter(faults);
-case STANDBY_PARTITION -> StandbyFaults.partitionPair(faults);
-case STANDBY_CRASH -> StandbyFaults.crashBetweenChanges(faults);
-case STANDBY_DIVERGED_DONOR -> StandbyFaults.copyDivergedDonor(faults);
-case REPLICA_KILL -> ReplicaFaults.killReplicas(faults);
+            case STANDBY_PARTITION -> StandbyFaults.partitionPair(faults);
+            case STANDBY_CRASH -> StandbyFaults.crashBetweenChanges(faults);
+            case STANDBY_DIVERGED_DONOR -> StandbyFaults.copyDivergedDonor(faults);
+            case REPLICA_KILL -> ReplicaFaults.killReplicas(faults);
             case REPLICA_KILL_UPSTREAM -> ReplicaFaults.killUpstream(faults);
             case REPLICA_PAUSE_UPSTREAM -> ReplicaFaults.pauseUpstream(faults);
             case REPLICA_PAUSE -> ReplicaFaults.pauseReplica(faults);

@@ -1,16 +1,15 @@
 package dev.ordo.cli.faults;
 
 import dev.ordo.storage.persistent.BulkLoader;
-import java.util.List;
-import java.time.Duration;
-import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.sql.SQLException;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.sql.Statement;
-import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 
 /** Faults of a region's voter and its standby. Each ends with the votes back at the founding voters, which the history checks count. */
 final class StandbyFaults {
@@ -24,7 +23,9 @@ final class StandbyFaults {
         faults.kill(Set.of(region.voter()));
         waitForTakeover(faults, region);
         faults.kill(faults.chooseSites(faults.getMinoritySize(), Set.of(region.voter())));
-        faults.waitUntil("the promoted standby orders a command", () -> tryCall(faults, region.standby(), "ordo_list_members()"));
+        faults.waitUntil(
+                "the promoted standby orders a command",
+                () -> tryCall(faults, region.standby(), "ordo_list_members()"));
         Thread.sleep(faults.chooseDuration(2000, 4000));
     }
 
@@ -38,7 +39,10 @@ final class StandbyFaults {
         if (listVoters(faults, region.standby()).contains(region.standby())) {
             faults.reportFailure("standby %d got a vote beside a connected voter".formatted(region.standby()));
         }
-        faults.cutOff(Set.of(region.voter()), (source, target) -> (source == region.voter()) != (target == region.voter()), Duration.ofSeconds(13));
+        faults.cutOff(
+                Set.of(region.voter()),
+                (source, target) -> (source == region.voter()) != (target == region.voter()),
+                Duration.ofSeconds(13));
         waitForTakeover(faults, region);
     }
 
@@ -57,7 +61,10 @@ final class StandbyFaults {
         }
         faults.kill(Set.of(target));
         int observer = faults.chooseSite(Set.of(target));
-        faults.waitUntil("the region has one vote again", () -> listVoters(faults, observer).size() == faults.getAllSites().size());
+        faults.waitUntil(
+                "the region has one vote again",
+                () -> listVoters(faults, observer).size()
+                        == faults.getAllSites().size());
         Thread.sleep(faults.chooseDuration(2000, 4000));
     }
 
@@ -116,7 +123,13 @@ final class StandbyFaults {
     }
 
     private static List<Integer> listVoters(FaultInjector faults, int observer) {
-        return faults.cluster.fetchReport(observer).path("sites").valueStream().filter(member -> member.path("is_voter").asBoolean()).map(member -> member.path("id").asInt()).toList();
+        return faults.cluster
+                .fetchReport(observer)
+                .path("sites")
+                .valueStream()
+                .filter(member -> member.path("is_voter").asBoolean())
+                .map(member -> member.path("id").asInt())
+                .toList();
     }
 
     private static boolean promoteSite(FaultInjector faults, int site) {

@@ -84,7 +84,9 @@ public final class SiteCommand {
         }
     }
 
-    @Command(description = "Adds a site. Once started, it copies the rows and then begins to vote, unless it is a standby.")
+    @Command(
+            description =
+                    "Adds a site. Once started, it copies the rows and then begins to vote, unless it is a standby.")
     void add(@Mixin ConnectionOptions connection, @Mixin NewSiteOptions site) throws IOException, SQLException {
         putSite("ordo_add_site", connection, site);
     }
@@ -95,12 +97,21 @@ public final class SiteCommand {
     }
 
     @Command(description = "Gives a standby the vote of its region. The former voter becomes a standby.")
-void promote(@Mixin ConnectionOptions connection, @Parameters(paramLabel = "ID") int siteId) throws IOException, SQLException { printLine(connection.callFunction("ordo_promote_standby", siteId)); }
+    void promote(@Mixin ConnectionOptions connection, @Parameters(paramLabel = "ID") int siteId)
+            throws IOException, SQLException {
+        printLine(connection.callFunction("ordo_promote_standby", siteId));
+    }
 
-@Command(name = "set-region", description = "Puts a site into a region.")
-void setRegion(@Mixin ConnectionOptions connection, @Parameters(paramLabel = "ID") int siteId, @Parameters(paramLabel = "REGION") String region) throws IOException, SQLException { printLine(connection.callFunction("ordo_set_site_region", siteId, region)); }
+    @Command(name = "set-region", description = "Puts a site into a region.")
+    void setRegion(
+            @Mixin ConnectionOptions connection,
+            @Parameters(paramLabel = "ID") int siteId,
+            @Parameters(paramLabel = "REGION") String region)
+            throws IOException, SQLException {
+        printLine(connection.callFunction("ordo_set_site_region", siteId, region));
+    }
 
-@Command(description = "Removes a site, whether it runs or not.")
+    @Command(description = "Removes a site, whether it runs or not.")
     void remove(@Mixin ConnectionOptions connection, @Parameters(paramLabel = "ID") int siteId)
             throws IOException, SQLException {
         printLine(connection.callFunction("ordo_remove_site", siteId));

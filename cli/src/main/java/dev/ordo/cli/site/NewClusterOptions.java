@@ -26,7 +26,8 @@ public final class NewClusterOptions {
             required = true,
             paramLabel = "FILE",
             description = "A line for each site: name,host or name,host,client_port,peer_port,admin_port. The ports"
-                    + " default to " + DEFAULT_PORTS + ". A line may end in ,region or ,region,standby. The ids count from 1.")
+                    + " default to " + DEFAULT_PORTS
+                    + ". A line may end in ,region or ,region,standby. The ids count from 1.")
     private Path sitesFile;
 
     @Option(
@@ -57,8 +58,8 @@ public final class NewClusterOptions {
                 continue;
             }
             int id = sites.size() + 1;
-            SiteAddress address =
-                    SiteAddress.parse(id, line.replaceFirst("^([^,]*,[^,]*)(?=$|,\\s*[^\\d\\s])", "$1," + DEFAULT_PORTS));
+            SiteAddress address = SiteAddress.parse(
+                    id, line.replaceFirst("^([^,]*,[^,]*)(?=$|,\\s*[^\\d\\s])", "$1," + DEFAULT_PORTS));
             sites.add(new ClusterInitializer.Site(address, outputDirectory.resolve("site-" + id)));
         }
         return sites;

@@ -1,6 +1,5 @@
 package dev.ordo.cli.site;
 
-import java.util.Objects;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.AdminClient;
 import dev.ordo.server.status.SiteReport;
@@ -12,6 +11,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -55,14 +55,18 @@ public final class StatusCommand implements Callable<Integer> {
         output.printf(
                 "Site %d (%s) is %s, in view %d.%n%n",
                 status.id(), status.name(), status.state().getLabel(), status.view());
-        printRow(output, "ID", "NAME", "REGION",  "STATE", "ROLE", "APPLIED", "LAG", "RTT MS", "P99 MS", "RELEASE", "DETAIL");
+        printRow(
+                output, "ID", "NAME", "REGION", "STATE", "ROLE", "APPLIED", "LAG", "RTT MS", "P99 MS", "RELEASE",
+                "DETAIL");
         for (SiteStatus.Member site : status.sites()) {
             SiteReport report = site.report();
             String detail = site.relayId() == 0 ? "" : "relayed by site " + site.relayId();
             printRow(
                     output,
                     site.id(),
-                    site.name(), Objects.requireNonNullElse(site.region(), site.name()), site.state().getLabel(),
+                    site.name(),
+                    Objects.requireNonNullElse(site.region(), site.name()),
+                    site.state().getLabel(),
                     getRole(site),
                     site.appliedSeqno(),
                     site.lag(),

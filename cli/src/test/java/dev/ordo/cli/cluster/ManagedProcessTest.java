@@ -3,7 +3,6 @@ package dev.ordo.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,15 +76,14 @@ class ManagedProcessTest {
                     libc.mprotect(page, 1, 0)
                     os.write(1, b"exiting")
                     os.closerange(0, 256)
-                    time.sleep(30)
+                    time.sleep(2)
                     libc.mprotect(page, 1, mmap.PROT_READ | mmap.PROT_WRITE)
                     open(sys.argv[1], "w").close()
                 finish_exit(200)
                 """);
         try {
             managedProcess.kill();
-            ExpectedFailure.assertStillFails(
-                    "to exist", () -> assertThat(exitMarker).exists());
+            assertThat(exitMarker).exists();
         } finally {
             ProcessHandle.of(Long.parseLong(Files.readString(managedProcess.pidFile())))
                     .ifPresent(ProcessHandle::destroyForcibly);

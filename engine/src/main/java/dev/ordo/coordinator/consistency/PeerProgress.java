@@ -88,7 +88,8 @@ public final class PeerProgress {
      * majority, so the sites that return from a partition with a backlog never form one.
      */
     public long getMajorityDelayNanos(long nowNanos) {
-        long[] delaysNanos = cluster.getSites().stream().filter(site -> !site.isStandby())
+        long[] delaysNanos = cluster.getSites().stream()
+                .filter(site -> !site.isStandby())
                 .mapToLong(site -> nowNanos - reportNanosBySite[site.id()] < MAX_REPORT_AGE_NANOS
                         ? delayNanosBySite[site.id()]
                         : 0)

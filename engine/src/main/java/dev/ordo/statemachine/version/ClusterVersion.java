@@ -53,14 +53,13 @@ public final class ClusterVersion {
     public static final int IDENTITY_WITHOUT_ADDRESS = 5;
     public static final int ROW_CHECKSUMS = 5;
     public static final int COMMIT_CHAINS = 5;
-public static final int DIRECT_FLUSH = 5;
+    public static final int DIRECT_FLUSH = 5;
 
     /** A commit waits only for the short lease of its client's other sites, and asks a late one to hold that client's reads. */
     public static final int SHORT_LEASES = 5;
 
     /** Configurations have regions, standbys and takeovers. */
     public static final int REGIONS = 5;
-    
 
     /** Locking clauses reserve their rows, and commits are checked against those locks. */
     public static final int ROW_LOCKS = 5;

@@ -1,6 +1,5 @@
 package dev.ordo.recovery.transfer;
 
-import java.util.OptionalLong;
 import static dev.ordo.recovery.transfer.TransferChannel.CHUNK_BYTES;
 
 import com.google.common.base.Ticker;
@@ -22,6 +21,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -45,8 +45,10 @@ public final class Donor implements BulkTransport.Handler {
 
         void startVerification();
 
-/** Returns the rate for a copy to joinerId, if it differs from the usual one. */
-default OptionalLong findMaxBytesPerSecond(int joinerId) { return OptionalLong.empty(); }
+        /** Returns the rate for a copy to joinerId, if it differs from the usual one. */
+        default OptionalLong findMaxBytesPerSecond(int joinerId) {
+            return OptionalLong.empty();
+        }
     }
 
     /** More would divide the rate while other donors are idle; a refused joiner asks the next site. */
@@ -70,7 +72,7 @@ default OptionalLong findMaxBytesPerSecond(int joinerId) { return OptionalLong.e
     private final Semaphore replicaPermits = new Semaphore(MAX_JOINER_COUNT);
 
     private final Map<String, Manifest> manifests = new ConcurrentHashMap<>();
-private final Map<String, Long> maxRatesByCheckpoint = new ConcurrentHashMap<>();
+    private final Map<String, Long> maxRatesByCheckpoint = new ConcurrentHashMap<>();
 
     public Donor(Source source, Path checkpointsDirectory, TransferSettings settings) {
         this.source = source;
@@ -101,7 +103,10 @@ private final Map<String, Long> maxRatesByCheckpoint = new ConcurrentHashMap<>()
 
     /** Adapts the rate to the site's recent commit latency. One thread calls it every {@link TransferPacer#INTERVAL}. */
     public void adjustRate(long latencyNanos) {
-        double maxBytesPerSecond = maxRatesByCheckpoint.values().stream().mapToDouble(Long::doubleValue).min().orElse((double) settings.maxBytesPerSecond());
+        double maxBytesPerSecond = maxRatesByCheckpoint.values().stream()
+                .mapToDouble(Long::doubleValue)
+                .min()
+                .orElse((double) settings.maxBytesPerSecond());
         double bytesPerSecond = (double) sentBytes.getAndSet(0) * 1e3 / (double) TransferPacer.INTERVAL.toMillis();
         double share = manifests.isEmpty()
                 ? pacer.recordIdleInterval(latencyNanos)
@@ -130,8 +135,10 @@ private final Map<String, Long> maxRatesByCheckpoint = new ConcurrentHashMap<>()
                                 .sum(),
                         Files.getFileStore(directory).getUsableSpace());
             }
-            maxRatesByCheckpoint.put(checkpointId, source.findMaxBytesPerSecond(channel.getPeerId()).orElse(settings.maxBytesPerSecond()));
-manifests.put(checkpointId, manifest);
+            maxRatesByCheckpoint.put(
+                    checkpointId,
+                    source.findMaxBytesPerSecond(channel.getPeerId()).orElse(settings.maxBytesPerSecond()));
+            manifests.put(checkpointId, manifest);
             LOG.info("Serving the checkpoint at seqno={} to site {}", state.getSeqno(), channel.getPeerId());
             channel.send(manifest);
             while (refusalReason == null) {
@@ -146,7 +153,7 @@ manifests.put(checkpointId, manifest);
                 replicaLogRetention.endCopy();
             }
             maxRatesByCheckpoint.remove(checkpointId);
-permits.release();
+            permits.release();
             StoreDirectories.deleteRecursively(directory);
             LOG.info("Released the checkpoint for site {}", channel.getPeerId());
         }

@@ -18,9 +18,9 @@ public final class DonorSelector {
     private record Failures(int count, long lastNanos) {}
 
     /** A joiner waits this often for its region's donor before it copies over the wide-area network. */
-private static final int MAX_REGIONAL_FAILURE_COUNT = 3;
+    private static final int MAX_REGIONAL_FAILURE_COUNT = 3;
 
-private final long retryDelayNanos;
+    private final long retryDelayNanos;
     private final Map<Integer, Failures> failuresBySiteId = new HashMap<>();
 
     public DonorSelector(long retryDelayNanos) {
@@ -29,14 +29,18 @@ private final long retryDelayNanos;
 
     /** Returns the id of the best donor, or nothing if no site qualifies at {@code nowNanos}. */
     public Optional<Integer> selectDonor(BroadcastStatus status, long nowNanos) {
-        return status.peers().stream().filter(peer -> peer.siteId() != status.siteId() && (isRegionalDonor(peer, status) || isCandidate(peer, nowNanos)))
-                .min(Comparator.comparing((PeerStatus peer) -> !isRegionalDonor(peer, status)).thenComparingInt(this::getFailureCount)
+        return status.peers().stream()
+                .filter(peer -> peer.siteId() != status.siteId()
+                        && (isRegionalDonor(peer, status) || isCandidate(peer, nowNanos)))
+                .min(Comparator.comparing((PeerStatus peer) -> !isRegionalDonor(peer, status))
+                        .thenComparingInt(this::getFailureCount)
                         .thenComparing(peer -> peer.participation() != Participation.ACTIVE)
                         .thenComparing(peer -> peer.relaySiteId() != 0)
                         .thenComparing(peer -> peer.siteId() == status.sequencerSiteId())
                         .thenComparingLong(peer -> peer.roundTripNanos() == 0 ? Long.MAX_VALUE : peer.roundTripNanos())
                         .thenComparingInt(PeerStatus::siteId))
-                .filter(peer -> isCandidate(peer, nowNanos)).map(PeerStatus::siteId);
+                .filter(peer -> isCandidate(peer, nowNanos))
+                .map(PeerStatus::siteId);
     }
 
     /** Records that the site refused, or that the copy from it failed. */
@@ -46,9 +50,15 @@ private final long retryDelayNanos;
     }
 
     private boolean isRegionalDonor(PeerStatus peer, BroadcastStatus status) {
-return status.isInOwnRegion(peer.siteId()) && peer.isConnected() && peer.relaySiteId() == 0 && peer.participation() == Participation.ACTIVE && !peer.isDiskStalled() && getFailureCount(peer) < MAX_REGIONAL_FAILURE_COUNT; }
+        return status.isInOwnRegion(peer.siteId())
+                && peer.isConnected()
+                && peer.relaySiteId() == 0
+                && peer.participation() == Participation.ACTIVE
+                && !peer.isDiskStalled()
+                && getFailureCount(peer) < MAX_REGIONAL_FAILURE_COUNT;
+    }
 
-private boolean isCandidate(PeerStatus peer, long nowNanos) {
+    private boolean isCandidate(PeerStatus peer, long nowNanos) {
         Failures failures = failuresBySiteId.get(peer.siteId());
         return peer.isConnected()
                 && (peer.participation() == Participation.ACTIVE || peer.participation() == Participation.REJOINING)

@@ -1,7 +1,5 @@
 package dev.ordo.server.config;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import com.google.common.collect.Lists;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.OrderState;
@@ -17,7 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /** Writes the files of a new cluster: its id, certificates, and each site's configuration and founding data. */
 public final class ClusterInitializer {
@@ -41,8 +41,9 @@ public final class ClusterInitializer {
 
     /** Returns the first configuration of a cluster of {@code addresses}, in which all but the standbys vote. */
     public static Configuration createMembership(List<SiteAddress> addresses) {
-return SiteAddress.assignNamedRegions(new Configuration(0, addresses.stream().map(address -> address.toMember(true)).toList()));
-}
+        return SiteAddress.assignNamedRegions(new Configuration(
+                0, addresses.stream().map(address -> address.toMember(true)).toList()));
+    }
 
     /**
      * Creates a cluster, and returns the configuration of each of {@code sites}. Writes nothing if an argument is wrong.
@@ -77,7 +78,7 @@ return SiteAddress.assignNamedRegions(new Configuration(0, addresses.stream().ma
             throw new ConfigurationException("a cluster needs at least one site");
         }
         checkStandbys(sites.stream().map(Site::address).toList());
-UUID clusterId = UUID.randomUUID();
+        UUID clusterId = UUID.randomUUID();
         List<SiteAddress> addresses = sites.stream().map(Site::address).toList();
         List<String> contents = new ArrayList<>();
         for (Site site : sites) {
@@ -133,12 +134,19 @@ UUID clusterId = UUID.randomUUID();
     }
 
     private static void checkStandbys(List<SiteAddress> addresses) {
-Set<String> votingRegions = addresses.stream().filter(address -> !address.isStandby()).map(address -> address.region().isEmpty() ? address.name() : address.region()).collect(Collectors.toSet());
-for (SiteAddress address : addresses) {
-if (address.isStandby() && !votingRegions.contains(address.region())) {
-throw new ConfigurationException("standby %s is in region '%s', which has no voter".formatted(address.name(), address.region())); } } }
+        Set<String> votingRegions = addresses.stream()
+                .filter(address -> !address.isStandby())
+                .map(address -> address.region().isEmpty() ? address.name() : address.region())
+                .collect(Collectors.toSet());
+        for (SiteAddress address : addresses) {
+            if (address.isStandby() && !votingRegions.contains(address.region())) {
+                throw new ConfigurationException(
+                        "standby %s is in region '%s', which has no voter".formatted(address.name(), address.region()));
+            }
+        }
+    }
 
-private static String formatConfiguration(
+    private static String formatConfiguration(
             UUID clusterId, Site site, List<SiteAddress> addresses, Map<String, String> settings, boolean isFounding) {
         Path file = site.getConfigurationFile();
         String content = SiteConfiguration.format(clusterId, site.address().id(), addresses, settings);

@@ -91,11 +91,17 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "2GB",
             "The applied log that is kept for other sites. A site that is further behind copies all rows.",
             text -> parseSize(text, 1L << 20));
-    public static final Setting<Optional<Duration>> TAKEOVER_TIMEOUT = define("standby.takeover_timeout", "10s",
-"The absence of a voter after which a standby of its region gets its vote, or none. The sequencer's value applies.", allowNone(text -> parseDuration(text, Duration.ofSeconds(1))));
-public static final Setting<Long> REGION_TRANSFER_RATE = define("transfer.region_rate", "1GB",
-"As transfer.rate, for a site of the same region.", text -> parseSize(text, 1L << 20));
-public static final Setting<Integer> REPLICA_UPSTREAM = define(
+    public static final Setting<Optional<Duration>> TAKEOVER_TIMEOUT = define(
+            "standby.takeover_timeout",
+            "10s",
+            "The absence of a voter after which a standby of its region gets its vote, or none. The sequencer's value applies.",
+            allowNone(text -> parseDuration(text, Duration.ofSeconds(1))));
+    public static final Setting<Long> REGION_TRANSFER_RATE = define(
+            "transfer.region_rate",
+            "1GB",
+            "As transfer.rate, for a site of the same region.",
+            text -> parseSize(text, 1L << 20));
+    public static final Setting<Integer> REPLICA_UPSTREAM = define(
             "replica.upstream",
             "1",
             "At a replica: the id of the nearby site, or replica with a lower id, that it follows whenever that works.",

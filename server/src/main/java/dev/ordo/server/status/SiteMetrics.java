@@ -80,8 +80,9 @@ public final class SiteMetrics {
                         .forEach(site ->
                                 callback.call(1, site.name(), site.state().getLabel())))
                 .register(registry);
-        addMemberGauge("ordo_site_is_standby", "1 for a standby, which does not vote", site -> site.isStandby() ? 1 : 0);
-addMemberGauge("ordo_site_lag_entries", "Entries behind the most advanced site", site -> (double) site.lag());
+        addMemberGauge(
+                "ordo_site_is_standby", "1 for a standby, which does not vote", site -> site.isStandby() ? 1 : 0);
+        addMemberGauge("ordo_site_lag_entries", "Entries behind the most advanced site", site -> (double) site.lag());
         addMemberGauge(
                 "ordo_site_round_trip_seconds", "The round trip to a site", site -> site.roundTripMillis() / 1e3);
         metrics.addGauge(

@@ -41,7 +41,7 @@ public record SiteStatus(
      * A site of the configuration.
      *
      * @param region null if it has none
- * @param lag how many entries its last reported applied seqno is behind the most advanced site's
+     * @param lag how many entries its last reported applied seqno is behind the most advanced site's
      * @param roundTripMillis from the reporting site; 0 for that site itself, or if unknown
      * @param relayId the site that forwards messages to it because the direct link is down, or 0
      * @param report its own latest report, or null if that is more than a few seconds old
@@ -52,7 +52,9 @@ public record SiteStatus(
             String address,
             SiteState state,
             @JsonProperty("is_sequencer") boolean isSequencer,
-            @JsonProperty("is_voter") boolean isVoter, @JsonProperty("is_standby") boolean isStandby, @Nullable String region,
+            @JsonProperty("is_voter") boolean isVoter,
+            @JsonProperty("is_standby") boolean isStandby,
+            @Nullable String region,
             long appliedSeqno,
             long lag,
             double roundTripMillis,

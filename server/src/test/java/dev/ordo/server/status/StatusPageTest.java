@@ -54,8 +54,21 @@ class StatusPageTest {
                         new SiteStatus.Member(
                                 1, "north", "a:1", SiteState.ACTIVE, true, true, false, null, 90, 0, 0, 0, localReport),
                         new SiteStatus.Member(
-                                2, "south", "b:1", SiteState.DISK_FAILED, false, true, false, null, 50, 40, 44, 0, failedReport),
-                        new SiteStatus.Member(3, "west", "c:1", SiteState.UNREACHABLE, false, true, false, null, 0, 90, 0, 0, null)),
+                                2,
+                                "south",
+                                "b:1",
+                                SiteState.DISK_FAILED,
+                                false,
+                                true,
+                                false,
+                                null,
+                                50,
+                                40,
+                                44,
+                                0,
+                                failedReport),
+                        new SiteStatus.Member(
+                                3, "west", "c:1", SiteState.UNREACHABLE, false, true, false, null, 0, 90, 0, 0, null)),
                 List.of(new SiteStatus.ViewChange(60, 7, "The sequencer is north")),
                 List.of("Replication slot sales is lost"));
         Path document = directory.resolve("document.html");
