@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * and a restart discards them. Reads see the finished runs alone, without deleted keys. Thread-safe.
  */
 public interface BulkLoad extends StoreReader, AutoCloseable {
+    /** The seqno of a row that gets that of the ingesting entry. */
+    long ENTRY_SEQNO = -1;
+
     /** Writes one run. Used by one thread. */
     interface RunWriter extends AutoCloseable {
         /** Adds a row that carries seqno, or a deletion if value is null. Keys are strictly ascending. */

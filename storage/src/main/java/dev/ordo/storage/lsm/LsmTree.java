@@ -337,7 +337,7 @@ public final class LsmTree implements VersionSource, AutoCloseable {
         long blockCount = 0;
         for (List<TableFile> files : filesByRun) {
             blockCount += files.stream().mapToLong(TableFile::getBlockCount).sum();
-            runs.add(new TableRun(files, database.models, blockCount <= MAX_KEY_MAP_COUNT));
+            runs.add(new TableRun(files, database, blockCount <= MAX_KEY_MAP_COUNT));
             files.forEach(file -> tombstones.addAll(file.tombstones));
         }
         retiredVersions.addLast(currentVersion);

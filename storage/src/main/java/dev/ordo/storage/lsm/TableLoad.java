@@ -41,10 +41,13 @@ public final class TableLoad implements BulkLoad, VersionSource {
     private final AtomicInteger runCount = new AtomicInteger();
     private final NavigableMap<Integer, List<TableFile>> filesByLayer = new TreeMap<>();
     private volatile TreeVersion version = new TreeVersion(List.of(), NO_TOMBSTONES);
+    private final long seqnoPlaceholder;
+    private volatile boolean hasPlaceholders;
     private volatile boolean isIngested;
 
     public TableLoad(BaseSnapshot.Context context) {
         this.context = context;
+        this.seqnoPlaceholder = context.database().loadSeqnos.createPlaceholder();
         this.directory = context.database().rowWriter.createTemporaryDirectory();
         context.tree().openLoads.add(this);
     }
@@ -68,7 +71,7 @@ public final class TableLoad implements BulkLoad, VersionSource {
         files.sort(TableFile.KEY_ORDER);
         version = new TreeVersion(
                 filesByLayer.descendingMap().values().stream()
-                        .<SortedRun>map(run -> new TableRun(run, context.database().models, false))
+                        .<SortedRun>map(run -> new TableRun(run, context.database(), false))
                         .toList(),
                 NO_TOMBSTONES);
     }
@@ -117,7 +120,10 @@ public final class TableLoad implements BulkLoad, VersionSource {
     }
 
     /** Hands the load over to the tree, which deletes it once no reader needs it. */
-    public void markIngested() {
+    public void markIngested(long seqno) {
+        if (hasPlaceholders) {
+            context.database().loadSeqnos.assignSeqno(seqnoPlaceholder, seqno);
+        }
         isIngested = true;
     }
 
@@ -163,7 +169,10 @@ public final class TableLoad implements BulkLoad, VersionSource {
                 file = context.database().rowWriter.createLoadFile(path);
                 firstKey = key.clone();
             }
-            file.append(new RowWrite(key, seqno, value));
+            if (seqno == ENTRY_SEQNO && !hasPlaceholders) {
+                hasPlaceholders = true;
+            }
+            file.append(new RowWrite(key, seqno == ENTRY_SEQNO ? seqnoPlaceholder : seqno, value));
             lastKey = key;
         }
 

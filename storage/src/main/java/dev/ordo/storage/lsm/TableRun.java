@@ -3,7 +3,7 @@ package dev.ordo.storage.lsm;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Keys;
 import dev.ordo.storage.RowBuffer;
-import dev.ordo.storage.compression.StoredModels;
+import dev.ordo.storage.rocksdb.RocksDatabase;
 import dev.ordo.storage.table.BlockCursor;
 import dev.ordo.storage.table.RangeTombstones;
 import dev.ordo.storage.table.ReadBuffers;
@@ -21,7 +21,7 @@ final class TableRun implements SortedRun {
 
     private static final int MAX_READAHEAD_BLOCK_COUNT = 128;
 
-    private final StoredModels models;
+    private final RocksDatabase database;
     private final boolean mapsKeys;
     private final TableFile[] files;
     /** The first 16 bytes of each file's largest key. */
@@ -30,9 +30,9 @@ final class TableRun implements SortedRun {
     private final long[] smallestWords;
 
     /** Creates a run of {@code files}, which are in key order. With {@code mapsKeys}, scans map the keys of the blocks that they load in vain. */
-    TableRun(List<TableFile> files, StoredModels models, boolean mapsKeys) {
+    TableRun(List<TableFile> files, RocksDatabase database, boolean mapsKeys) {
         this.mapsKeys = mapsKeys;
-        this.models = models;
+        this.database = database;
         this.files = files.toArray(TableFile[]::new);
         this.words = new long[2 * files.size()];
         Arrays.setAll(words, index -> Keys.readWord(files.get(index / 2).largestKey, index % 2 * Long.BYTES));
@@ -242,7 +242,9 @@ final class TableRun implements SortedRun {
 
         @Override
         public boolean readValue(RowBuffer target) {
-            return block.readValue(models, target);
+            boolean hasValue = block.readValue(database.models, target);
+            target.seqno = database.loadSeqnos.resolveSeqno(target.seqno);
+            return hasValue;
         }
 
         @Override

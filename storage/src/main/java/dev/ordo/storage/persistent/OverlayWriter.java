@@ -163,7 +163,7 @@ final class OverlayWriter implements StoreWriter {
         }
         Generation replacement = new Generation(0, active.getKeyCount(), sortExecutor);
         replacement.takeOver(active, load, load::containsKey);
-        load.markIngested();
+        load.markIngested(entrySeqno);
         byte[] largestKey = Collections.max(Lists.transform(files, file -> file.largestKey), Arrays::compareUnsigned);
         recentWrites.recordLoad(new RangeDeletion(
                 Collections.min(files, TableFile.KEY_ORDER).smallestKey, Keys.getSuccessor(largestKey), entrySeqno));

@@ -47,6 +47,7 @@ public final class RocksDatabase implements AutoCloseable {
     public final RocksDB db;
     public final DeletedRanges deletedRanges = new DeletedRanges();
     public final StoredModels models = new StoredModels();
+    public final LoadSeqnos loadSeqnos = new LoadSeqnos();
     public final RowWriter rowWriter;
     final Path directory;
     private final RocksResources resources = new RocksResources();
@@ -84,7 +85,7 @@ public final class RocksDatabase implements AutoCloseable {
                         RocksDB.openReadOnly(databaseOptions, directory.toString(), descriptors, families));
             }
             families.forEach(resources::register);
-            metadata = new StoreMetadata(db, families.get(1), models, access == Access.READ_WRITE);
+            metadata = new StoreMetadata(db, families.get(1), models, loadSeqnos, access == Access.READ_WRITE);
             rowWriter = new RowWriter(
                     this,
                     metadata,

@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import dev.ordo.storage.compression.StoredModels;
 import dev.ordo.storage.table.RowFormat;
 import java.io.IOException;
+import java.util.Objects;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
@@ -15,7 +16,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /**
- * The column family with the format version, the applied seqno, the {@link StoredModels} and the {@link LastWrite}. For one
+ * The column family with the format version, the applied seqno, the {@link StoredModels}, the {@link LoadSeqnos} and the {@link LastWrite}. For one
  * thread at a time.
  */
 final class StoreMetadata {
@@ -38,21 +39,26 @@ final class StoreMetadata {
     private static final byte[] FORMAT_VERSION_KEY = "format_version".getBytes(US_ASCII);
     private static final byte[] SEQNO_KEY = "applied_seqno".getBytes(US_ASCII);
 
+    private static final byte[] LOAD_SEQNOS_KEY = "load_seqnos".getBytes(US_ASCII);
+
     final ColumnFamilyHandle family;
     private final RocksDB db;
     private final StoredModels models;
+    private final LoadSeqnos loadSeqnos;
 
     /** 0 in a new directory. */
     private int formatVersion;
 
     private int savedModelCount;
+    private int savedLoadCount;
 
     /** Loads the stored models into {@code models}. */
-    StoreMetadata(RocksDB db, ColumnFamilyHandle family, StoredModels models, boolean mayBeNew)
+    StoreMetadata(RocksDB db, ColumnFamilyHandle family, StoredModels models, LoadSeqnos loadSeqnos, boolean mayBeNew)
             throws RocksDBException, IOException {
         this.db = db;
         this.family = family;
         this.models = models;
+        this.loadSeqnos = loadSeqnos;
         byte[] stored = db.get(family, FORMAT_VERSION_KEY);
         formatVersion = stored == null ? 0 : Ints.fromByteArray(stored);
         if (stored == null
@@ -63,15 +69,19 @@ final class StoreMetadata {
         }
         models.loadModels(db, family);
         savedModelCount = models.getCount();
+        loadSeqnos.addSerialized(Objects.requireNonNullElse(db.get(family, LOAD_SEQNOS_KEY), new byte[0]));
+        savedLoadCount = loadSeqnos.getCount();
     }
 
-    /** Returns whether all models, and a format version of at least {@code minVersion}, are written. */
+    /** Returns whether all models and load seqnos, and a format version of at least {@code minVersion}, are written. */
     boolean isSaved(int minVersion) {
-        return formatVersion >= minVersion && savedModelCount == models.getCount();
+        return formatVersion >= minVersion
+                && savedModelCount == models.getCount()
+                && savedLoadCount == loadSeqnos.getCount();
     }
 
     /**
-     * Adds the new models, and a format version of at least {@code minVersion}, to {@code batch}.
+     * Adds the new models and load seqnos, and a format version of at least {@code minVersion}, to {@code batch}.
      *
      * @return the action to run once the batch is written
      */
@@ -79,7 +89,12 @@ final class StoreMetadata {
         int modelCount = models.addToBatch(savedModelCount, family, batch);
         int version = Ints.max(formatVersion, minVersion, modelCount > 0 ? COMPRESSED_FORMAT_VERSION : 0);
         batch.put(family, FORMAT_VERSION_KEY, Ints.toByteArray(version));
+        int loadCount = loadSeqnos.getCount();
+        if (loadCount > savedLoadCount) {
+            batch.put(family, LOAD_SEQNOS_KEY, loadSeqnos.serialize());
+        }
         return () -> {
+            savedLoadCount = loadCount;
             savedModelCount = modelCount;
             formatVersion = version;
         };

@@ -172,12 +172,18 @@ class StoreModelTest {
                 for (List<byte[]> runKeys : Iterables.partition(keys, 20)) {
                     try (BulkLoad.RunWriter run = load.openRun(layer)) {
                         for (byte[] key : runKeys) {
-                            long rowSeqno = store instanceof MemoryStore ? seqno : random.nextLong(seqno + 1);
+                            long rowSeqno = store instanceof MemoryStore
+                                    ? seqno
+                                    : random.nextBoolean() ? BulkLoad.ENTRY_SEQNO : random.nextLong(seqno + 1);
                             VersionedValue row =
                                     random.nextInt(5) == 0 ? null : new VersionedValue(createKey(), rowSeqno);
                             run.append(key, row == null ? null : row.value(), rowSeqno);
                             loaded.compute(key, (_, _) -> row);
-                            model.compute(key, (_, _) -> row);
+                            model.compute(
+                                    key,
+                                    (_, _) -> row != null && rowSeqno == BulkLoad.ENTRY_SEQNO
+                                            ? new VersionedValue(row.value(), seqno)
+                                            : row);
                             lastChangeSeqnos.put(key, seqno);
                         }
                         run.finish();
