@@ -26,7 +26,7 @@ format_url() { echo "jdbc:postgresql://127.0.0.1:$((port + $1))/ordo?sslmode=dis
 
 run_load() {
   taskset -c "$other_cores" ./ordo bench run --site-count 3 --results "$directory/results-$1" --warm-up 35 --duration 20 "${@:2}" \
-    >"$directory/$1.log" 2>&1
+    >"$directory/$1.log" 2>&1 || tail -5 "$directory/$1.log" >&2
 }
 
 # Prints each thread's CPU nanoseconds, and the host's steal, by name.
