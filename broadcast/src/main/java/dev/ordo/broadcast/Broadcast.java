@@ -362,7 +362,7 @@ public final class Broadcast {
                 election.hasWorkingSequencer() ? election.getSequencerId() : 0,
                 log.isMajority(peers.selectWithSelf(peer -> peer.isConnected)),
                 peers.hearsWorkingMajority(),
-                disk.isStalled(),
+                disk.isStalled(), disk.hasFailed(),
                 site.congestion.hasSaturatedLinks(),
                 site.isRerouting,
                 log.getConfiguration(),

@@ -76,6 +76,20 @@ class ModelCheckTest {
                 .doesNotContain("max search depth too small", "out of memory");
     }
 
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "NO_BUG, errors: 0",
+        "BUG_STORE_BEYOND_LOG, assertion violated",
+        "BUG_EVICT_BEYOND_LOG, assertion violated",
+        "BUG_STALE_READ_AT_LOG_END, assertion violated",
+        "BUG_SKIP_AFTER_LOG_END, assertion violated"
+    })
+    void checksDeliveryAheadOfTheLocalLog(String macro, String expectedResult) throws Exception {
+        assertThat(runSearch("early-delivery.pml", "-O0", "-D" + macro))
+                .contains(expectedResult)
+                .doesNotContain("max search depth too small");
+    }
+
     @Test
     void timestampOrderGivesOneLogPerView() throws Exception {
         assertThat(runSearch("timestamp-order.pml", "-O2"))

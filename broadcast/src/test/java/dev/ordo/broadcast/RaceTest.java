@@ -387,6 +387,9 @@ class RaceTest implements Network, LogStore, DeliveryListener {
     }
 
     @Override
+public void reportDurable(long lastSeqno) {}
+
+@Override
     public void requireStateTransfer(String reason, boolean hasLostEntries) {
         throw new AssertionError("unexpected state transfer: " + reason);
     }

@@ -31,15 +31,14 @@ final class SegmentWriter implements Closeable {
         nextSeqno = segment.firstSeqno;
     }
 
-    /** Makes the empty segment durable, so that the manifest may name it. */
+    /** Writes an empty segment. The manifest may name it after {@link #syncFile}. */
     void initializeFile() throws IOException {
         writeSyncMark();
         StateFile.writeFully(channel, segment.encodeEndMarkFlag(), Segment.SYNC_MARK_BYTES);
         StateFile.writeFully(channel, segment.encodeEndMark(nextSeqno), endOffset);
-        channel.force(false);
-    }
+}
 
-    long getEndOffset() {
+long getEndOffset() {
         return endOffset;
     }
 
@@ -76,8 +75,8 @@ final class SegmentWriter implements Closeable {
         endOffset = segment.indexRecord(nextSeqno++, endOffset, record.length);
     }
 
-    /** Makes all records durable. The sync mark follows them, and reaches the disk with the next fsync. */
-    void syncRecords() throws IOException {
+    /** Passes the buffered records and an end mark to the file, and releases the buffer. */
+void writeRecords() throws IOException {
         if (buffer.remaining() < Segment.RECORD_HEADER_BYTES) {
             writeBuffer();
         }
@@ -87,7 +86,11 @@ final class SegmentWriter implements Closeable {
         firstHeader.clear();
         endMarkOffset = endOffset;
         bufferOffset = endOffset;
-        channel.force(false);
+        }
+
+    /** Makes the written records durable. The sync mark follows them, and reaches the disk with the next fsync. */
+    void syncFile() throws IOException {
+    channel.force(false);
         writeSyncMark();
     }
 

@@ -1,4 +1,9 @@
 package dev.ordo.log;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import com.google.common.io.Closer;
+import com.google.common.base.Throwables;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -27,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentedLog implements Closeable {
     public static final int MAX_RECORD_BYTES = 16 << 20;
     private static final int WRITE_BUFFER_BYTES = 256 << 10;
-    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final int MAX_UNSYNCED_SEGMENTS = 8;
+private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Path directory;
     private final int segmentBytes;
@@ -37,6 +43,14 @@ public final class SegmentedLog implements Closeable {
     private @Nullable String damage;
     private boolean hasInvalidTail;
     private @Nullable SegmentWriter writer;
+
+    /** The segments that have filled up since the last sync. */
+    private final List<SegmentWriter> fullWriters = new ArrayList<>();
+
+    /** What the next sync makes the manifest, or null if that stays. */
+    private @Nullable Manifest nextManifest;
+
+    private boolean hasUnsyncedRecords;
     private long nextSeqno;
 
     private SegmentedLog(Path directory, int segmentBytes, Manifest manifest, @Nullable String damage)
@@ -196,28 +210,56 @@ public final class SegmentedLog implements Closeable {
                     "cannot append: seqno=%d, nextSeqno=%d, recordBytes=%d".formatted(seqno, nextSeqno, record.length));
         }
         try {
-            if (writer == null
-                    || seqno != nextSeqno
-                    || writer.getEndOffset() + Segment.RECORD_HEADER_BYTES + record.length > segmentBytes) {
+            if (writer == null || seqno != nextSeqno) {
                 sync();
+                close();
                 List<Segment> retained = manifest.segments().subList(0, manifest.findSegmentIndex(seqno - 1) + 1);
                 startSegment(manifest.base(), retained, seqno);
+                sync();
+            } else if (writer.getEndOffset() + Segment.RECORD_HEADER_BYTES + record.length > segmentBytes
+                    && writer.getEndOffset() > Segment.FIRST_RECORD_OFFSET) {
+                continueInNewSegment(writer);
             }
             SegmentWriter currentWriter = Objects.requireNonNull(writer);
             currentWriter.appendRecord(isPadded ? currentWriter.padRecord(record) : record);
-            nextSeqno++;
+            hasUnsyncedRecords = true;
+nextSeqno++;
         } catch (IOException exception) {
             close();
             throw exception;
         }
     }
 
+    private void continueInNewSegment(SegmentWriter fullWriter) throws IOException {
+        if (fullWriters.size() == MAX_UNSYNCED_SEGMENTS) {
+            sync();
+        }
+        fullWriter.writeRecords();
+        fullWriters.add(fullWriter);
+        startSegment(manifest.base(), getNextManifest().segments(), nextSeqno);
+    }
+
+    private Manifest getNextManifest() {
+        return Objects.requireNonNullElse(nextManifest, manifest);
+    }
+
+    /** Returns whether the next {@link #sync} replaces the manifest, so that a {@link #trimPrefix} before it costs no fsync. */
+    public boolean hasManifestChange() {
+        return nextManifest != null;
+    }
+
     /** Makes all appended records durable. After a failure, they must be appended again. */
     public void sync() throws IOException {
         try {
-            if (writer != null) {
-                writer.syncRecords();
+            if (writer != null && hasUnsyncedRecords) {
+                writer.writeRecords();
             }
+            if (nextManifest != null) {
+                replaceManifest(nextManifest);
+            } else if (writer != null && hasUnsyncedRecords) {
+                writer.syncFile();
+            }
+            hasUnsyncedRecords = false;
         } catch (IOException exception) {
             close();
             throw exception;
@@ -226,48 +268,79 @@ public final class SegmentedLog implements Closeable {
 
     /** Atomically and durably replaces the log by an empty one that continues at {@code firstSeqno}. */
     public void reset(long firstSeqno, byte[] base) throws IOException {
-        startSegment(base, List.of(), firstSeqno);
+        close();
+startSegment(base, List.of(), firstSeqno);
+sync();
     }
 
     /**
      * Removes the oldest segments while the log is larger than {@code retentionBytes}, but no record after
-     * {@code lastRemovableSeqno} and never the last segment. Returns whether it removed any.
+     * {@code lastRemovableSeqno} and never the last segment. Returns whether it removed any, in which case it has synced.
      */
     public boolean trimPrefix(long lastRemovableSeqno, long retentionBytes) throws IOException {
-        List<Segment> segments = manifest.segments();
-        int removedCount = (int) Math.min(
-                manifest.findSegmentIndex(lastRemovableSeqno + 1), segments.size() - retentionBytes / segmentBytes);
+        List<Segment> segments = getNextManifest().segments(); int removedCount = (int) Math.min(getNextManifest().findSegmentIndex(lastRemovableSeqno + 1), segments.size() - retentionBytes / segmentBytes);
         if (removedCount <= 0) {
             return false;
         }
-        replaceManifest(new Manifest(manifest.base(), segments.subList(removedCount, segments.size())));
+        nextManifest = new Manifest(manifest.base(), segments.subList(removedCount, segments.size()));
+sync();
         return true;
     }
 
     private void startSegment(byte[] base, List<Segment> retainedSegments, long firstSeqno) throws IOException {
-        close();
         // After a failure the file does not return to the pool, because the manifest on disk may name it.
         Segment segment = new Segment(pool.takeFile(), RANDOM.nextInt(), firstSeqno);
         SegmentWriter segmentWriter = new SegmentWriter(segment, writeBuffer);
         try {
             segmentWriter.initializeFile();
-            List<Segment> segments = new ArrayList<>(retainedSegments);
-            segments.add(segment);
-            replaceManifest(new Manifest(base, segments));
+            
         } catch (IOException exception) {
             segmentWriter.close();
             throw exception;
         }
+        List<Segment> segments = new ArrayList<>(retainedSegments);
+        segments.add(segment);
+        nextManifest = new Manifest(base, segments);
         writer = segmentWriter;
         nextSeqno = firstSeqno;
     }
 
+    /** Syncs the open segments and the replacement's file at the same time, so that it all takes as long as two fsyncs. */
     private void replaceManifest(Manifest replacement) throws IOException {
-        StateFile.write(getManifestFile(directory), replacement.encode());
+        List<Future<?>> syncs = new ArrayList<>();
+        Path temporaryFile;
+        try (ExecutorService executor = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("ordo-log-sync").factory())) {
+            for (SegmentWriter openWriter : listOpenWriters()) {
+                syncs.add(executor.submit(() -> {
+                    openWriter.syncFile();
+                    return openWriter;
+                }));
+            }
+            temporaryFile = StateFile.writeReplacement(getManifestFile(directory), replacement.encode(), true);
+        }
+        for (Future<?> sync : syncs) {
+            if (sync.state() == Future.State.FAILED) {
+                Throwables.throwIfUnchecked(sync.exceptionNow());
+                throw (IOException) sync.exceptionNow();
+            }
+        }
+        StateFile.installReplacement(temporaryFile, getManifestFile(directory));
+        nextManifest = null;
         List<Segment> removedSegments = new ArrayList<>(manifest.segments());
         removedSegments.removeAll(replacement.segments());
         manifest = replacement;
         removedSegments.forEach(segment -> pool.releaseFile(segment.file));
+        while (!fullWriters.isEmpty()) {
+            fullWriters.removeLast().close();
+        }
+    }
+
+    private List<SegmentWriter> listOpenWriters() {
+        List<SegmentWriter> openWriters = new ArrayList<>(fullWriters);
+        if (writer != null) {
+            openWriters.add(writer);
+        }
+        return openWriters;
     }
 
     /**
@@ -316,10 +389,12 @@ public final class SegmentedLog implements Closeable {
     /** Closes the current segment. Records since the last {@link #sync} may be lost. */
     @Override
     public void close() throws IOException {
-        SegmentWriter closingWriter = writer;
-        writer = null;
-        if (closingWriter != null) {
-            closingWriter.close();
+        try (Closer closer = Closer.create()) {
+            listOpenWriters().forEach(closer::register);
+            fullWriters.clear();
+            writer = null;
+            nextManifest = null;
+            hasUnsyncedRecords = false;
         }
     }
 }

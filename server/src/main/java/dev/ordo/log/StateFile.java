@@ -83,6 +83,11 @@ public final class StateFile {
     }
 
     private static void replaceFile(Path file, byte[] content, boolean recordsBirthTime) throws IOException {
+        installReplacement(writeReplacement(file, content, recordsBirthTime), file);
+    }
+
+    /** Returns a durable temporary file with content, for {@link #installReplacement}. */
+    static Path writeReplacement(Path file, byte[] content, boolean recordsBirthTime) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
         Files.deleteIfExists(temporaryFile);
         try (FileChannel channel =
@@ -98,6 +103,10 @@ public final class StateFile {
             writeFully(channel, buffer.flip(), 0);
             channel.force(true);
         }
+        return temporaryFile;
+    }
+
+    static void installReplacement(Path temporaryFile, Path file) throws IOException {
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         syncPath(file.resolveSibling("."));
     }

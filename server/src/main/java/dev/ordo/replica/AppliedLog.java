@@ -1,4 +1,5 @@
 package dev.ordo.replica;
+import java.util.function.LongSupplier;
 
 import dev.ordo.broadcast.entry.Entry;
 import java.util.ArrayList;
@@ -18,27 +19,29 @@ public final class AppliedLog {
     private static final long SITE_MEMORY_BYTES = 4 << 20;
 
     private final ConcurrentSkipListMap<Long, Entry> recentEntries = new ConcurrentSkipListMap<>();
-    private final DiskLog diskLog;
+    private final LongSupplier durableSeqno;
+private final DiskLog diskLog;
     private final long maxMemoryBytes;
     private long memoryBytes;
     private volatile long lastSeqno;
     private volatile boolean isCaching;
 
-    private AppliedLog(long lastSeqno, DiskLog diskLog, long maxMemoryBytes, boolean isCaching) {
+    private AppliedLog(long lastSeqno, LongSupplier durableSeqno, DiskLog diskLog, long maxMemoryBytes, boolean isCaching) {
         this.lastSeqno = lastSeqno;
-        this.diskLog = diskLog;
+        this.durableSeqno = durableSeqno;
+this.diskLog = diskLog;
         this.maxMemoryBytes = maxMemoryBytes;
         this.isCaching = isCaching;
     }
 
-    /** Returns a site's log, which keeps nothing in memory before its first read. */
-    public static AppliedLog createOnDisk(long lastSeqno, DiskLog diskLog) {
-        return new AppliedLog(lastSeqno, diskLog, SITE_MEMORY_BYTES, false);
+    /** Returns a site's log, which always keeps the entries after durableSeqno in memory, and others from its first read on. */
+    public static AppliedLog createOnDisk(long lastSeqno, LongSupplier durableSeqno, DiskLog diskLog) {
+        return new AppliedLog(lastSeqno, durableSeqno, diskLog, SITE_MEMORY_BYTES, false);
     }
 
     /** Returns a replica's log. */
     public static AppliedLog createInMemory(long lastSeqno, long maxBytes) {
-        return new AppliedLog(lastSeqno, (_, _, _) -> List.of(), maxBytes, true);
+        return new AppliedLog(lastSeqno, () -> Long.MAX_VALUE, (_, _, _) -> List.of(), maxBytes, true);
     }
 
     public long getLastSeqno() {
@@ -47,14 +50,15 @@ public final class AppliedLog {
 
     /** Appends published entries. Apply thread only. */
     public void appendEntries(List<Entry> entries) {
-        if (isCaching) {
+        long evictableSeqno = durableSeqno.getAsLong();
+        if (isCaching || entries.getLast().seqno() > evictableSeqno) {
             for (Entry entry : entries) {
                 recentEntries.put(entry.seqno(), entry);
                 memoryBytes += entry.estimateBytes();
             }
-            while (memoryBytes > maxMemoryBytes) {
-                memoryBytes -= recentEntries.pollFirstEntry().getValue().estimateBytes();
-            }
+        }
+        while (memoryBytes > (isCaching ? maxMemoryBytes : 0) && recentEntries.firstKey() <= evictableSeqno) {
+            memoryBytes -= recentEntries.pollFirstEntry().getValue().estimateBytes();
         }
         lastSeqno = entries.getLast().seqno();
     }
@@ -77,7 +81,7 @@ public final class AppliedLog {
         }
         if (entries.isEmpty()) {
             isCaching = true;
-            entries = diskLog.readEntries(firstSeqno, endSeqno, MAX_READ_BYTES);
+            entries = diskLog.readEntries(firstSeqno, Math.min(endSeqno, durableSeqno.getAsLong()), MAX_READ_BYTES);
         }
         return entries.isEmpty() ? null : entries;
     }

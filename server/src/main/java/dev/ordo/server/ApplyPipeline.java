@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
 final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ApplyPipeline.class);
     private static final Duration VOTE_POLL_INTERVAL = Duration.ofMillis(50);
-    private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(1);
+private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long PUBLISH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     /** An entry usually waits tens of milliseconds for its acks, so decoding in groups saves wake-ups for free. */
     private static final long DECODE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -64,6 +65,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     private final Engine engine;
     private final Store store;
+private final DurablePrefix durablePrefix;
     private final EntrySkip skip;
     private final PublicationListener publicationListener;
     private final BiConsumer<String, Boolean> stateTransferStarter;
@@ -93,8 +95,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     ApplyPipeline(
             Engine engine,
-            Store store,
-            EntrySkip skip,
+            Store store, DurablePrefix durablePrefix, EntrySkip skip,
             PublicationListener publicationListener,
             BiConsumer<String, Boolean> stateTransferStarter,
             LongSupplier donorSeqno,
@@ -102,6 +103,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
             SiteThreads threads) {
         this.engine = engine;
         this.store = store;
+this.durablePrefix = durablePrefix;
         this.skip = skip;
         this.publicationListener = publicationListener;
         this.stateTransferStarter = stateTransferStarter;
@@ -153,6 +155,11 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         while (!optimisticSlots.isEmpty() && optimisticSlots.getFirst().entry().seqno() <= lastSeqno) {
             uniformSlots.add(optimisticSlots.removeFirst());
         }
+    }
+
+    @Override
+    public void reportDurable(long lastSeqno) {
+        durablePrefix.advanceTo(lastSeqno);
     }
 
     @Override
@@ -238,6 +245,9 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
             UniformBatch batch = takeBatch();
             while (!batch.slots().isEmpty() && !isClosed) {
                 Slot slot = batch.slots().removeFirst(); // A backlog is one batch, and must not retain what is decoded.
+                if (durablePrefix.blocksEntry(slot.entry()) && !awaitLog(slot.entry(), unpublishedEntries, batch)) {
+                    return;
+                }
                 progress = new Progress(slot.entry(), System.nanoTime());
                 if (skip.needsVotes(slot.entry()) && !awaitSkipVotes(slot.entry())) {
                     return;
@@ -282,6 +292,18 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
             store.getWriter().publish();
         }
         return batches.getFirst();
+    }
+
+    /** Publishes unpublishedEntries, and waits until entry may be applied. Returns false if the pipeline is closed first. */
+    private boolean awaitLog(Entry entry, List<Entry> unpublishedEntries, UniformBatch batch) {
+        if (!unpublishedEntries.isEmpty()) {
+            publishEntries(unpublishedEntries, System.nanoTime() - batch.deliveryNanos());
+        }
+        progress = null; // The entry does not cause this wait.
+        while (!isClosed && durablePrefix.blocksEntry(entry)) {
+            Uninterruptibles.sleepUninterruptibly(LOG_POLL_INTERVAL);
+        }
+        return !isClosed;
     }
 
     /** Returns false if the pipeline is closed first. */
@@ -350,7 +372,6 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         if (engine.getClusterVersion() >= ClusterVersion.DIRECT_FLUSH) {
             store.enableDirectFlush();
         }
-        store.advanceDurableLogSeqno(entries.getLast().seqno());
         publicationListener.handlePublished(entries);
         entries.clear();
     }

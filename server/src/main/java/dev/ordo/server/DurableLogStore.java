@@ -43,6 +43,9 @@ final class DurableLogStore implements LogStore, AutoCloseable {
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration TRIM_INTERVAL = Duration.ofSeconds(1);
 
+    /** After a slower write, the log is trimmed only together with a new segment, which costs no further fsync. */
+    private static final Duration SLOW_WRITE_DURATION = Duration.ofMillis(250);
+
     private sealed interface Write {
         long id();
     }
@@ -174,6 +177,11 @@ final class DurableLogStore implements LogStore, AutoCloseable {
         }
     }
 
+    @Override
+    public boolean hasWriteFailure() {
+        return getWriteFailure().isPresent();
+    }
+
     /** Returns why writes do not complete. */
     Optional<String> getWriteFailure() {
         return storeFailure.get().or(() -> Optional.ofNullable(writeFailure));
@@ -200,12 +208,14 @@ final class DurableLogStore implements LogStore, AutoCloseable {
                     pendingWrites.addAll(writes);
                 }
                 try {
-                    executeWrites(pendingWrites);
+                    long startNanos = System.nanoTime();
+executeWrites(pendingWrites);
+boolean isDiskSlow = System.nanoTime() - startNanos > SLOW_WRITE_DURATION.toNanos();
                     if (log.getSizeBytes() != preparedSizeBytes) {
                         preparedSizeBytes = log.getSizeBytes();
                         spareFileThread.execute(this::adjustSpareFiles);
                     }
-                    if (System.nanoTime() - nextTrimNanos >= 0) {
+                    if (System.nanoTime() - nextTrimNanos >= 0 && (!isDiskSlow || diskSpace.isLow())) {
                         nextTrimNanos = System.nanoTime() + TRIM_INTERVAL.toNanos();
                         trimLog();
                         if (diskSpace.releasesLogSpace()) {
@@ -216,6 +226,11 @@ final class DurableLogStore implements LogStore, AutoCloseable {
                     recordWriteFailure(exception);
                     Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
                 }
+            }
+            // The site may have acknowledged commits in these writes, and a backup of a stopped site must have them.
+            if (!hasWriteFailure()) {
+                queue.forEach(pendingWrites::addAll);
+                executeWrites(pendingWrites);
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
@@ -281,7 +296,8 @@ final class DurableLogStore implements LogStore, AutoCloseable {
                 log.append(entry.seqno(), entry.encode());
             }
             log.appendPadded(lastEntry.seqno(), lastEntry.encode());
-            log.sync();
+            if (log.hasManifestChange()) { trimLog(); }
+log.sync();
             watermark.recordDurable(lastEntry);
             volatileWatermark.recordPosition(LogWatermark.Position.of(lastEntry));
         }
@@ -315,7 +331,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
         }
     }
 
-    /** Stops the threads. Writes that were not reported as durable may be dropped. */
+    /** Finishes the queued writes, unless writes are failing, and stops the threads. */
     @Override
     public void close() {
         isClosed = true;

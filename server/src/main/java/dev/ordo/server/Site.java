@@ -154,8 +154,9 @@ final class Site implements Node, SiteMonitor.Source {
                 new EngineScheduler(scheduler, protocolThread),
                 new SecureRandom(),
                 recovery.getAdminFunctions());
-        AppliedLog appliedLog = AppliedLog.createOnDisk(
-                store.getPublishedSeqno(), skip.withholdVotedEntries(logStore::readAvailableEntries));
+        DurablePrefix durablePrefix = new DurablePrefix(store, store.getPublishedSeqno());
+AppliedLog appliedLog = AppliedLog.createOnDisk(
+                store.getPublishedSeqno(), durablePrefix::getSeqno, skip.withholdVotedEntries(logStore::readAvailableEntries));
         archiver = configuration
                 .get(Setting.ARCHIVE_DIRECTORY)
                 .map(archive -> closer.register(new Archiver(
@@ -180,9 +181,7 @@ final class Site implements Node, SiteMonitor.Source {
         network.getTransport().setReplicaHandler(feed);
 
         pipeline = new ApplyPipeline(
-                engine,
-                store,
-                skip,
+                engine, store, durablePrefix, skip,
                 entries -> {
                     disk.recordApplied(
                             entries,
@@ -214,6 +213,7 @@ final class Site implements Node, SiteMonitor.Source {
                 .ifPresent(timeout -> broadcast.setTakeoverTimeout(timeout.toNanos()));
         disk.recordStart(broadcast.getIncarnation());
         cluster.setIncarnation(broadcast.getIncarnation());
+skip.appliedEntry.setIncarnation(broadcast.getIncarnation());
         recovery.start(engine);
         protocolThread.start(broadcast, () -> {
             logStore.flush();
@@ -325,6 +325,8 @@ final class Site implements Node, SiteMonitor.Source {
         return recovery.getExtraLogBytes();
     }
 
+    
+
     private long getRemovableSeqno() {
         return Math.min(store.getFlushedSeqno(), protocolThread.getStatus().appliedSeqno());
     }
@@ -343,7 +345,8 @@ final class Site implements Node, SiteMonitor.Source {
 
         return logStore.getWriteFailure()
                 .or(() -> Optional.ofNullable(recovery.describeCondition()))
-                .orElse(diskSpace.getShortage());
+                .or(() -> Optional.ofNullable(diskSpace.getShortage()))
+.orElse(protocolThread.getStatus().isDiskStalled() ? "a log write exceeds broadcast.disk_timeout" : null);
     }
 
     @Override

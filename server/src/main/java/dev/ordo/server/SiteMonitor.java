@@ -174,7 +174,7 @@ final class SiteMonitor implements AutoCloseable {
         if (isDraining) {
             return SiteState.DRAINING;
         }
-        SiteState state = getProtocolState(status.participation(), status.isDiskStalled());
+        SiteState state = getProtocolState(status.participation(), status.hasDiskFailed());
         if (!status.hasMajority()
                 && !readiness.isOpen()
                 && (state == SiteState.ACTIVE || state == SiteState.REJOINING)) {
@@ -189,8 +189,8 @@ final class SiteMonitor implements AutoCloseable {
                 : state;
     }
 
-    private static SiteState getProtocolState(Participation participation, boolean isDiskStalled) {
-        if (isDiskStalled) {
+    private static SiteState getProtocolState(Participation participation, boolean hasDiskFailed) {
+        if (hasDiskFailed) {
             return SiteState.DISK_FAILED;
         }
         return switch (participation) {
@@ -233,7 +233,7 @@ final class SiteMonitor implements AutoCloseable {
         if (!peer.isConnected()) {
             return SiteState.UNREACHABLE;
         }
-        SiteState state = getProtocolState(peer.participation(), peer.isDiskStalled());
+        SiteState state = getProtocolState(peer.participation(), peer.hasDiskFailed());
         return state == SiteState.ACTIVE && report != null ? report.state() : state;
     }
 

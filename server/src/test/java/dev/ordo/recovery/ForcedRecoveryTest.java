@@ -41,7 +41,7 @@ class ForcedRecoveryTest implements RecoveryHost {
     @Test
     void needsNoConsentOfEarlierRelease() throws InterruptedException {
         network.getTransport(2).setBulkHandler(_ -> {});
-        peers = List.of(new PeerStatus(2, true, 0, 0, Participation.ACTIVE, false, 1, 1, 1, false, true));
+        peers = List.of(new PeerStatus(2, true, 0, 0, Participation.ACTIVE, false, false, 1, 1, 1, false, true));
         assertThat(membership.recoverMajority(true)).startsWith("Recovered. Sites [1, 2] continue");
     }
 
@@ -55,7 +55,7 @@ class ForcedRecoveryTest implements RecoveryHost {
                 0,
                 false,
                 hearsWorkingMajority,
-                false,
+                false, false,
                 false,
                 false,
                 configuration,

@@ -75,7 +75,7 @@ class ApplyPipelineTest {
         skip = new EntrySkip(directory, skippedSeqno, List.of(4), () -> List.of(2, 3, 4));
         try {
             skip.appliedEntry.startRun(
-                    directory.resolve("volatile"), List.of(), new LogWatermark.Position(0, SKIPPED_SEQNO + 1));
+                    directory.resolve("volatile"), List.of());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -100,7 +100,7 @@ class ApplyPipelineTest {
         Cluster cluster = Reflection.newProxy(Cluster.class, (_, _, _) -> null);
         Engine engine = new Engine(new EngineConfig(1, 0, true, false), store, cluster, scheduler, random, List.of());
         pipeline = new ApplyPipeline(
-                engine, store, skip, _ -> {}, (reason, _) -> transferReasons.add(reason), () -> donorSeqno, 1, threads);
+                engine, store, new DurablePrefix(store, 1), skip, _ -> {}, (reason, _) -> transferReasons.add(reason), () -> donorSeqno, 1, threads);
         pipeline.deliverOptimistic(new Entry(2, 0, 0, new Rejoin(1, 1)));
     }
 
@@ -162,6 +162,23 @@ class ApplyPipelineTest {
             pipeline.flush();
             return store.getPublishedSeqno() == seqno;
         });
+    }
+
+    @Test
+    void appliesPayloadsBeyondTheLogButNoConfiguration() {
+        payload = BARRIER_PAYLOAD;
+        deliverPayloads(3, 3);
+        pipeline.deliverOptimistic(new Entry(4, 0, 0, new Configuration(2, List.of(new Configuration.Site(1, true, "")))));
+        pipeline.deliverUniform(4);
+        waitForPublication(3);
+        flushFor(Duration.ofMillis(100));
+        assertThat(store.getPublishedSeqno()).isEqualTo(3);
+        assertThat(store.getFlushedSeqno()).isEqualTo(1);
+
+        pipeline.reportDurable(4);
+        waitForPublication(4);
+        assertThat(store.getFlushedSeqno()).isEqualTo(4);
+        pipeline.close();
     }
 
     @Test
@@ -242,8 +259,7 @@ class ApplyPipelineTest {
             new AppliedEntryFile(directory)
                     .startRun(
                             directory.resolve("volatile"),
-                            List.of(new LogWatermark.Mark(position, position, false)),
-                            position);
+                            List.of(new LogWatermark.Mark(position, position, false)));
         }
         new FailedEntryFile(directory).recordFailure(SKIPPED_SEQNO);
         startPipeline(SKIPPED_SEQNO);

@@ -74,6 +74,20 @@ class EntrySkipTest {
     }
 
     @Test
+    void refusesEveryEntryAfterAPowerLossUntilItHasRejoined() throws IOException {
+        applyEntries(0, 2);
+        Files.delete(volatileFile);
+        assertVoteIsRefused();
+
+        EntrySkip run = applyEntries(0, 3);
+        run.appliedEntry.setIncarnation(7);
+        run.recordApplied(new Entry(4, 0, 0, new Rejoin(1, 7)));
+        sendVotes(failAndVote());
+
+        assertThat(peer.listAwaitedSiteIds()).isEmpty();
+    }
+
+    @Test
     void withdrawsItsVoteOnceTheSettingIsRemoved() throws IOException {
         sendVotes(failAndVote());
 
@@ -109,7 +123,7 @@ class EntrySkipTest {
     /** Starts a run, which applies the log up to lastSeqno. */
     private EntrySkip applyEntries(long configuredSeqno, long lastSeqno) throws IOException {
         EntrySkip run = new EntrySkip(directory, configuredSeqno, List.of(), () -> List.of(2));
-        run.appliedEntry.startRun(volatileFile, List.of(), new LogWatermark.Position(0, SEQNO + 1));
+        run.appliedEntry.startRun(volatileFile, List.of());
         for (long seqno = 1; seqno <= lastSeqno; seqno++) {
             run.recordApplied(createEntry(seqno));
         }

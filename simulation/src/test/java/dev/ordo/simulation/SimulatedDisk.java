@@ -54,7 +54,9 @@ final class SimulatedDisk {
         return firstSeqno;
     }
 
-    RecoveredLog recover(Configuration seedConfiguration) {
+    long getLastSeqno() { return firstSeqno + entries.size() - 1; }
+
+RecoveredLog recover(Configuration seedConfiguration) {
         if (!hasUsableCheckpoint() && logBase == null) {
             return RecoveredLog.createEmpty(seedConfiguration);
         }

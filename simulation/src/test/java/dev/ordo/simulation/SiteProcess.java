@@ -42,6 +42,11 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
     private long view;
     private long optimisticSeqno;
     private long uniformSeqno;
+private long durableSeqno;
+
+/** An applied state that is stored once the log is durable up to it, or null. */
+private Application.Checkpoint unflushedCheckpoint;
+
     private long appliedSeqno;
 
     SiteProcess(SimulatedCluster cluster, SimulatedSite site) {
@@ -68,6 +73,7 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
         if (site.disk.hasUsableCheckpoint()) {
             appliedSeqno = site.disk.checkpoint.getOrderState().getSeqno();
             uniformSeqno = appliedSeqno;
+durableSeqno = appliedSeqno;
             optimisticSeqno = appliedSeqno;
             replica = cluster.application.startReplica(this, site.disk.checkpoint);
             schedule(drawCheckpointInterval(), this::flushCheckpoint);
@@ -221,6 +227,17 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
     }
 
     @Override
+    public void reportDurable(long lastSeqno) {
+        if (lastSeqno > Math.min(uniformSeqno, site.disk.getLastSeqno())) {
+            throw new AssertionError("DurablePrefix: siteId=%d, seqno=%d".formatted(site.id, lastSeqno));
+        }
+        durableSeqno = lastSeqno;
+        if (unflushedCheckpoint != null) {
+            schedule(0, this::storeCheckpoint);
+        }
+    }
+
+    @Override
     public void requireStateTransfer(String reason, boolean hasLostEntries) {
         if (hasLostEntries) {
             cluster.checker.recordLossReport(site.id);
@@ -287,8 +304,7 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
         }
         isSyncing = true;
         int stepCount = unsyncedSteps.size();
-        schedule(drawDiskDelay(), () -> {
-            for (int index = 0; index < stepCount; index++) {
+        schedule(site.syncDelayNanos + drawDiskDelay(), () -> { for (int index = 0; index < stepCount; index++) {
                 unsyncedSteps.removeFirst().run();
             }
             isSyncing = false;
@@ -325,10 +341,22 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
         }
         if (loop.getNowNanos() >= site.diskStalledUntilNanos
                 && appliedSeqno > site.disk.checkpoint.getOrderState().getSeqno()) {
-            site.disk.checkpoint = replica.createCheckpoint();
-            site.disk.trim(appliedSeqno + 1 - cluster.options.retainedEntryCount());
-            broadcast.handleLogTrimmed(site.disk.getFirstSeqno());
+            unflushedCheckpoint = replica.createCheckpoint();
+storeCheckpoint();
         }
         schedule(drawCheckpointInterval(), this::flushCheckpoint);
+    }
+
+    private void storeCheckpoint() {
+        if (unflushedCheckpoint == null || !hasState()) {
+            return;
+        }
+        long seqno = unflushedCheckpoint.getOrderState().getSeqno();
+        if (seqno <= durableSeqno) {
+            site.disk.checkpoint = unflushedCheckpoint;
+            unflushedCheckpoint = null;
+            site.disk.trim(seqno + 1 - cluster.options.retainedEntryCount());
+            broadcast.handleLogTrimmed(site.disk.getFirstSeqno());
+        }
     }
 }

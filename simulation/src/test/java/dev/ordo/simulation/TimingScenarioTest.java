@@ -1,4 +1,5 @@
 package dev.ordo.simulation;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
@@ -52,11 +53,10 @@ class TimingScenarioTest {
         assertThat(scenario.measureWorstLatencyMillis(() -> {}, SECOND, 9)).isLessThan(200);
     }
 
-    @Test
-    void ordersViewAfterLastPayloadOfNonMember() {
-        Scenario scenario = Scenario.start(3);
-        scenario.cluster.getSite(3).diskStalledUntilNanos = Long.MAX_VALUE / 2;
-        scenario.loop.runFor(3 * SECOND);
+    @ParameterizedTest
+@ValueSource(ints = {3, 8})
+void ordersViewAfterLastPayloadOfNonMember(int stallSeconds) { Scenario scenario = Scenario.start(3); scenario.cluster.getSite(3).diskStalledUntilNanos = Long.MAX_VALUE / 2;
+scenario.loop.runFor(stallSeconds * SECOND);
         scenario.cluster.kill(3);
         scenario.loop.runFor(2 * SECOND);
         assertThat(scenario.cluster.checker.getOrder())

@@ -1,4 +1,5 @@
 package dev.ordo.broadcast.link;
+import org.jspecify.annotations.Nullable;
 
 import dev.ordo.broadcast.entry.LogPosition;
 import dev.ordo.broadcast.message.Message;
@@ -20,6 +21,9 @@ public final class Peer {
 
     public SiteReport report = SiteReport.UNKNOWN;
     public Ordering ordering = Ordering.SEQUENCER;
+
+    /** Null if it runs release 0.3.0 or earlier. */
+    public Message.@Nullable Availability availability;
 
     /** Its own setting. A release that does not announce it is assumed to have the default. */
     public long failureTimeoutNanos = Long.MAX_VALUE;
@@ -123,6 +127,15 @@ public final class Peer {
         return isConnected && getStanding().isVoting() && !getStanding().isDiskStalled();
     }
 
+    /** Returns whether it follows the order, so that its sessions keep their locks. */
+    public boolean isServing() {
+        return isConnected && getStanding().isVoting() && !hasDiskFailed();
+    }
+
+    private boolean hasDiskFailed() {
+        return availability == null ? getStanding().isDiskStalled() : availability.hasDiskFailed();
+    }
+
     public void recordFrame(boolean isDirect) {
         // A dead process's last frames on other connections may arrive just after the disconnect.
         if (site.getNanosSince(disconnectedNanos) >= site.timeouts.heartbeatIntervalNanos) {
@@ -162,6 +175,7 @@ public final class Peer {
         reportSentNanos = heartbeat.sentNanos();
         report = heartbeat.report();
         ordering = heartbeat.ordering();
+availability = heartbeat.availability();
         Message.Extension extension = heartbeat.extension();
         runsEarlierRelease = extension == null;
         failureTimeoutNanos =
@@ -192,8 +206,7 @@ public final class Peer {
                 relaySiteId,
                 getRoundTripNanos(),
                 getStanding().participation(),
-                getStanding().isDiskStalled(),
-                report.firstSeqno(),
+                getStanding().isDiskStalled(), hasDiskFailed(), report.firstSeqno(),
                 lastPosition.seqno(),
                 report.appliedSeqno(),
                 lastPosition.isAfter(localLastPosition),

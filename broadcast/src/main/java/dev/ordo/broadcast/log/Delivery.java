@@ -19,6 +19,7 @@ public final class Delivery {
     private long unappliedBytes;
     private long optimisticSeqno;
     private long uniformSeqno;
+    private long durableSeqno;
     private long appliedSeqno;
     private boolean isReading;
     private boolean hasAppliedState;
@@ -35,11 +36,17 @@ public final class Delivery {
         this.hasAppliedState = recovered.hasAppliedState;
         this.optimisticSeqno = recovered.baseSeqno;
         this.uniformSeqno = recovered.baseSeqno;
+this.durableSeqno = recovered.baseSeqno;
         this.appliedSeqno = recovered.baseSeqno;
     }
 
     public long getAppliedSeqno() {
         return appliedSeqno;
+    }
+
+    /** Returns whether all stable entries are applied and in the local log, so that a quarantine would keep them. */
+    public boolean hasStoredStableEntries() {
+        return Math.min(appliedSeqno, durableSeqno) == log.getStableSeqno();
     }
 
     /** Returns whether the site needs a checkpoint, or is copying one. */
@@ -128,10 +135,15 @@ public final class Delivery {
     }
 
     private void deliverUniformly() {
-        long finalSeqno = Math.min(optimisticSeqno, Math.min(log.getStableSeqno(), disk.getDurableSeqno()));
+        long finalSeqno = Math.min(optimisticSeqno, log.getStableSeqno());
         if (finalSeqno > uniformSeqno) {
             uniformSeqno = finalSeqno;
             listener.deliverUniform(finalSeqno);
+        }
+        long syncedSeqno = Math.min(uniformSeqno, disk.getDurableSeqno());
+        if (syncedSeqno > durableSeqno) {
+            durableSeqno = syncedSeqno;
+            listener.reportDurable(syncedSeqno);
         }
     }
 

@@ -16,9 +16,15 @@ public interface DeliveryListener {
 
     /**
      * Makes the optimistically delivered entries up to {@code lastSeqno}, inclusive, final. They are durable at a
-     * majority and in the local log.
+     * majority, which need not include this site.
      */
     void deliverUniform(long lastSeqno);
+
+    /**
+     * Reports that the final entries up to {@code lastSeqno}, inclusive, are durable in the local log. Only those can be read from
+     * it, and only their effects may be stored.
+     */
+    void reportDurable(long lastSeqno);
 
     /**
      * Reports that no peer's log can bring this site up to date. The caller obtains a checkpoint and calls

@@ -12,6 +12,9 @@ import java.util.function.Consumer;
 
 /** Issues the reads and writes of the {@link LogStore}, and tracks what is durable. */
 public final class DiskQueue {
+    /** A disk that completes no write for this many disk timeouts has failed. One write can take two syncs. */
+    private static final int FAILURE_TIMEOUT_FACTOR = 5;
+
     /** A write after which the log is durable up to {@code lastSeqno}; 0 for a vote. */
     private static final class Write {
         final long id;
@@ -39,6 +42,10 @@ public final class DiskQueue {
     private long syncedWriteId;
     private long voteWriteId;
     private long lastReadId;
+    private long syncedNanos;
+
+    /** Whether the last sync completed a write that was older than the disk timeout. */
+    private boolean wasSyncLate;
     /** The log on disk equals the log in memory up to this seqno, inclusive. */
     private long durableSeqno;
 
@@ -57,7 +64,21 @@ public final class DiskQueue {
         return syncedWriteId >= voteWriteId;
     }
 
+    /** Returns whether this site's acks and votes are too late to count on. It still delivers what the others have synced. */
     public boolean isStalled() {
+        return isOldestWriteLate() || (wasSyncLate && !unsyncedWrites.isEmpty());
+    }
+
+    /** Returns whether the disk is stalled beyond what memory can buffer, so that delivery will stop. */
+    public boolean hasFailed() {
+        long idleNanos = Math.min(getOldestWriteAgeNanos(), site.getNanosSince(syncedNanos));
+        return isOldestWriteLate()
+                && (logStore.hasWriteFailure()
+                        || idleNanos > FAILURE_TIMEOUT_FACTOR * site.settings.diskTimeoutNanos()
+                        || unsyncedBytes > site.settings.getMaxLogBufferBytes() * 7 / 8);
+    }
+
+    private boolean isOldestWriteLate() {
         return getOldestWriteAgeNanos() > site.settings.diskTimeoutNanos();
     }
 
@@ -119,6 +140,8 @@ public final class DiskQueue {
                     "sync of an unknown write: writeId=%d, lastWriteId=%d".formatted(writeId, lastWriteId));
         }
         syncedWriteId = Math.max(syncedWriteId, writeId);
+syncedNanos = site.getNowNanos();
+wasSyncLate = isOldestWriteLate();
         while (!unsyncedWrites.isEmpty() && unsyncedWrites.getFirst().id <= writeId) {
             Write write = unsyncedWrites.removeFirst();
             unsyncedBytes -= write.byteCount;

@@ -9,7 +9,7 @@ import java.util.List;
  *
  * <p>Writes have increasing ids and must become durable in that order, across all three write methods. Report them
  * with {@link dev.ordo.broadcast.Broadcast#handleWritesSynced}. On a stalled or full disk, keep retrying and report nothing: the
- * broadcast notices, bounds the queued bytes, and gives up the sequencer role.
+ * broadcast notices, and bounds the queued bytes.
  */
 public interface LogStore {
     /** Replaces the vote atomically. */
@@ -33,4 +33,9 @@ public interface LogStore {
      * empty list if {@code firstSeqno} is no longer retained or cannot be read.
      */
     void readEntries(long readId, long firstSeqno, long lastSeqno, int maxBytes);
+
+    /** Returns whether writes are failing, as opposed to slow. */
+    default boolean hasWriteFailure() {
+        return false;
+    }
 }

@@ -1,4 +1,5 @@
 package dev.ordo.broadcast.membership;
+import dev.ordo.broadcast.message.Message.Availability;
 
 import dev.ordo.broadcast.election.Election;
 import dev.ordo.broadcast.entry.LogPosition;
@@ -152,7 +153,7 @@ public final class Heartbeats {
                         getSeenVoteView(peer),
                         log.getLastState().getIncarnation(peer.id),
                         site.settings.ordering(),
-                        forks.createExtension(peer.id));
+                        forks.createExtension(peer.id), new Availability(disk.hasFailed(), 0));
                 peers.sendHeartbeat(peer, heartbeat);
             }
         }

@@ -164,6 +164,6 @@ public final class Membership {
     }
 
     private long findMembers() {
-        return peers.selectWithSelf(Peer::canAck) & log.getRecipientSet();
+        return peers.selectWithSelf(Peer::isServing) & log.getRecipientSet();
     }
 }

@@ -79,7 +79,7 @@ public final class Placement {
     public void runTimers(boolean isShuttingDown) {
         if (isShuttingDown) {
             handOver(View.Reason.SHUTDOWN);
-        } else if (disk.isStalled()) {
+        } else if (disk.hasFailed()) {
             handOver(View.Reason.DISK_STALLED);
         }
         if (election.getRole() != Role.SEQUENCER
@@ -169,8 +169,9 @@ public final class Placement {
      * @param absentSiteId a site to leave out, or 0
      */
     private long computeCostNanos(int sequencerId, int absentSiteId) {
-        long memberSet = peers.selectWithSelf(Peer::canAck) & log.getRecipientSet() & ~SiteSet.of(absentSiteId);
-        PathDelays delays = new PathDelays(site, peers, memberSet, log.getVoterSet());
+        long memberSet = peers.selectWithSelf(Peer::isServing) & log.getRecipientSet() & ~SiteSet.of(absentSiteId);
+        long ackingSet = peers.select(Peer::canAck) | (disk.isStalled() ? SiteSet.EMPTY : SiteSet.of(site.id));
+        PathDelays delays = new PathDelays(site, peers, memberSet & ackingSet, log.getVoterSet());
         if (!delays.hasQuorum()) {
             return site.timeouts.failureNanos;
         }

@@ -29,8 +29,7 @@ public sealed interface Message {
             long seenVoteView,
             long seenIncarnation,
             Ordering ordering,
-            @Nullable Extension extension)
-            implements Message {
+            @Nullable Extension extension, @Nullable Availability availability) implements Message {
         public Heartbeat(
                 long incarnation,
                 long sentNanos,
@@ -40,7 +39,7 @@ public sealed interface Message {
                 long seenVoteView,
                 long seenIncarnation,
                 Ordering ordering) {
-            this(incarnation, sentNanos, report, echo, seenAck, seenVoteView, seenIncarnation, ordering, null);
+            this(incarnation, sentNanos, report, echo, seenAck, seenVoteView, seenIncarnation, ordering, null, null);
         }
     }
 
@@ -57,6 +56,14 @@ public sealed interface Message {
             boolean isSuspect,
             long forkedIncarnation,
             long failureTimeoutNanos) {}
+
+    /**
+     * The fields after the {@link Extension}, which releases up to 0.3.0 neither send nor read.
+     *
+     * @param hasDiskFailed whether a stalled disk stops the sender's deliveries. In those releases, every stall does
+     * @param successorSiteId the site that is to replace the sender as the sequencer if it fails, or 0
+     */
+    record Availability(boolean hasDiskFailed, int successorSiteId) {}
 
     /** A heartbeat's identity, and how long its receiver held it before this reply. */
     record Echo(long incarnation, long sentNanos, long heldNanos) {}

@@ -246,6 +246,10 @@ public final class MessageCodec {
             writer.writeVarLong(extension.configurationVersion()).writeVarLong(extension.stableConfigurationVersion());
             writer.writeBoolean(extension.isSoleVoter()).writeBoolean(extension.isSuspect());
             writer.writeVarLong(extension.forkedIncarnation()).writeVarLong(extension.failureTimeoutNanos());
+            Message.Availability availability = heartbeat.availability();
+            if (availability != null) {
+                writer.writeBoolean(availability.hasDiskFailed()).writeVarLong(availability.successorSiteId());
+            }
         }
     }
 
@@ -277,7 +281,8 @@ public final class MessageCodec {
                 seenVoteView,
                 isExtended ? reader.readLong() : 0,
                 isExtended && reader.readBoolean() ? Ordering.TIMESTAMP : Ordering.SEQUENCER,
-                reader.hasRemaining() ? readExtension(reader) : null);
+                reader.hasRemaining() ? readExtension(reader) : null,
+reader.hasRemaining() ? new Message.Availability(reader.readBoolean(), reader.readSiteId()) : null);
     }
 
     private static void writeReport(WireWriter writer, SiteReport report) {

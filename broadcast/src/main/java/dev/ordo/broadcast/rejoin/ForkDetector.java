@@ -57,7 +57,7 @@ public final class ForkDetector {
 
     /** Throws {@link ForkException} for a local fork once its stable entries are applied, so that the kept state has them. */
     public void checkLocalFork() {
-        if (localForkReason != null && (delivery.awaitsState() || delivery.getAppliedSeqno() == log.getStableSeqno())) {
+        if (localForkReason != null && (delivery.awaitsState() || delivery.hasStoredStableEntries())) {
             throw new ForkException(localForkReason);
         }
     }

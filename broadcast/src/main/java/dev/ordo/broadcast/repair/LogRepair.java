@@ -439,7 +439,7 @@ public final class LogRepair {
 
     /** Waits until the stable entries are applied, so that the state that the site keeps has all of them. */
     private void reportLostEntries(Peer peer) {
-        if (delivery.awaitsState() || delivery.getAppliedSeqno() == log.getStableSeqno()) {
+        if (delivery.awaitsState() || delivery.hasStoredStableEntries()) {
             delivery.requireStateTransfer(
                     ("the history of peerId=%d lacks entries that were stable here, up to stableSeqno=%d;"
                                     + " the cause is a forced reconfiguration or a rolled-back disk")

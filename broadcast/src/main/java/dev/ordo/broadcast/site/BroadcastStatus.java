@@ -10,6 +10,8 @@ import java.util.List;
  * @param sequencerSiteId the working sequencer, or 0 if this site knows none
  * @param hasMajority whether this site exchanges messages with a majority of the voters, itself included
  * @param hearsWorkingMajority whether a peer, which may not hear this site, reports a sequencer with a majority
+ * @param isDiskStalled whether this site's acks and votes are too late to count on. It still delivers what a majority has synced
+ * @param hasDiskFailed whether the stall exceeds what memory can buffer, or writes fail
  * @param hasSaturatedLinks whether heartbeats show a standing queue on the links to every majority
  * @param isRerouting whether a link has just failed over to a relay, so that delays stem from lost frames
  * @param configuration the latest configuration in the log
@@ -24,7 +26,7 @@ public record BroadcastStatus(
         int sequencerSiteId,
         boolean hasMajority,
         boolean hearsWorkingMajority,
-        boolean isDiskStalled,
+        boolean isDiskStalled, boolean hasDiskFailed,
         boolean hasSaturatedLinks,
         boolean isRerouting,
         Configuration configuration,
@@ -65,7 +67,7 @@ public record BroadcastStatus(
             int relaySiteId,
             long roundTripNanos,
             Participation participation,
-            boolean isDiskStalled,
+            boolean isDiskStalled, boolean hasDiskFailed,
             long firstSeqno,
             long lastSeqno,
             long appliedSeqno,

@@ -1,4 +1,5 @@
 package dev.ordo.recovery.evidence;
+import dev.ordo.broadcast.entry.Rejoin;
 
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.log.CorruptionException;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * Keeps an upper bound of the positions that any run of the site has published, without a sync for each entry. Thread-safe.
  *
  * <p>The durable file is exact while it is sealed. A run unseals it before it publishes a later entry, and then keeps its
- * position in a volatile file, which survives the process but not a reboot. Without either, the bound is the end of the log.
+ * position in a volatile file, which survives the process but not a reboot. Without either, the bound is this run's
+ * {@link Rejoin} entry, because a site publishes entries that its own log does not hold yet.
  *
  * <p>Layout of both files, 64 bits each: the view, the seqno, and a random token that pairs them, or 0 if sealed.
  */
@@ -36,6 +38,11 @@ public final class AppliedEntryFile {
     public final Path file;
     private Position position = Position.NONE;
     private boolean isSealed = true;
+
+    /** While this holds, the durable file stays as it is, so that the next run finds no bound either. */
+    private boolean isBoundUnknown;
+
+    private long incarnation;
 
     /** Null before {@link #startRun}, and at a replica, which never votes for a skip. */
     private @Nullable Path volatileFile;
@@ -51,7 +58,7 @@ public final class AppliedEntryFile {
      *
      * @param marks the only record that release 0.2.0 leaves. This call must precede their replacement
      */
-    public synchronized void startRun(Path volatileFile, List<LogWatermark.Mark> marks, Position logEnd)
+    public synchronized void startRun(Path volatileFile, List<LogWatermark.Mark> marks)
             throws IOException {
         this.volatileFile = volatileFile;
         marks.forEach(mark -> raisePosition(mark.applied()));
@@ -61,17 +68,26 @@ public final class AppliedEntryFile {
                 raisePosition(new Position(content.getLong(), content.getLong()));
                 long token = content.hasRemaining() ? content.getLong() : SEALED;
                 if (token != SEALED) {
-                    raisePosition(readVolatilePosition(volatileFile, token, logEnd));
+                    isBoundUnknown = !adoptVolatilePosition(volatileFile, token);
                 }
             }
         } catch (CorruptionException _) {
-            raisePosition(logEnd);
+            isBoundUnknown = true;
         }
-        StateFile.writePortable(file, encodeContent(SEALED));
+        if (!isBoundUnknown) {
+            StateFile.writePortable(file, encodeContent(SEALED));
+        }
+    }
+
+    public synchronized void setIncarnation(long incarnation) {
+        this.incarnation = incarnation;
     }
 
     /** Must precede the publication of entry. */
     public synchronized void recordApplied(Entry entry) {
+        if (entry.body() instanceof Rejoin rejoin && rejoin.incarnation() == incarnation) {
+            isBoundUnknown = false;
+        }
         if (volatileFile == null || containsEntry(entry)) {
             return;
         }
@@ -99,7 +115,7 @@ public final class AppliedEntryFile {
 
     /** Returns whether this site may have published entry. */
     public synchronized boolean containsEntry(Entry entry) {
-        return !Position.of(entry).isAfter(position);
+        return isBoundUnknown || !Position.of(entry).isAfter(position);
     }
 
     private void unsealFile(Path path) {
@@ -129,17 +145,18 @@ public final class AppliedEntryFile {
         }
     }
 
-    private Position readVolatilePosition(Path path, long token, Position defaultPosition) {
+    /** Returns false if path is unreadable, or lacks token. */
+private boolean adoptVolatilePosition(Path path, long token) {
         try {
             if (Files.getOwner(path, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(file))) {
                 ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
                 Position recordedPosition = new Position(content.getLong(), content.getLong());
-                return content.getLong() == token ? recordedPosition : defaultPosition;
+                if (content.getLong() == token) { raisePosition(recordedPosition); return true; }
             }
         } catch (IOException | BufferUnderflowException exception) {
             LOGGER.debug("Cannot read file={}: {}", path, exception.toString());
         }
-        return defaultPosition;
+        return false;
     }
 
     private void raisePosition(Position candidate) {

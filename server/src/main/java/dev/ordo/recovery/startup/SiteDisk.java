@@ -99,7 +99,7 @@ public final class SiteDisk {
         volatileWatermark = closer.register(new VolatileWatermark(
                 volatileFile, plan.vote(), evidence.log().lastPosition(), plan.lastWriteVerdict()));
         appliedEntry.startRun(
-                Path.of(volatileFile + "-applied"), marks, evidence.log().lastPosition());
+                Path.of(volatileFile + "-applied"), marks);
         watermark = new LogWatermark(directory.getWatermarkDirectory(), plan.durablePosition(), watermarkThreadFactory);
         closer.register(cleanStop::recordStop);
         closer.register(watermark::close);

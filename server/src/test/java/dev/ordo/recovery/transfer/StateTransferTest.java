@@ -335,7 +335,7 @@ class StateTransferTest {
         public BroadcastStatus getBroadcastStatus() {
             List<PeerStatus> peers = DONOR_IDS.stream()
                     .map(id ->
-                            new PeerStatus(id, true, 0, id * 1000L, Participation.ACTIVE, false, 1, 2, 2, false, false))
+                            new PeerStatus(id, true, 0, id * 1000L, Participation.ACTIVE, false, false, 1, 2, 2, false, false))
                     .toList();
             return new BroadcastStatus(
                     siteId,
@@ -344,7 +344,7 @@ class StateTransferTest {
                     1,
                     true,
                     true,
-                    false,
+                    false, false,
                     false,
                     false,
                     CONFIGURATION,
