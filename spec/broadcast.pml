@@ -1,8 +1,8 @@
 /*
  * The safety of Ordo's total order broadcast, for spin. docs/invariant.md explains the abstraction.
  *
- * Three sites, views 1..MAX_VIEW, logs of at most MAX_LENGTH entries, any number of crashes, and at most
- * MAX_DISK_LOSSES lost disks.
+ * Three sites, views 1..MAX_VIEW, logs of at most MAX_LENGTH entries, any number of crashes, at most
+ * MAX_DISK_LOSSES lost disks, and at most MAX_OFFERS votes that no request preceded.
  *
  * An entry is identified by its view and its seqno. A site's log is always a prefix of the log of the sequencer that
  * created its last entry, so it is stored as that view and a length. Sequencers' logs and acks are never erased: any
@@ -24,6 +24,10 @@
 #define MAX_DISK_LOSSES 1
 #endif
 
+#ifndef MAX_OFFERS
+#define MAX_OFFERS 0
+#endif
+
 #define SITE_COUNT 3
 
 /* The log of a view's sequencer. It includes entries that the sequencer has sent but not synced. */
@@ -37,6 +41,7 @@ typedef Site {
     byte view;
     bit has_voted;
     bit is_rejoining;
+    bit owns_offer;
     byte last_view;                     /* the durable log */
     byte length;
     byte acked_seqno[MAX_VIEW + 1];     /* by view: the highest ack of any incarnation; 0 once that is stable */
@@ -46,6 +51,9 @@ typedef Site {
 SequencerLog logs[MAX_VIEW + 1];
 Site sites[SITE_COUNT];
 byte disk_loss_count;
+
+/* The latest offered vote, with the voter's log at that time. The view is 0 if there is none. */
+byte offer_count, offer_view, offer_last_view, offer_length;
 
 hidden byte v, w, n, other, seqno;
 hidden int first_key, second_key;
@@ -132,17 +140,10 @@ inline observe_view(id, seen_view) {
 #define can_win(new_view, id) \
     (can_vote(_pid, new_view) && can_vote(id, new_view) && is_up_to_date_for(id) && self.length < MAX_LENGTH)
 
-/*
- * The site wins with its own vote and one more, and creates the view's first entry. One step suffices: a candidate's
- * log does not change, and a vote that is lost, like the pre-vote, only prevents elections.
- */
-inline win(new_view, voter_id) {
-    other = voter_id;
+inline start_view(new_view) {
     observe_view(_pid, new_view);
-    observe_view(other, new_view);
     assert(logs[self.view].length == 0);        /* one sequencer per view */
     self.has_voted = 1;
-    sites[other].has_voted = 1;
     for (n : 1 .. self.length) {
         logs[self.view].entry_view[n] = own_entry_view(n)
     };
@@ -150,6 +151,56 @@ inline win(new_view, voter_id) {
     logs[self.view].entry_view[self.length + 1] = self.view;
     check_invariant()
 }
+
+/*
+ * The site wins with its own vote and one more, and creates the view's first entry. One step suffices: a candidate's
+ * log does not change, and a vote that is lost, like the pre-vote, only prevents elections.
+ */
+inline win(new_view, voter_id) {
+    other = voter_id;
+    observe_view(other, new_view);
+    sites[other].has_voted = 1;
+    start_view(new_view)
+}
+
+inline discard_offer() {
+    offer_view = 0;
+    offer_last_view = 0;
+    offer_length = 0;
+    for (other : 0 .. SITE_COUNT - 1) {
+        sites[other].owns_offer = 0
+    };
+    skip
+}
+
+/* The candidate's log may change between the offer and its use. Any other site may be that candidate. */
+inline offer_vote(new_view) {
+    discard_offer();
+    observe_view(_pid, new_view);
+    self.has_voted = 1;
+    self.owns_offer = 1;
+    offer_count++;
+    offer_view = new_view;
+    offer_last_view = self.last_view;
+    offer_length = self.length
+}
+
+#ifdef BUG_COUNT_OFFER_OF_LATER_LOG
+#define reaches_offer 1
+#else
+#define reaches_offer (self.last_view > offer_last_view || (self.last_view == offer_last_view && self.length >= offer_length))
+#endif
+
+#ifdef BUG_COUNT_OFFER_OF_OLD_INCARNATION
+#define supersedes_offer(id) 0
+#else
+#define supersedes_offer(id) \
+    (sites[id].owns_offer && sites[id].is_rejoining && self.length > sites[id].old_length[self.last_view])
+#endif
+
+#define can_win_with_offer \
+    (offer_view != 0 && !self.owns_offer && can_vote(_pid, offer_view) && reaches_offer && self.length < MAX_LENGTH \
+     && !supersedes_offer(0) && !supersedes_offer(1) && !supersedes_offer(2))
 
 #ifdef BUG_REPAIR_FROM_OLDER_LOG
 #define is_acceptable_source(source_view) 1
@@ -214,6 +265,12 @@ inline try_rejoin(stable_view) {
         self.view = stable_view;
         self.has_voted = 1;
         self.is_rejoining = 0;
+#ifndef BUG_COUNT_OFFER_OF_OLD_INCARNATION
+        if      /* Both other sites hold the rejoin entry. */
+        :: self.owns_offer -> discard_offer()
+        :: else -> skip
+        fi;
+#endif
         self.length = seqno;
         self.last_view = logs[stable_view].entry_view[seqno];
         for (v : 1 .. MAX_VIEW) {
@@ -257,6 +314,7 @@ inline sort_pair(first, second) {
         swap(sites[first].view, sites[second].view);
         swap(sites[first].has_voted, sites[second].has_voted);
         swap(sites[first].is_rejoining, sites[second].is_rejoining);
+        swap(sites[first].owns_offer, sites[second].owns_offer);
         swap(sites[first].last_view, sites[second].last_view);
         swap(sites[first].length, sites[second].length);
         for (v : 1 .. MAX_VIEW) {
@@ -283,6 +341,7 @@ inline sort_sites() {
 #define STEPS_IN_VIEW(step_view) \
     :: STEP(can_win(step_view, next_id), win(step_view, next_id)) \
     :: STEP(can_win(step_view, previous_id), win(step_view, previous_id)) \
+    :: STEP(offer_count < MAX_OFFERS && can_vote(_pid, step_view), offer_vote(step_view)) \
     :: STEP(can_append_from(step_view), append_from(step_view, 0)) \
     :: STEP(can_append_from(step_view) && step_view != self.last_view, append_from(step_view, 1)) \
     :: STEP(self.is_rejoining && logs[step_view].length > 0, try_rejoin(step_view))
@@ -292,7 +351,9 @@ end:
     do
     STEPS_IN_VIEW(1)
     STEPS_IN_VIEW(2)
+#if MAX_VIEW >= 3
     STEPS_IN_VIEW(3)
+#endif
 #if MAX_VIEW >= 4
     STEPS_IN_VIEW(4)
 #endif
@@ -302,6 +363,7 @@ end:
 #ifdef BUG_VOTE_BEFORE_SYNC
     :: STEP(self.has_voted, self.has_voted = 0)
 #endif
+    :: STEP(can_win_with_offer, start_view(offer_view); discard_offer())
     :: STEP(disk_loss_count < MAX_DISK_LOSSES, lose_disk())
     od
 }

@@ -35,6 +35,11 @@ View views[MAX_VIEW + 1];
 bit has_lost_disk;
 bit is_rejoining;
 
+/* The vote that site 0 has offered to site 1 without a request. The other sites are symmetric to site 1. */
+byte offer_view;
+byte offer_position;
+bit is_offer_after_loss;
+
 hidden byte v, w;
 
 #define self sites[_pid]
@@ -67,6 +72,24 @@ inline vote_for(id) {
     self.has_voted = 1;
     sites[id].grant_set = sites[id].grant_set | 1 << _pid
 }
+
+inline offer_vote() {
+    observe_view(self.view + 1);
+    self.has_voted = 1;
+    offer_view = self.view;
+    offer_position = self.position;
+    is_offer_after_loss = has_lost_disk
+}
+
+#ifdef BUG_COUNT_OFFER_OF_OLD_INCARNATION
+#define knows_offering_incarnation 1
+#else
+#define knows_offering_incarnation \
+    (is_offer_after_loss == (self.position % 2 || views[self.position / 2].inherited_position % 2))
+#endif
+
+#define can_count_offer \
+    (self.grant_set != 0 && self.view == offer_view && self.position >= offer_position && knows_offering_incarnation)
 
 inline win() {
     assert(!views[self.view].has_sequencer);
@@ -121,6 +144,8 @@ end:
     VOTE_STEP(2)
     VOTE_STEP(3)
     VOTE_STEP(4)
+    :: d_step { _pid == 0 && is_voting && self.view < MAX_VIEW -> offer_vote() }
+    :: d_step { _pid == 1 && can_count_offer -> self.grant_set = self.grant_set | 1 }
     :: d_step { is_majority(self.grant_set) -> win() }
     STEPS_IN_VIEW(1)
     STEPS_IN_VIEW(2)

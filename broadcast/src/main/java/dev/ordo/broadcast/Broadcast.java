@@ -1,4 +1,5 @@
 package dev.ordo.broadcast;
+import dev.ordo.broadcast.message.Message.VoteOffer;
 
 import dev.ordo.broadcast.election.Election;
 import dev.ordo.broadcast.entry.Configuration;
@@ -439,7 +440,8 @@ public final class Broadcast {
             }
             case VoteRequest request -> election.handleVoteRequest(peer, request);
             case VoteGrant grant -> election.handleVoteGrant(peer, grant);
-            case Handover handover -> {
+            case VoteOffer offer -> election.handleVoteOffer(peer, offer);
+case Handover handover -> {
                 election.handleHandover(handover);
                 nextTimerNanos = 0;
             }

@@ -55,7 +55,8 @@ class RaceTest implements Network, LogStore, DeliveryListener {
     private final List<Message> messagesToSite2 = new ArrayList<>();
     private final List<Entry> log = new ArrayList<>();
     private final LogPosition[] peerPositions = new LogPosition[6];
-    private Broadcast broadcast;
+    private SiteReport.Standing peerStanding = SiteReport.UNKNOWN.standing();
+private Broadcast broadcast;
     private long nowNanos;
     private long lastWriteId;
     private long uniformSeqno;
@@ -143,6 +144,35 @@ class RaceTest implements Network, LogStore, DeliveryListener {
         assertThat(takeMessages(VoteGrant.class)).isEmpty();
         sync(lastWriteId);
         assertThat(takeMessages(VoteGrant.class)).containsExactly(new VoteGrant(2, 7));
+    }
+
+    @Test
+    void offersVoteOnlyAfterSyncAndGrantsItToNoOther() {
+        receive(3, new Message.Handover(new LogPosition(1, 1), View.Reason.SHUTDOWN, 2));
+        assertThat(takeMessages(Message.VoteOffer.class)).isEmpty();
+        receive(4, new VoteRequest(2, 7, new LogPosition(1, 1)));
+        sync(lastWriteId);
+
+        assertThat(takeMessages(Message.VoteOffer.class))
+                .containsExactly(new Message.VoteOffer(new VoteGrant(2, 1), broadcast.getIncarnation(), new LogPosition(1, 1)));
+    }
+
+    @Test
+    void countsNoOfferOfALaterLogOrOfAnEarlierIncarnation() {
+        LogPosition lastPosition = new LogPosition(1, 2);
+        VoteGrant grant = new VoteGrant(2, broadcast.getIncarnation());
+        receive(2, createOrder(1, 2, new Rejoin(4, 7)));
+        receive(3, new Message.VoteOffer(grant, 0, lastPosition));
+        peerStanding = new SiteReport.Standing(0, Role.FOLLOWER, Participation.ACTIVE, true, false, false, false, false);
+        exchangeHeartbeats(30);
+        receive(2, new Message.Handover(lastPosition, View.Reason.SHUTDOWN, 0));
+        sync(lastWriteId);
+
+        receive(4, new Message.VoteOffer(grant, 0, lastPosition));
+        receive(5, new Message.VoteOffer(grant, 0, new LogPosition(1, 3)));
+        assertThat(broadcast.getStatus().isSequencer()).isFalse();
+        receive(4, new Message.VoteOffer(grant, 7, lastPosition));
+        assertThat(broadcast.getStatus().isSequencer()).isTrue();
     }
 
     @Test
@@ -301,16 +331,15 @@ class RaceTest implements Network, LogStore, DeliveryListener {
         return new Order(view, seqno, 0, List.of(new InlineBody(body)));
     }
 
-    /** Sends the heartbeats of sites that are connected, but do not vote yet. */
+    /** Sends the heartbeats of sites that are connected, and by default do not vote yet. */
     private void exchangeHeartbeats(int durationMillis) {
-        var standing =
-                new SiteReport.Standing(0, Role.FOLLOWER, Participation.REJOINING, false, false, false, false, false);
+        
         long sites = CONFIGURATION.getSiteSet();
         for (long endNanos = nowNanos + durationMillis * MILLISECOND; nowNanos < endNanos; ) {
             for (int siteId = 2; siteId <= 5; siteId++) {
                 LogPosition none = LogPosition.NONE;
                 LogPosition position = peerPositions[siteId] == null ? none : peerPositions[siteId];
-                var report = new SiteReport(standing, sites, sites, 1, position, none, none, 0, 0, new long[0]);
+                var report = new SiteReport(peerStanding, sites, sites, 1, position, none, none, 0, 0, new long[0]);
                 receive(
                         siteId,
                         new Message.Heartbeat(

@@ -1,4 +1,6 @@
 package dev.ordo.broadcast.election;
+import dev.ordo.broadcast.message.Message;
+import dev.ordo.broadcast.message.Message.VoteOffer;
 
 import dev.ordo.broadcast.entry.LogPosition;
 import dev.ordo.broadcast.entry.SiteSet;
@@ -42,6 +44,7 @@ public final class Election {
     private final DiskQueue disk;
     private final FailureDetector detector;
     private final Ballot ballot;
+private final Succession succession;
     private Role role = Role.FOLLOWER;
     /** The sequencer of the current view, or 0 if it is unknown or has resigned. */
     private int sequencerId;
@@ -75,7 +78,8 @@ public final class Election {
         this.disk = disk;
         this.detector = new FailureDetector(site, peers, log);
         this.ballot = new Ballot(site, log, disk, storedVote);
-        this.decidedView = storedVote.view();
+        this.succession = new Succession(site, peers, log, ballot);
+this.decidedView = storedVote.view();
     }
 
     public Vote getVote() {
@@ -195,7 +199,8 @@ public final class Election {
             throw new AssertionError(
                     "two sequencers in one view: view=%d, siteIds=%d and %d".formatted(view, sequencerId, peer.id));
         }
-        role = Role.FOLLOWER;
+        if (decidedView != view) { succession.recordSuccessor(view, 0); }
+role = Role.FOLLOWER;
         sequencerId = peer.id;
         decidedView = view;
         failedCampaignCount = 0;
@@ -205,7 +210,9 @@ public final class Election {
 
     public void handleStanding(Peer peer, SiteReport.Standing standing) {
         if (standing.role() == Role.SEQUENCER) {
-            observeSequencer(peer, standing.view());
+            if (observeSequencer(peer, standing.view()) && peer.availability != null) {
+succession.recordSuccessor(standing.view(), peer.availability.successorSiteId());
+}
             return;
         }
         observeView(standing.view());
@@ -225,6 +232,11 @@ public final class Election {
     public void handleVoteGrant(Peer voter, VoteGrant grant) {
         voter.voteView = Math.max(voter.voteView, grant.view());
         ballot.handleVoteGrant(voter.id, grant);
+    }
+
+    public void handleVoteOffer(Peer voter, VoteOffer offer) {
+        voter.voteView = Math.max(voter.voteView, offer.grant().view());
+        ballot.handleVoteOffer(voter.id, offer);
     }
 
     public void handleHandover(Handover request) {
@@ -264,9 +276,9 @@ public final class Election {
         if (!disk.isVoteDurable()) {
             return false;
         }
-        VoteGrant grant = ballot.takeDurableGrant();
+        Message grant = ballot.takeDurableGrant();
         if (grant != null) {
-            peers.send(peers.get(getVote().candidateSiteId()), Channel.CONTROL, grant);
+            peers.send(peers.get(ballot.getSupportedSiteId()), Channel.CONTROL, grant);
             grantedNanos = site.getNowNanos();
         }
         if (role != Role.CANDIDATE) {
@@ -286,7 +298,7 @@ public final class Election {
 
     /** Campaigns or resigns when it is time to. */
     public void runTimers(boolean isEligible, long placementCostMillis) {
-        detector.runTimers();
+        detector.runTimers(getView(), role == Role.FOLLOWER && sequencerId != 0 ? peers.get(sequencerId) : null);
         if (role != Role.SEQUENCER
                 || log.isMajority(peers.selectWithSelf(
                         peer -> peer.isConnected && peer.getStanding().isVoting()))) {
@@ -308,20 +320,30 @@ public final class Election {
         // A site that has just become eligible waits to hear whether better ones have too, as after a total outage.
         boolean isRankKnown = site.getNanosSince(ineligibleNanos) >= site.timeouts.candidacyDelayNanos
                 || log.isMajority(SiteSet.of(site.id));
+        if (seeksSequencer()) {
+            if (succession.offerVoteIfDue()) { leaveView(); } else if (isEligible && succession.canCampaign()) { campaign(succession.getNextView(), reason); }
+        }
         if (isEligible && isRankKnown && seeksSequencer() && hasPreVotes()) {
             campaignInTurn(candidacy);
         } else {
             preVotedNanos = 0;
         }
-        Handover request = handover;
-        if (request == null) {
-            return;
-        }
-        if (request.lastPosition().view() != getView() || !site.isRecent(handoverNanos)) {
-            handover = null;
-        } else if (isEligible && !request.lastPosition().isAfter(log.getLastPosition())) {
-            campaign(getView() + 1, request.reason());
-        }
+        if (handover != null) { continueHandover(handover, isEligible); }
+}
+
+/** Campaigns, or votes for the successor, once the log is complete. */
+private void continueHandover(Handover request, boolean isEligible) {
+long nextView = request.lastPosition().view() + 1;
+if (!ballot.hasVoteLeft(nextView) || decidedView == nextView || !site.isRecent(handoverNanos)) {
+handover = null;
+} else if (!request.lastPosition().isAfter(log.getLastPosition())) {
+int successorId = request.successorSiteId();
+if (successorId == 0 && isEligible) { campaign(nextView, request.reason()); }
+else if (successorId != 0 && successorId != site.id && ballot.isVoting()) {
+leaveView();
+ballot.offerVote(nextView, successorId, peers.get(successorId).getIncarnation());
+}
+}
     }
 
     private boolean hasDirectMajority(int siteId, long[] roundTripMicros) {
@@ -330,6 +352,9 @@ public final class Election {
 
     /** Returns whether a campaign is running that this site supports, or will support. */
     private boolean awaitsCandidate() {
+        if (ballot.getSupportedSiteId() != getVote().candidateSiteId()) {
+            return site.getNanosSince(grantedNanos) < site.timeouts.firstCampaignNanos;
+        }
         for (Peer peer : peers.getAll()) {
             SiteReport.Standing standing = peer.getStanding();
             // A request follows the candidate's sync, which never ends if its disk has just stalled.
@@ -408,6 +433,9 @@ public final class Election {
                                 && !peer.getStanding().seeksSequencer())
                         != SiteSet.EMPTY) {
             delayNanos += site.timeouts.undecidedPeerDelayNanos;
+        }
+        if (succession.expectsPeer()) {
+            delayNanos = Math.max(delayNanos, site.timeouts.undecidedPeerDelayNanos);
         }
         if (site.getNanosSince(preVotedNanos) >= delayNanos) {
             campaign(getView() + 1, reason);

@@ -1,4 +1,5 @@
 package dev.ordo.broadcast.election;
+import org.jspecify.annotations.Nullable;
 
 import dev.ordo.broadcast.link.Peer;
 import dev.ordo.broadcast.link.Peers;
@@ -7,12 +8,22 @@ import dev.ordo.broadcast.site.LocalSite;
 
 /** Judges single peers by comparison with the majority. A wrong verdict costs time, and never safety. */
 final class FailureDetector {
+    /** The sequencer's timeout is this multiple of the longest recent pause, which excludes one heartbeat interval. */
+    private static final int PAUSE_FACTOR = 4;
+
+    /** The sequencer of view has timed out, and was last heard at heardNanos. */
+    private record Alarm(Peer sequencer, long view, long heardNanos) {}
+
     private final LocalSite site;
     private final Peers peers;
     private final ReplicatedLog log;
     private long congestionNanos;
     private long congestionCheckNanos;
     private long sequencerTimeoutNanos = Long.MAX_VALUE;
+    private @Nullable Alarm alarm;
+
+    /** Until when sequencers get the whole failure timeout, because a running one was replaced. */
+private long falseAlarmEndNanos;
 
     FailureDetector(LocalSite site, Peers peers, ReplicatedLog log) {
         this.site = site;
@@ -20,20 +31,40 @@ final class FailureDetector {
         this.log = log;
     }
 
-    void runTimers() {
+    /** sequencer is the peer that this site follows in view, or null. */
+    void runTimers(long view, @Nullable Peer sequencer) {
         trackCongestion();
+        trackFalseAlarms(view, sequencer);
         long longestPauseNanos = 0;
         for (Peer peer : peers.getAll()) {
             longestPauseNanos = Math.max(longestPauseNanos, peer.getRecentPauseNanos());
         }
-        sequencerTimeoutNanos = wasMajorityLate() || site.congestion.isCongested() || !isMajorityTimely()
+        long minTimeoutNanos = site.getElapsedNanos() < site.timeouts.startupNanos ? site.timeouts.initialSequencerSilenceNanos : site.timeouts.sequencerSilenceNanos;
+sequencerTimeoutNanos = wasMajorityLate() || site.getNowNanos() < falseAlarmEndNanos || site.congestion.isCongested() || !isMajorityTimely()
                 ? Long.MAX_VALUE
-                : site.timeouts.sequencerSilenceNanos + 2 * longestPauseNanos;
+                : Math.max(minTimeoutNanos, PAUSE_FACTOR * longestPauseNanos);
     }
 
-    /** A sequencer gets half of the failure timeout, and more of it where sites have paused or links are congested. */
+    /** A sequencer gets a quarter of the failure timeout, and more of it where sites have paused or links are congested. */
     boolean isSequencerAlive(Peer sequencer) {
-        return sequencer.isAlive() && site.getNanosSince(sequencer.expectedNanos) < sequencerTimeoutNanos;
+        // An earlier release sends no keepalives.
+        long graceNanos = sequencer.availability == null ? 3 * site.timeouts.heartbeatIntervalNanos : 0;
+        return sequencer.isAlive()
+                && (site.getNanosSince(sequencer.heardNanos) - graceNanos < sequencerTimeoutNanos
+                        || site.hasPausedWithin(site.timeouts.sequencerSilenceNanos));
+    }
+
+    /** Notices a sequencer that was replaced, and then heard again within the failure timeout. */
+    private void trackFalseAlarms(long view, @Nullable Peer sequencer) {
+        if (alarm == null && sequencer != null && sequencer.isAlive() && !isSequencerAlive(sequencer)) {
+            alarm = new Alarm(sequencer, view, sequencer.heardNanos);
+        } else if (alarm != null && !site.isRecent(alarm.heardNanos())) {
+            if (view > alarm.view() && alarm.sequencer().heardDirectlyNanos > alarm.heardNanos()) {
+                
+                falseAlarmEndNanos = site.getNowNanos() + site.timeouts.falseAlarmMemoryNanos;
+            }
+            alarm = null;
+        }
     }
 
     /** If a majority is late, the cause is this site or the whole network, and no other sequencer would do better. */

@@ -37,8 +37,7 @@ public final class Peer {
 
     /** When a frame from it last arrived, by any route. */
     public long heardNanos;
-    /** When its next frame is due: at once while it streams, and otherwise with its next heartbeat. */
-    public long expectedNanos;
+    
     /** When a frame from it last arrived on the direct link. */
     public long heardDirectlyNanos;
     /** When its last report arrived. */
@@ -73,7 +72,7 @@ public final class Peer {
     private final LocalSite site;
     private long longestPauseNanos;
     private long longestPauseEndNanos;
-    private long meanSilenceNanos;
+    
     private long disconnectedNanos;
     private long incarnation;
     private boolean runsEarlierRelease;
@@ -92,7 +91,9 @@ public final class Peer {
         return report.standing();
     }
 
-    public boolean isAlive() {
+    public long getIncarnation() { return incarnation; }
+
+public boolean isAlive() {
         return site.isRecent(heardNanos + site.congestion.getQueueAllowanceNanos());
     }
 
@@ -233,7 +234,9 @@ availability = heartbeat.availability();
         return site.getNanosSince(longestPauseEndNanos) < site.timeouts.pauseMemoryNanos ? longestPauseNanos : 0;
     }
 
-    private void recordSilence(long silenceNanos) {
+    
+
+private void recordSilence(long silenceNanos) {
         long heartbeatIntervalNanos = site.timeouts.heartbeatIntervalNanos;
         // The pauses of a site that starts or catches up predict none of a sequencer.
         long pauseNanos = getStanding().isEligible() ? silenceNanos - heartbeatIntervalNanos : 0;
@@ -244,7 +247,6 @@ availability = heartbeat.availability();
         } else if (pauseNanos > getRecentPauseNanos() / 2 && silenceNanos < site.timeouts.failureNanos) {
             longestPauseEndNanos = site.getNowNanos();
         }
-        meanSilenceNanos += (Math.min(silenceNanos, heartbeatIntervalNanos) - meanSilenceNanos) / 16;
-        expectedNanos = site.getNowNanos() + Math.min(4 * meanSilenceNanos, heartbeatIntervalNanos);
+        
     }
 }

@@ -1,4 +1,6 @@
 package dev.ordo.broadcast.membership;
+import dev.ordo.broadcast.message.Message.Ack;
+import dev.ordo.broadcast.message.Channel;
 import dev.ordo.broadcast.message.Message.Availability;
 
 import dev.ordo.broadcast.election.Election;
@@ -127,6 +129,7 @@ public final class Heartbeats {
                 election.seeksSequencer(),
                 seesProgress());
         if (standing.equals(sentStanding) && !hasRouteChanged && site.getNanosSince(sentNanos) < getIntervalNanos()) {
+sendKeepalives();
             return;
         }
         sentStanding = standing;
@@ -153,9 +156,18 @@ public final class Heartbeats {
                         getSeenVoteView(peer),
                         log.getLastState().getIncarnation(peer.id),
                         site.settings.ordering(),
-                        forks.createExtension(peer.id), new Availability(disk.hasFailed(), 0));
+                        forks.createExtension(peer.id), new Availability(disk.hasFailed(), placement.getSuccessorId()));
                 peers.sendHeartbeat(peer, heartbeat);
             }
+        }
+    }
+
+    /** An idle sequencer repeats its ack between heartbeats, so that its followers can use a short timeout. */
+    private void sendKeepalives() {
+        if (election.getRole() == Role.SEQUENCER && !site.congestion.isCongested()) {
+            long intervalNanos = getIntervalNanos() / 3;
+            long idleSet = peers.select(peer -> site.getNanosSince(peer.sentNanos) >= intervalNanos);
+            peers.sendToAll(idleSet & log.getRecipientSet(), Channel.CONTROL, new Ack(stability.getAck()));
         }
     }
 

@@ -39,6 +39,7 @@ public final class Placement {
     private long wellConnectedNanos;
 
     private long handoverNanos;
+private int successorId;
 
     public Placement(
             LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, Election election, Sequencer sequencer) {
@@ -54,6 +55,11 @@ public final class Placement {
     public long getAdvertisedCostMillis() {
         boolean isDiskSlow = disk.getOldestWriteAgeNanos() > site.timeouts.slowWriteNanos;
         return advertisedCostMillis + (isDiskSlow ? 2 * site.timeouts.failureNanos / NANOS_PER_MILLI : 0);
+    }
+
+    /** Returns the site that is to replace this one if it fails as the sequencer, or 0. */
+    int getSuccessorId() {
+        return election.getRole() == Role.SEQUENCER ? successorId : 0;
     }
 
     /** Returns whether the peer acks the current view, and lags by no more than about a failure timeout. */
@@ -113,7 +119,10 @@ public final class Placement {
         if (successor != null) {
             handoverNanos = site.getNowNanos();
             sequencer.pause(site.timeouts.handoverNanos);
-            peers.send(successor, Channel.CONTROL, new Handover(log.getLastPosition(), reason));
+            peers.send(successor, Channel.CONTROL, new Handover(log.getLastPosition(), reason, 0));
+if (!hasEarlierRelease()) {
+peers.sendToAll(log.getVoterSet() & ~SiteSet.of(successor.id), Channel.CONTROL, new Handover(log.getLastPosition(), reason, successor.id));
+}
         }
     }
 
@@ -126,7 +135,8 @@ public final class Placement {
         if (Math.abs(failoverCostNanos - advertisedCostMillis * NANOS_PER_MILLI) > minGainNanos / 2) {
             advertisedCostMillis = failoverCostNanos / NANOS_PER_MILLI;
         }
-        Peer successor = sequencer.isOrdering() ? findSuccessor(0) : null;
+        designateSuccessor();
+Peer successor = sequencer.isOrdering() ? findSuccessor(0) : null;
         long costNanos = computeCostNanos(site.id, 0);
         if (successor == null
                 || site.congestion.isCongested()
@@ -136,6 +146,24 @@ public final class Placement {
             wellPlacedNanos = site.getNowNanos();
             handOver(View.Reason.PLACEMENT);
         }
+    }
+
+    /** Returns whether a peer knows no designated successor, and would campaign against one. */
+private boolean hasEarlierRelease() { return peers.select(peer -> peer.isConnected && peer.availability == null) != SiteSet.EMPTY; }
+
+private void designateSuccessor() {
+        Peer best = election.getRole() == Role.SEQUENCER && !hasEarlierRelease() ? findSuccessor(site.id) : null;
+        if (best == null) {
+            successorId = 0;
+        } else if (successorId == 0
+                || !canSucceed(peers.get(successorId))
+                || computeCostNanos(best.id, site.id) < computeCostNanos(successorId, site.id) - site.timeouts.minPlacementGainNanos / 2) {
+            successorId = best.id;
+        }
+    }
+
+    private boolean canSucceed(Peer peer) {
+        return SiteSet.contains(log.getVoterSet(), peer.id) && peer.getStanding().isEligible() && isCurrent(peer);
     }
 
     private boolean hearsSequencer() {
@@ -149,9 +177,7 @@ public final class Placement {
         Peer successor = null;
         long bestCostNanos = Long.MAX_VALUE;
         for (Peer peer : peers.getAll()) {
-            if (SiteSet.contains(log.getVoterSet(), peer.id)
-                    && peer.getStanding().isEligible()
-                    && isCurrent(peer)) {
+            if (canSucceed(peer)) {
                 long costNanos = computeCostNanos(peer.id, absentSiteId);
                 if (costNanos < bestCostNanos) {
                     bestCostNanos = costNanos;

@@ -147,8 +147,14 @@ public sealed interface Message {
     /** A vote, which counts only for the incarnation that requested it. */
     record VoteGrant(long view, long candidateIncarnation) implements Message {}
 
-    /** The sequencer has stopped at {@code lastPosition}, and asks the destination to succeed it. */
-    record Handover(LogPosition lastPosition, View.Reason reason) implements Message {}
+    /**
+     * A vote that no request preceded, for the successor that the last sequencer named. It counts only while the candidate's log
+     * reaches {@code lastPosition}, and has {@code voterIncarnation} as the sender's last one.
+     */
+    record VoteOffer(VoteGrant grant, long voterIncarnation, LogPosition lastPosition) implements Message {}
+
+    /** The sequencer has stopped at {@code lastPosition}, and asks for the election of {@code successorSiteId}, or of the destination if that is 0. */
+record Handover(LogPosition lastPosition, View.Reason reason, int successorSiteId) implements Message {}
 
     /** Asks for a {@link dev.ordo.broadcast.entry.Rejoin} entry, unless {@code previousIncarnation} is already superseded. */
     record RejoinRequest(long incarnation, long previousIncarnation) implements Message {}

@@ -1,4 +1,5 @@
 package dev.ordo.broadcast.message;
+import dev.ordo.broadcast.message.Message.VoteOffer;
 
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.EntryCodec;
@@ -51,6 +52,7 @@ public final class MessageCodec {
     private static final int CONFIGURATION_REQUEST = 12;
     private static final int RELAYED = 13;
     private static final int LANE_UPDATE = 14;
+private static final int VOTE_OFFER = 15;
 
     private MessageCodec() {}
 
@@ -89,11 +91,12 @@ public final class MessageCodec {
                                 .writeVarLong(request.view())
                                 .writeLong(request.incarnation()),
                         request.lastPosition());
-            case VoteGrant grant ->
-                writer.writeByte(VOTE_GRANT).writeVarLong(grant.view()).writeLong(grant.candidateIncarnation());
+            case VoteGrant grant -> writeGrant(writer.writeByte(VOTE_GRANT), grant);
+case VoteOffer offer -> { writeGrant(writer.writeByte(VOTE_OFFER), offer.grant()); writePosition(writer.writeLong(offer.voterIncarnation()), offer.lastPosition()); }
             case Handover handover -> {
                 writePosition(writer.writeByte(HANDOVER), handover.lastPosition());
                 writer.writeEnum(handover.reason());
+if (handover.successorSiteId() != 0) { writer.writeVarLong(handover.successorSiteId()); }
             }
             case RejoinRequest request ->
                 writer.writeByte(REJOIN_REQUEST)
@@ -137,8 +140,9 @@ public final class MessageCodec {
                         reader.readVarLong(),
                         reader.readList(EntryCodec::readEntry));
             case VOTE_REQUEST -> new VoteRequest(reader.readVarLong(), reader.readLong(), readPosition(reader));
-            case VOTE_GRANT -> new VoteGrant(reader.readVarLong(), reader.readLong());
-            case HANDOVER -> new Handover(readPosition(reader), reader.readEnum(View.Reason.class));
+            case VOTE_GRANT -> readGrant(reader);
+case VOTE_OFFER -> new VoteOffer(readGrant(reader), reader.readLong(), readPosition(reader));
+            case HANDOVER -> new Handover(readPosition(reader), reader.readEnum(View.Reason.class), reader.hasRemaining() ? reader.readSiteId() : 0);
             case REJOIN_REQUEST -> new RejoinRequest(reader.readLong(), reader.readLong());
             case CONFIGURATION_REQUEST -> new ConfigurationRequest(EntryCodec.readConfiguration(reader));
             case RELAYED ->
@@ -225,7 +229,11 @@ public final class MessageCodec {
         return new PayloadId(originSiteId, reader.readLong(), reader.readVarLong());
     }
 
-    private static void writePosition(WireWriter writer, LogPosition position) {
+    private static void writeGrant(WireWriter writer, VoteGrant grant) { writer.writeVarLong(grant.view()).writeLong(grant.candidateIncarnation()); }
+
+private static VoteGrant readGrant(WireReader reader) { return new VoteGrant(reader.readVarLong(), reader.readLong()); }
+
+private static void writePosition(WireWriter writer, LogPosition position) {
         writer.writeVarLong(position.view()).writeVarLong(position.seqno());
     }
 

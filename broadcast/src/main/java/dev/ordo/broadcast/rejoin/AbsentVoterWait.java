@@ -52,13 +52,16 @@ final class AbsentVoterWait {
                 && recoveredLastPosition.view() != 0
                 && report.standing().participation() == Participation.REJOINING
                 && !recoveredStablePosition.isAfter(report.lastPosition())
-                && !report.stablePosition().isAfter(recoveredLastPosition)) {
+                && !report.stablePosition().isAfter(estimateOrderEnd())) {
             earlierWaitNanos = Math.max(earlierWaitNanos, heartbeat.sentNanos() - site.getElapsedNanos());
         }
         heardSet |= SiteSet.of(peerId);
     }
 
-    boolean isWaiting() {
+    /** Returns where the order can have been when this site stopped: as many entries as were unstable can have been on their way. */
+private LogPosition estimateOrderEnd() { return new LogPosition(recoveredLastPosition.view(), 2 * recoveredLastPosition.seqno() - recoveredStablePosition.seqno()); }
+
+boolean isWaiting() {
         if (runRecord == RunRecord.COMPLETE) {
             return false;
         }

@@ -27,7 +27,16 @@ public final class ProtocolTimeouts {
     // Failure detection
 
     /** The silence after which the sequencer counts as failed, where no site has paused and no link is congested. */
-    public final long sequencerSilenceNanos = scaleFailureTimeout(1, 2);
+    public final long sequencerSilenceNanos = scaleFailureTimeout(1, 4);
+
+    /** The same during {@link #startupNanos}. */
+    public final long initialSequencerSilenceNanos = scaleFailureTimeout(13, 20);
+
+    /** For how long a started site has seen too little of its peers to rule out pauses. */
+    public final long startupNanos = scaleFailureTimeout(12, 1);
+
+    /** How long sequencers get the whole failure timeout after one was replaced that had only paused: an hour by default. */
+    public final long falseAlarmMemoryNanos = scaleFailureTimeout(9000, 1);
 
     /** The longest time for which no peer is suspected after a majority was late. */
     public final long maxSuspicionDelayNanos = scaleFailureTimeout(3, 1);
@@ -69,6 +78,9 @@ public final class ProtocolTimeouts {
 
     /** The further delay of a campaign for a peer that does not seek a sequencer yet. */
     public final long undecidedPeerDelayNanos = scaleFailureTimeout(1, 4);
+
+    /** The silence of the designated successor after which no site waits for it. */
+    public final long successorSilenceNanos = heartbeatIntervalNanos * 3 / 2;
 
     /** The duration of a campaign. Repeated failures multiply it. */
     public final long campaignNanos = scaleFailureTimeout(1, 1);

@@ -75,8 +75,8 @@ class CodecTest {
                 new Message.LogRequest(10, 13, 16_384),
                 new Message.LogResponse(4, 3, 10, ENTRIES),
                 new Message.VoteRequest(4, -7, position),
-                new Message.VoteGrant(4, -7),
-                new Message.Handover(position, View.Reason.SHUTDOWN),
+                new Message.VoteGrant(4, -7), new Message.VoteOffer(new Message.VoteGrant(4, -7), -9, position),
+                new Message.Handover(position, View.Reason.SHUTDOWN, 0),
                 new Message.RejoinRequest(-7, 0),
                 new Message.ConfigurationRequest(CONFIGURATION),
                 new Message.Relayed(1, 2, Channel.CATCH_UP, new byte[] {9}));
