@@ -287,7 +287,7 @@ public final class StateMachine {
             case Configuration configuration ->
                 previousConfiguration.sites().stream()
                         .filter(site -> configuration.findSite(site.id()).isEmpty())
-                        .forEach(site -> forgetSessions(site.id()));
+                        .forEach(site -> { chunks.discardSite(site.id()); locks.handleRemoval(entry.getSeqno(), site.id(), record.getOrderedTimeMillis()); });
         }
         entry.setStateDigest(record.digest);
     }

@@ -28,7 +28,9 @@ final class AbsentSites {
         }
     }
 
-    void setSites(Set<Integer> siteIds, long nowMillis) {
+    boolean containsSite(int siteId) { return expiryMillisBySite.containsKey(siteId); }
+
+void setSites(Set<Integer> siteIds, long nowMillis) {
         if (!expiryMillisBySite.keySet().equals(siteIds)) {
             expiryMillisBySite.keySet().retainAll(siteIds);
             siteIds.forEach(siteId -> expiryMillisBySite.putIfAbsent(siteId, nowMillis + GRACE_MILLIS));

@@ -279,7 +279,10 @@ public final class LockTable {
                 nowMillis);
     }
 
-    public void expireAbsentSites(long seqno, long nowMillis) {
+    /** Treats a removed site as absent, because its lease still lets it confirm row locks. */
+public void handleRemoval(long seqno, int removedSiteId, long nowMillis) { handleView(seqno, siteId -> siteId == removedSiteId || absentSites.containsSite(siteId), nowMillis); }
+
+public void expireAbsentSites(long seqno, long nowMillis) {
         Set<Integer> siteIds = absentSites.removeExpiredSites(nowMillis);
         if (!siteIds.isEmpty()) {
             releaseSites(seqno, siteIds::contains);
