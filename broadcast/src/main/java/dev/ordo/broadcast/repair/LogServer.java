@@ -30,7 +30,9 @@ public final class LogServer {
     /** Requests beyond this many pending disk reads are refused, and the requester turns to another peer. */
     private static final int MAX_PENDING_READS = 128;
 
-    private static final class PendingResponse {
+    private static final int MAX_SEARCHED_ENTRIES = 2048;
+
+private static final class PendingResponse {
         final long lastView;
         final long firstSeqno;
 
@@ -91,12 +93,7 @@ public final class LogServer {
         List<MissingPayload> absentPayloads = new ArrayList<>();
         for (MissingPayload missing : request.payloads()) {
             Payload payload = pool.find(missing.id());
-            if (payload == null
-                    && log.isInMemory(missing.seqno())
-                    && log.get(missing.seqno()).body() instanceof Payload logged
-                    && PayloadId.of(logged).equals(missing.id())) {
-                payload = logged;
-            }
+            if (payload == null) { payload = findInLog(missing); }
             if (payload != null) {
                 // Not on the payload channel: if this site is the origin, that connection is the stalled one.
                 peers.send(requester, Channel.CATCH_UP, new Submission(payload));
@@ -116,7 +113,19 @@ public final class LogServer {
         }
     }
 
-    private List<Entry> readFromMemory(LogRequest request) {
+    /** Under timestamp order a request names no seqno, and its payload may just have become stable. */
+private @Nullable Payload findInLog(MissingPayload missing) {
+PayloadId id = missing.id();
+boolean needsSearch = missing.seqno() == 0 && id.counter() <= log.getStableState().getCounter(id.originSiteId());
+long lastSeqno = needsSearch ? log.getStableSeqno() : missing.seqno();
+long firstSeqno = needsSearch ? lastSeqno - MAX_SEARCHED_ENTRIES : lastSeqno;
+for (long seqno = lastSeqno; seqno >= firstSeqno && log.isInMemory(seqno); seqno--) {
+if (log.get(seqno).body() instanceof Payload logged && PayloadId.of(logged).equals(id)) { return logged; }
+}
+return null;
+}
+
+private List<Entry> readFromMemory(LogRequest request) {
         List<Entry> entries = new ArrayList<>();
         long byteCount = 0;
         for (long seqno = request.firstSeqno();
