@@ -14,7 +14,7 @@ class OpenNetworkBugsTest {
         scenario.runWithCap(0.7, 1);
         scenario.application.startLoad(2, 60_000);
         scenario.runFor(10 * SECOND);
-        assertStillFails("sqlState=40003", scenario::assertOnlyOverloadErrors);
+        assertStillFails("Answer[", scenario::assertOnlyOverloadErrors);
     }
 
     @Test

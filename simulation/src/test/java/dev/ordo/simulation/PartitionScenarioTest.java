@@ -1,4 +1,5 @@
 package dev.ordo.simulation;
+import java.util.stream.LongStream;
 
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
@@ -267,9 +268,9 @@ class PartitionScenarioTest {
 
     @Test
     void findsRoutesOfLongChainWithinBound() {
-        Scenario scenario = Scenario.start(5, ClusterOptions.createDefault(9));
-        long discoveryMillis = scenario.measureWorstLatencyMillis(
-                createChainFault(scenario), 8 * SECOND, scenario.getRunningSiteIds());
+        long discoveryMillis = LongStream.rangeClosed(1, 6).map(seed -> {
+Scenario scenario = Scenario.start(seed, ClusterOptions.createDefault(9));
+return scenario.measureWorstLatencyMillis(createChainFault(scenario), 8 * SECOND, scenario.getRunningSiteIds()); }).max().orElseThrow();
         assertStillFails(
                 "discoveryMillis",
                 () -> assertThat(discoveryMillis).as("discoveryMillis").isLessThan(P4_BOUND_MILLIS));

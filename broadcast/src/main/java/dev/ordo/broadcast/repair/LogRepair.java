@@ -149,9 +149,9 @@ public final class LogRepair {
             maxLagNanos = site.timeouts.queuedRepairLagNanos;
         }
         if (target.isAfter(lastPosition) && (isUrgent || site.getNanosSince(targetNanos) >= maxLagNanos)) {
-            startRepair(areEntriesInTransit
-                    || site.congestion.isCongested()
-                    || (!isUrgent && streamedBytes > MIN_WINDOW_BYTES && election.hasWorkingSequencer()));
+            // After a link has failed, the entries are lost and not queued.
+boolean mayBeQueued = areEntriesInTransit || (!isUrgent && streamedBytes > MIN_WINDOW_BYTES && election.hasWorkingSequencer());
+startRepair(site.congestion.isCongested() || (mayBeQueued && !site.isRerouting));
         } else {
             repairableNanos = site.getNowNanos();
         }
