@@ -1,5 +1,4 @@
 package dev.ordo.broadcast;
-import dev.ordo.broadcast.message.Message.VoteOffer;
 
 import dev.ordo.broadcast.election.Election;
 import dev.ordo.broadcast.entry.Configuration;
@@ -35,6 +34,7 @@ import dev.ordo.broadcast.message.Message.RejoinRequest;
 import dev.ordo.broadcast.message.Message.Relayed;
 import dev.ordo.broadcast.message.Message.Submission;
 import dev.ordo.broadcast.message.Message.VoteGrant;
+import dev.ordo.broadcast.message.Message.VoteOffer;
 import dev.ordo.broadcast.message.Message.VoteRequest;
 import dev.ordo.broadcast.message.MessageCodec;
 import dev.ordo.broadcast.order.BatchPacing;
@@ -363,7 +363,8 @@ public final class Broadcast {
                 election.hasWorkingSequencer() ? election.getSequencerId() : 0,
                 log.isMajority(peers.selectWithSelf(peer -> peer.isConnected)),
                 peers.hearsWorkingMajority(),
-                disk.isStalled(), disk.hasFailed(),
+                disk.isStalled(),
+                disk.hasFailed(),
                 site.congestion.hasSaturatedLinks(),
                 site.isRerouting,
                 log.getConfiguration(),
@@ -441,7 +442,7 @@ public final class Broadcast {
             case VoteRequest request -> election.handleVoteRequest(peer, request);
             case VoteGrant grant -> election.handleVoteGrant(peer, grant);
             case VoteOffer offer -> election.handleVoteOffer(peer, offer);
-case Handover handover -> {
+            case Handover handover -> {
                 election.handleHandover(handover);
                 nextTimerNanos = 0;
             }

@@ -68,7 +68,8 @@ class ModelCheckTest {
     @CsvSource({
         "NO_BUG, errors: 0",
         "BUG_REJOIN_ON_REPORTED_VIEWS, assertion violated",
-        "BUG_COUNT_OWN_ACK, assertion violated", "BUG_COUNT_OFFER_OF_OLD_INCARNATION, assertion violated"
+        "BUG_COUNT_OWN_ACK, assertion violated",
+        "BUG_COUNT_OFFER_OF_OLD_INCARNATION, assertion violated"
     })
     void checksVoteThatIsOutstandingAcrossDiskLoss(String macro, String expectedResult) throws Exception {
         assertThat(runSearch("election.pml", "-O1", "-D" + macro))
@@ -91,7 +92,11 @@ class ModelCheckTest {
     }
 
     @ParameterizedTest(name = "{0}")
-    @CsvSource({"NO_BUG, errors: 0", "BUG_COUNT_OFFER_OF_LATER_LOG, assertion violated", "BUG_COUNT_OFFER_OF_OLD_INCARNATION, assertion violated"})
+    @CsvSource({
+        "NO_BUG, errors: 0",
+        "BUG_COUNT_OFFER_OF_LATER_LOG, assertion violated",
+        "BUG_COUNT_OFFER_OF_OLD_INCARNATION, assertion violated"
+    })
     void checksVotesWithoutRequests(String macro, String expectedResult) throws Exception {
         assertThat(runSearch("broadcast.pml", "-O0", "-DMAX_VIEW=2", "-DMAX_OFFERS=2", "-D" + macro))
                 .contains(expectedResult)

@@ -56,7 +56,7 @@ class RaceTest implements Network, LogStore, DeliveryListener {
     private final List<Entry> log = new ArrayList<>();
     private final LogPosition[] peerPositions = new LogPosition[6];
     private SiteReport.Standing peerStanding = SiteReport.UNKNOWN.standing();
-private Broadcast broadcast;
+    private Broadcast broadcast;
     private long nowNanos;
     private long lastWriteId;
     private long uniformSeqno;
@@ -154,7 +154,8 @@ private Broadcast broadcast;
         sync(lastWriteId);
 
         assertThat(takeMessages(Message.VoteOffer.class))
-                .containsExactly(new Message.VoteOffer(new VoteGrant(2, 1), broadcast.getIncarnation(), new LogPosition(1, 1)));
+                .containsExactly(
+                        new Message.VoteOffer(new VoteGrant(2, 1), broadcast.getIncarnation(), new LogPosition(1, 1)));
     }
 
     @Test
@@ -163,7 +164,8 @@ private Broadcast broadcast;
         VoteGrant grant = new VoteGrant(2, broadcast.getIncarnation());
         receive(2, createOrder(1, 2, new Rejoin(4, 7)));
         receive(3, new Message.VoteOffer(grant, 0, lastPosition));
-        peerStanding = new SiteReport.Standing(0, Role.FOLLOWER, Participation.ACTIVE, true, false, false, false, false);
+        peerStanding =
+                new SiteReport.Standing(0, Role.FOLLOWER, Participation.ACTIVE, true, false, false, false, false);
         exchangeHeartbeats(30);
         receive(2, new Message.Handover(lastPosition, View.Reason.SHUTDOWN, 0));
         sync(lastWriteId);
@@ -333,7 +335,7 @@ private Broadcast broadcast;
 
     /** Sends the heartbeats of sites that are connected, and by default do not vote yet. */
     private void exchangeHeartbeats(int durationMillis) {
-        
+
         long sites = CONFIGURATION.getSiteSet();
         for (long endNanos = nowNanos + durationMillis * MILLISECOND; nowNanos < endNanos; ) {
             for (int siteId = 2; siteId <= 5; siteId++) {
@@ -416,9 +418,9 @@ private Broadcast broadcast;
     }
 
     @Override
-public void reportDurable(long lastSeqno) {}
+    public void reportDurable(long lastSeqno) {}
 
-@Override
+    @Override
     public void requireStateTransfer(String reason, boolean hasLostEntries) {
         throw new AssertionError("unexpected state transfer: " + reason);
     }

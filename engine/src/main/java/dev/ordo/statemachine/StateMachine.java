@@ -287,7 +287,10 @@ public final class StateMachine {
             case Configuration configuration ->
                 previousConfiguration.sites().stream()
                         .filter(site -> configuration.findSite(site.id()).isEmpty())
-                        .forEach(site -> { chunks.discardSite(site.id()); locks.handleRemoval(entry.getSeqno(), site.id(), record.getOrderedTimeMillis()); });
+                        .forEach(site -> {
+                            chunks.discardSite(site.id());
+                            locks.handleRemoval(entry.getSeqno(), site.id(), record.getOrderedTimeMillis());
+                        });
         }
         entry.setStateDigest(record.digest);
     }

@@ -36,9 +36,9 @@ final class SegmentWriter implements Closeable {
         writeSyncMark();
         StateFile.writeFully(channel, segment.encodeEndMarkFlag(), Segment.SYNC_MARK_BYTES);
         StateFile.writeFully(channel, segment.encodeEndMark(nextSeqno), endOffset);
-}
+    }
 
-long getEndOffset() {
+    long getEndOffset() {
         return endOffset;
     }
 
@@ -76,7 +76,7 @@ long getEndOffset() {
     }
 
     /** Passes the buffered records and an end mark to the file, and releases the buffer. */
-void writeRecords() throws IOException {
+    void writeRecords() throws IOException {
         if (buffer.remaining() < Segment.RECORD_HEADER_BYTES) {
             writeBuffer();
         }
@@ -86,11 +86,11 @@ void writeRecords() throws IOException {
         firstHeader.clear();
         endMarkOffset = endOffset;
         bufferOffset = endOffset;
-        }
+    }
 
     /** Makes the written records durable. The sync mark follows them, and reaches the disk with the next fsync. */
     void syncFile() throws IOException {
-    channel.force(false);
+        channel.force(false);
         writeSyncMark();
     }
 

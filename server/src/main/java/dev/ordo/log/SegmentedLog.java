@@ -1,10 +1,7 @@
 package dev.ordo.log;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import com.google.common.io.Closer;
-import com.google.common.base.Throwables;
 
+import com.google.common.base.Throwables;
+import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,6 +15,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,7 @@ public final class SegmentedLog implements Closeable {
     public static final int MAX_RECORD_BYTES = 16 << 20;
     private static final int WRITE_BUFFER_BYTES = 256 << 10;
     private static final int MAX_UNSYNCED_SEGMENTS = 8;
-private static final SecureRandom RANDOM = new SecureRandom();
+    private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Path directory;
     private final int segmentBytes;
@@ -223,7 +223,7 @@ private static final SecureRandom RANDOM = new SecureRandom();
             SegmentWriter currentWriter = Objects.requireNonNull(writer);
             currentWriter.appendRecord(isPadded ? currentWriter.padRecord(record) : record);
             hasUnsyncedRecords = true;
-nextSeqno++;
+            nextSeqno++;
         } catch (IOException exception) {
             close();
             throw exception;
@@ -269,8 +269,8 @@ nextSeqno++;
     /** Atomically and durably replaces the log by an empty one that continues at {@code firstSeqno}. */
     public void reset(long firstSeqno, byte[] base) throws IOException {
         close();
-startSegment(base, List.of(), firstSeqno);
-sync();
+        startSegment(base, List.of(), firstSeqno);
+        sync();
     }
 
     /**
@@ -278,12 +278,15 @@ sync();
      * {@code lastRemovableSeqno} and never the last segment. Returns whether it removed any, in which case it has synced.
      */
     public boolean trimPrefix(long lastRemovableSeqno, long retentionBytes) throws IOException {
-        List<Segment> segments = getNextManifest().segments(); int removedCount = (int) Math.min(getNextManifest().findSegmentIndex(lastRemovableSeqno + 1), segments.size() - retentionBytes / segmentBytes);
+        List<Segment> segments = getNextManifest().segments();
+        int removedCount = (int) Math.min(
+                getNextManifest().findSegmentIndex(lastRemovableSeqno + 1),
+                segments.size() - retentionBytes / segmentBytes);
         if (removedCount <= 0) {
             return false;
         }
         nextManifest = new Manifest(manifest.base(), segments.subList(removedCount, segments.size()));
-sync();
+        sync();
         return true;
     }
 
@@ -293,7 +296,7 @@ sync();
         SegmentWriter segmentWriter = new SegmentWriter(segment, writeBuffer);
         try {
             segmentWriter.initializeFile();
-            
+
         } catch (IOException exception) {
             segmentWriter.close();
             throw exception;
@@ -309,7 +312,8 @@ sync();
     private void replaceManifest(Manifest replacement) throws IOException {
         List<Future<?>> syncs = new ArrayList<>();
         Path temporaryFile;
-        try (ExecutorService executor = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("ordo-log-sync").factory())) {
+        try (ExecutorService executor = Executors.newThreadPerTaskExecutor(
+                Thread.ofPlatform().name("ordo-log-sync").factory())) {
             for (SegmentWriter openWriter : listOpenWriters()) {
                 syncs.add(executor.submit(() -> {
                     openWriter.syncFile();

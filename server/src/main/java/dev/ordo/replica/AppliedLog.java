@@ -1,10 +1,10 @@
 package dev.ordo.replica;
-import java.util.function.LongSupplier;
 
 import dev.ordo.broadcast.entry.Entry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The entries that this site or replica has published: the latest in memory, older ones on disk. It takes no lock. */
@@ -20,16 +20,17 @@ public final class AppliedLog {
 
     private final ConcurrentSkipListMap<Long, Entry> recentEntries = new ConcurrentSkipListMap<>();
     private final LongSupplier durableSeqno;
-private final DiskLog diskLog;
+    private final DiskLog diskLog;
     private final long maxMemoryBytes;
     private long memoryBytes;
     private volatile long lastSeqno;
     private volatile boolean isCaching;
 
-    private AppliedLog(long lastSeqno, LongSupplier durableSeqno, DiskLog diskLog, long maxMemoryBytes, boolean isCaching) {
+    private AppliedLog(
+            long lastSeqno, LongSupplier durableSeqno, DiskLog diskLog, long maxMemoryBytes, boolean isCaching) {
         this.lastSeqno = lastSeqno;
         this.durableSeqno = durableSeqno;
-this.diskLog = diskLog;
+        this.diskLog = diskLog;
         this.maxMemoryBytes = maxMemoryBytes;
         this.isCaching = isCaching;
     }

@@ -37,7 +37,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ApplyPipeline.class);
     private static final Duration VOTE_POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(1);
-private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long PUBLISH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     /** An entry usually waits tens of milliseconds for its acks, so decoding in groups saves wake-ups for free. */
     private static final long DECODE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -65,7 +65,7 @@ private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(
 
     private final Engine engine;
     private final Store store;
-private final DurablePrefix durablePrefix;
+    private final DurablePrefix durablePrefix;
     private final EntrySkip skip;
     private final PublicationListener publicationListener;
     private final BiConsumer<String, Boolean> stateTransferStarter;
@@ -95,7 +95,9 @@ private final DurablePrefix durablePrefix;
 
     ApplyPipeline(
             Engine engine,
-            Store store, DurablePrefix durablePrefix, EntrySkip skip,
+            Store store,
+            DurablePrefix durablePrefix,
+            EntrySkip skip,
             PublicationListener publicationListener,
             BiConsumer<String, Boolean> stateTransferStarter,
             LongSupplier donorSeqno,
@@ -103,7 +105,7 @@ private final DurablePrefix durablePrefix;
             SiteThreads threads) {
         this.engine = engine;
         this.store = store;
-this.durablePrefix = durablePrefix;
+        this.durablePrefix = durablePrefix;
         this.skip = skip;
         this.publicationListener = publicationListener;
         this.stateTransferStarter = stateTransferStarter;

@@ -209,8 +209,8 @@ final class DurableLogStore implements LogStore, AutoCloseable {
                 }
                 try {
                     long startNanos = System.nanoTime();
-executeWrites(pendingWrites);
-boolean isDiskSlow = System.nanoTime() - startNanos > SLOW_WRITE_DURATION.toNanos();
+                    executeWrites(pendingWrites);
+                    boolean isDiskSlow = System.nanoTime() - startNanos > SLOW_WRITE_DURATION.toNanos();
                     if (log.getSizeBytes() != preparedSizeBytes) {
                         preparedSizeBytes = log.getSizeBytes();
                         spareFileThread.execute(this::adjustSpareFiles);
@@ -296,8 +296,10 @@ boolean isDiskSlow = System.nanoTime() - startNanos > SLOW_WRITE_DURATION.toNano
                 log.append(entry.seqno(), entry.encode());
             }
             log.appendPadded(lastEntry.seqno(), lastEntry.encode());
-            if (log.hasManifestChange()) { trimLog(); }
-log.sync();
+            if (log.hasManifestChange()) {
+                trimLog();
+            }
+            log.sync();
             watermark.recordDurable(lastEntry);
             volatileWatermark.recordPosition(LogWatermark.Position.of(lastEntry));
         }

@@ -142,7 +142,8 @@ final class Replica implements Node, Follower.Listener {
                 store.getPublishedSeqno(), configuration.getHeapBytes() / HEAP_BYTES_PER_LOG_BYTE);
         pipeline = new ApplyPipeline(
                 engine,
-                store, new DurablePrefix(store, Long.MAX_VALUE),
+                store,
+                new DurablePrefix(store, Long.MAX_VALUE),
                 new EntrySkip(directory.getPath(), 0, List.of(), List::of),
                 appliedLog::appendEntries,
                 (reason, _) -> transfer.start(reason),

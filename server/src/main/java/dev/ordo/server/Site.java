@@ -155,8 +155,10 @@ final class Site implements Node, SiteMonitor.Source {
                 new SecureRandom(),
                 recovery.getAdminFunctions());
         DurablePrefix durablePrefix = new DurablePrefix(store, store.getPublishedSeqno());
-AppliedLog appliedLog = AppliedLog.createOnDisk(
-                store.getPublishedSeqno(), durablePrefix::getSeqno, skip.withholdVotedEntries(logStore::readAvailableEntries));
+        AppliedLog appliedLog = AppliedLog.createOnDisk(
+                store.getPublishedSeqno(),
+                durablePrefix::getSeqno,
+                skip.withholdVotedEntries(logStore::readAvailableEntries));
         archiver = configuration
                 .get(Setting.ARCHIVE_DIRECTORY)
                 .map(archive -> closer.register(new Archiver(
@@ -181,7 +183,10 @@ AppliedLog appliedLog = AppliedLog.createOnDisk(
         network.getTransport().setReplicaHandler(feed);
 
         pipeline = new ApplyPipeline(
-                engine, store, durablePrefix, skip,
+                engine,
+                store,
+                durablePrefix,
+                skip,
                 entries -> {
                     disk.recordApplied(
                             entries,
@@ -213,7 +218,7 @@ AppliedLog appliedLog = AppliedLog.createOnDisk(
                 .ifPresent(timeout -> broadcast.setTakeoverTimeout(timeout.toNanos()));
         disk.recordStart(broadcast.getIncarnation());
         cluster.setIncarnation(broadcast.getIncarnation());
-skip.appliedEntry.setIncarnation(broadcast.getIncarnation());
+        skip.appliedEntry.setIncarnation(broadcast.getIncarnation());
         recovery.start(engine);
         protocolThread.start(broadcast, () -> {
             logStore.flush();
@@ -325,8 +330,6 @@ skip.appliedEntry.setIncarnation(broadcast.getIncarnation());
         return recovery.getExtraLogBytes();
     }
 
-    
-
     private long getRemovableSeqno() {
         return Math.min(store.getFlushedSeqno(), protocolThread.getStatus().appliedSeqno());
     }
@@ -346,7 +349,10 @@ skip.appliedEntry.setIncarnation(broadcast.getIncarnation());
         return logStore.getWriteFailure()
                 .or(() -> Optional.ofNullable(recovery.describeCondition()))
                 .or(() -> Optional.ofNullable(diskSpace.getShortage()))
-.orElse(protocolThread.getStatus().isDiskStalled() ? "a log write exceeds broadcast.disk_timeout" : null);
+                .orElse(
+                        protocolThread.getStatus().isDiskStalled()
+                                ? "a log write exceeds broadcast.disk_timeout"
+                                : null);
     }
 
     @Override

@@ -286,7 +286,9 @@ class ArchiveTest {
 
     private static AppliedLog createLog(List<Entry> entries, long appliedSeqno) {
         return AppliedLog.createOnDisk(
-                appliedSeqno, () -> Long.MAX_VALUE, (firstSeqno, lastSeqno, _) -> entries.subList((int) firstSeqno - 1, (int) lastSeqno));
+                appliedSeqno,
+                () -> Long.MAX_VALUE,
+                (firstSeqno, lastSeqno, _) -> entries.subList((int) firstSeqno - 1, (int) lastSeqno));
     }
 
     /** Returns entries in view 1, and in a forced view from forcedSeqno on, unless that is 0. */

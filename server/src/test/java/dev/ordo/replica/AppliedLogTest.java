@@ -23,6 +23,7 @@ class AppliedLogTest {
 
         entries.forEach(entry -> log.appendEntries(List.of(entry)));
 
-        assertThat(entries).allSatisfy(entry -> assertThat(log.readEntries(entry.seqno())).startsWith(entry));
+        assertThat(entries)
+                .allSatisfy(entry -> assertThat(log.readEntries(entry.seqno())).startsWith(entry));
     }
 }

@@ -74,8 +74,7 @@ class ApplyPipelineTest {
         store = new MemoryStore();
         skip = new EntrySkip(directory, skippedSeqno, List.of(4), () -> List.of(2, 3, 4));
         try {
-            skip.appliedEntry.startRun(
-                    directory.resolve("volatile"), List.of());
+            skip.appliedEntry.startRun(directory.resolve("volatile"), List.of());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -100,7 +99,15 @@ class ApplyPipelineTest {
         Cluster cluster = Reflection.newProxy(Cluster.class, (_, _, _) -> null);
         Engine engine = new Engine(new EngineConfig(1, 0, true, false), store, cluster, scheduler, random, List.of());
         pipeline = new ApplyPipeline(
-                engine, store, new DurablePrefix(store, 1), skip, _ -> {}, (reason, _) -> transferReasons.add(reason), () -> donorSeqno, 1, threads);
+                engine,
+                store,
+                new DurablePrefix(store, 1),
+                skip,
+                _ -> {},
+                (reason, _) -> transferReasons.add(reason),
+                () -> donorSeqno,
+                1,
+                threads);
         pipeline.deliverOptimistic(new Entry(2, 0, 0, new Rejoin(1, 1)));
     }
 
@@ -168,7 +175,8 @@ class ApplyPipelineTest {
     void appliesPayloadsBeyondTheLogButNoConfiguration() {
         payload = BARRIER_PAYLOAD;
         deliverPayloads(3, 3);
-        pipeline.deliverOptimistic(new Entry(4, 0, 0, new Configuration(2, List.of(new Configuration.Site(1, true, "")))));
+        pipeline.deliverOptimistic(
+                new Entry(4, 0, 0, new Configuration(2, List.of(new Configuration.Site(1, true, "")))));
         pipeline.deliverUniform(4);
         waitForPublication(3);
         flushFor(Duration.ofMillis(100));
@@ -257,9 +265,7 @@ class ApplyPipelineTest {
         for (long appliedSeqno : List.of(SKIPPED_SEQNO, SKIPPED_SEQNO - 1)) {
             LogWatermark.Position position = new LogWatermark.Position(0, appliedSeqno);
             new AppliedEntryFile(directory)
-                    .startRun(
-                            directory.resolve("volatile"),
-                            List.of(new LogWatermark.Mark(position, position, false)));
+                    .startRun(directory.resolve("volatile"), List.of(new LogWatermark.Mark(position, position, false)));
         }
         new FailedEntryFile(directory).recordFailure(SKIPPED_SEQNO);
         startPipeline(SKIPPED_SEQNO);

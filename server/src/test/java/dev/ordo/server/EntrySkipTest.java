@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.Rejoin;
-import dev.ordo.recovery.evidence.LogWatermark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

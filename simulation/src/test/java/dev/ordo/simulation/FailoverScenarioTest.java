@@ -1,11 +1,11 @@
 package dev.ordo.simulation;
-import org.junit.jupiter.api.BeforeEach;
 
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.broadcast.entry.View.Reason;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,8 +14,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FailoverScenarioTest {
     private final Scenario scenario = Scenario.start(9);
 
-@BeforeEach
-void endStartup() { scenario.loop.runFor(3 * SECOND); }
+    @BeforeEach
+    void endStartup() {
+        scenario.loop.runFor(3 * SECOND);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 6, 7, 8})

@@ -1,5 +1,4 @@
 package dev.ordo.simulation;
-import java.util.stream.LongStream;
 
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -268,9 +268,14 @@ class PartitionScenarioTest {
 
     @Test
     void findsRoutesOfLongChainWithinBound() {
-        long discoveryMillis = LongStream.rangeClosed(1, 6).map(seed -> {
-Scenario scenario = Scenario.start(seed, ClusterOptions.createDefault(9));
-return scenario.measureWorstLatencyMillis(createChainFault(scenario), 8 * SECOND, scenario.getRunningSiteIds()); }).max().orElseThrow();
+        long discoveryMillis = LongStream.rangeClosed(1, 6)
+                .map(seed -> {
+                    Scenario scenario = Scenario.start(seed, ClusterOptions.createDefault(9));
+                    return scenario.measureWorstLatencyMillis(
+                            createChainFault(scenario), 8 * SECOND, scenario.getRunningSiteIds());
+                })
+                .max()
+                .orElseThrow();
         assertStillFails(
                 "discoveryMillis",
                 () -> assertThat(discoveryMillis).as("discoveryMillis").isLessThan(P4_BOUND_MILLIS));

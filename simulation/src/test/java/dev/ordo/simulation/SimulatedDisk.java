@@ -54,9 +54,11 @@ final class SimulatedDisk {
         return firstSeqno;
     }
 
-    long getLastSeqno() { return firstSeqno + entries.size() - 1; }
+    long getLastSeqno() {
+        return firstSeqno + entries.size() - 1;
+    }
 
-RecoveredLog recover(Configuration seedConfiguration) {
+    RecoveredLog recover(Configuration seedConfiguration) {
         if (!hasUsableCheckpoint() && logBase == null) {
             return RecoveredLog.createEmpty(seedConfiguration);
         }

@@ -14,8 +14,8 @@ final class SimulatedSite {
     long diskStalledUntilNanos;
     long applyStalledUntilNanos;
 
-/** What each sync takes beyond the usual delay. */
-long syncDelayNanos;
+    /** What each sync takes beyond the usual delay. */
+    long syncDelayNanos;
     /** The processor time that each received byte takes, as in code that is not compiled yet. */
     long receiveNanosPerByte;
     /** The speed of its monotonic clock. */

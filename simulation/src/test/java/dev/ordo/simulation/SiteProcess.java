@@ -42,10 +42,10 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
     private long view;
     private long optimisticSeqno;
     private long uniformSeqno;
-private long durableSeqno;
+    private long durableSeqno;
 
-/** An applied state that is stored once the log is durable up to it, or null. */
-private Application.Checkpoint unflushedCheckpoint;
+    /** An applied state that is stored once the log is durable up to it, or null. */
+    private Application.Checkpoint unflushedCheckpoint;
 
     private long appliedSeqno;
 
@@ -73,7 +73,7 @@ private Application.Checkpoint unflushedCheckpoint;
         if (site.disk.hasUsableCheckpoint()) {
             appliedSeqno = site.disk.checkpoint.getOrderState().getSeqno();
             uniformSeqno = appliedSeqno;
-durableSeqno = appliedSeqno;
+            durableSeqno = appliedSeqno;
             optimisticSeqno = appliedSeqno;
             replica = cluster.application.startReplica(this, site.disk.checkpoint);
             schedule(drawCheckpointInterval(), this::flushCheckpoint);
@@ -304,7 +304,8 @@ durableSeqno = appliedSeqno;
         }
         isSyncing = true;
         int stepCount = unsyncedSteps.size();
-        schedule(site.syncDelayNanos + drawDiskDelay(), () -> { for (int index = 0; index < stepCount; index++) {
+        schedule(site.syncDelayNanos + drawDiskDelay(), () -> {
+            for (int index = 0; index < stepCount; index++) {
                 unsyncedSteps.removeFirst().run();
             }
             isSyncing = false;
@@ -342,7 +343,7 @@ durableSeqno = appliedSeqno;
         if (loop.getNowNanos() >= site.diskStalledUntilNanos
                 && appliedSeqno > site.disk.checkpoint.getOrderState().getSeqno()) {
             unflushedCheckpoint = replica.createCheckpoint();
-storeCheckpoint();
+            storeCheckpoint();
         }
         schedule(drawCheckpointInterval(), this::flushCheckpoint);
     }

@@ -61,10 +61,13 @@ class SlowDiskScenarioTest {
         scenario.cluster.getSite(3).syncDelayNanos = 7 * SECOND / 10;
         scenario.loop.runFor(3 * SECOND);
 
-        assertThat(scenario.loop.runUntil(() -> {
-            BroadcastStatus status = scenario.getStatus(3);
-            return !status.isDiskStalled() || status.hasDiskFailed();
-        }, 5 * SECOND)).isFalse();
+        assertThat(scenario.loop.runUntil(
+                        () -> {
+                            BroadcastStatus status = scenario.getStatus(3);
+                            return !status.isDiskStalled() || status.hasDiskFailed();
+                        },
+                        5 * SECOND))
+                .isFalse();
         scenario.cluster.getSite(3).syncDelayNanos = 0;
         scenario.waitUntil("the stall ends", () -> !scenario.getStatus(3).isDiskStalled());
     }

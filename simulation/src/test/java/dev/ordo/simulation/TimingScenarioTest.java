@@ -1,5 +1,4 @@
 package dev.ordo.simulation;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
@@ -14,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sites whose clocks or timeouts differ from the others', or whose payloads arrive late. */
 class TimingScenarioTest {
@@ -54,9 +54,11 @@ class TimingScenarioTest {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {3, 8})
-void ordersViewAfterLastPayloadOfNonMember(int stallSeconds) { Scenario scenario = Scenario.start(3); scenario.cluster.getSite(3).diskStalledUntilNanos = Long.MAX_VALUE / 2;
-scenario.loop.runFor(stallSeconds * SECOND);
+    @ValueSource(ints = {3, 8})
+    void ordersViewAfterLastPayloadOfNonMember(int stallSeconds) {
+        Scenario scenario = Scenario.start(3);
+        scenario.cluster.getSite(3).diskStalledUntilNanos = Long.MAX_VALUE / 2;
+        scenario.loop.runFor(stallSeconds * SECOND);
         scenario.cluster.kill(3);
         scenario.loop.runFor(2 * SECOND);
         assertThat(scenario.cluster.checker.getOrder())

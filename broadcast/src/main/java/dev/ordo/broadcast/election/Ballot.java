@@ -1,16 +1,16 @@
 package dev.ordo.broadcast.election;
-import java.util.TreeMap;
-import java.util.Map;
-import dev.ordo.broadcast.message.Message.VoteOffer;
-import dev.ordo.broadcast.message.Message;
 
 import dev.ordo.broadcast.entry.SiteSet;
 import dev.ordo.broadcast.log.DiskQueue;
 import dev.ordo.broadcast.log.ReplicatedLog;
 import dev.ordo.broadcast.log.Vote;
+import dev.ordo.broadcast.message.Message;
 import dev.ordo.broadcast.message.Message.VoteGrant;
+import dev.ordo.broadcast.message.Message.VoteOffer;
 import dev.ordo.broadcast.message.Message.VoteRequest;
 import dev.ordo.broadcast.site.LocalSite;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,9 +71,11 @@ final class Ballot {
     }
 
     /** Returns whether this site is in view or directly before it, and has not voted in it. */
-boolean hasVoteLeft(long view) { return vote.view() == view - 1 || (vote.view() == view && vote.candidateSiteId() == 0); }
+    boolean hasVoteLeft(long view) {
+        return vote.view() == view - 1 || (vote.view() == view && vote.candidateSiteId() == 0);
+    }
 
-/** Returns whether a candidate has won the current view. */
+    /** Returns whether a candidate has won the current view. */
     boolean hasQuorum() {
         return disk.isVoteDurable() && log.isMajority(getGrantSet() | SiteSet.of(site.id));
     }
@@ -111,7 +113,7 @@ boolean hasVoteLeft(long view) { return vote.view() == view - 1 || (vote.view() 
     void enterView(long view, int candidateSiteId) {
         unsentGrant = null;
         grantSet = SiteSet.EMPTY;
-offeredSiteId = 0;
+        offeredSiteId = 0;
         writeVote(new Vote(view, candidateSiteId, vote.isSuspect()));
     }
 
@@ -119,7 +121,10 @@ offeredSiteId = 0;
         boolean isAcceptable = isVoting && !log.getLastPosition().isAfter(request.lastPosition());
         if (request.view() > vote.view()) {
             enterView(request.view(), isAcceptable ? candidateSiteId : 0);
-        } else if (request.view() == vote.view() && isAcceptable && vote.candidateSiteId() != candidateSiteId && (vote.candidateSiteId() == 0 || offeredSiteId == candidateSiteId)) {
+        } else if (request.view() == vote.view()
+                && isAcceptable
+                && vote.candidateSiteId() != candidateSiteId
+                && (vote.candidateSiteId() == 0 || offeredSiteId == candidateSiteId)) {
             writeVote(new Vote(vote.view(), candidateSiteId, vote.isSuspect()));
         }
         if (isAcceptable && request.view() == vote.view() && vote.candidateSiteId() == candidateSiteId) {
@@ -128,7 +133,10 @@ offeredSiteId = 0;
     }
 
     void handleVoteGrant(int voterSiteId, VoteGrant grant) {
-        if (isForCurrentCampaign(grant)) { grantSet |= SiteSet.of(voterSiteId); } }
+        if (isForCurrentCampaign(grant)) {
+            grantSet |= SiteSet.of(voterSiteId);
+        }
+    }
 
     /**
      * Votes in view, in which this site must not have voted, without a request. The disk names this site as the candidate, because a

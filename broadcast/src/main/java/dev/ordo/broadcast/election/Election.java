@@ -1,6 +1,4 @@
 package dev.ordo.broadcast.election;
-import dev.ordo.broadcast.message.Message;
-import dev.ordo.broadcast.message.Message.VoteOffer;
 
 import dev.ordo.broadcast.entry.LogPosition;
 import dev.ordo.broadcast.entry.SiteSet;
@@ -11,8 +9,10 @@ import dev.ordo.broadcast.log.DiskQueue;
 import dev.ordo.broadcast.log.ReplicatedLog;
 import dev.ordo.broadcast.log.Vote;
 import dev.ordo.broadcast.message.Channel;
+import dev.ordo.broadcast.message.Message;
 import dev.ordo.broadcast.message.Message.Handover;
 import dev.ordo.broadcast.message.Message.VoteGrant;
+import dev.ordo.broadcast.message.Message.VoteOffer;
 import dev.ordo.broadcast.message.Message.VoteRequest;
 import dev.ordo.broadcast.message.Role;
 import dev.ordo.broadcast.message.SiteReport;
@@ -44,7 +44,7 @@ public final class Election {
     private final DiskQueue disk;
     private final FailureDetector detector;
     private final Ballot ballot;
-private final Succession succession;
+    private final Succession succession;
     private Role role = Role.FOLLOWER;
     /** The sequencer of the current view, or 0 if it is unknown or has resigned. */
     private int sequencerId;
@@ -79,7 +79,7 @@ private final Succession succession;
         this.detector = new FailureDetector(site, peers, log);
         this.ballot = new Ballot(site, log, disk, storedVote);
         this.succession = new Succession(site, peers, log, ballot);
-this.decidedView = storedVote.view();
+        this.decidedView = storedVote.view();
     }
 
     public Vote getVote() {
@@ -199,8 +199,10 @@ this.decidedView = storedVote.view();
             throw new AssertionError(
                     "two sequencers in one view: view=%d, siteIds=%d and %d".formatted(view, sequencerId, peer.id));
         }
-        if (decidedView != view) { succession.recordSuccessor(view, 0); }
-role = Role.FOLLOWER;
+        if (decidedView != view) {
+            succession.recordSuccessor(view, 0);
+        }
+        role = Role.FOLLOWER;
         sequencerId = peer.id;
         decidedView = view;
         failedCampaignCount = 0;
@@ -211,8 +213,8 @@ role = Role.FOLLOWER;
     public void handleStanding(Peer peer, SiteReport.Standing standing) {
         if (standing.role() == Role.SEQUENCER) {
             if (observeSequencer(peer, standing.view()) && peer.availability != null) {
-succession.recordSuccessor(standing.view(), peer.availability.successorSiteId());
-}
+                succession.recordSuccessor(standing.view(), peer.availability.successorSiteId());
+            }
             return;
         }
         observeView(standing.view());
@@ -321,29 +323,36 @@ succession.recordSuccessor(standing.view(), peer.availability.successorSiteId())
         boolean isRankKnown = site.getNanosSince(ineligibleNanos) >= site.timeouts.candidacyDelayNanos
                 || log.isMajority(SiteSet.of(site.id));
         if (seeksSequencer()) {
-            if (succession.offerVoteIfDue()) { leaveView(); } else if (isEligible && succession.canCampaign()) { campaign(succession.getNextView(), reason); }
+            if (succession.offerVoteIfDue()) {
+                leaveView();
+            } else if (isEligible && succession.canCampaign()) {
+                campaign(succession.getNextView(), reason);
+            }
         }
         if (isEligible && isRankKnown && seeksSequencer() && hasPreVotes()) {
             campaignInTurn(candidacy);
         } else {
             preVotedNanos = 0;
         }
-        if (handover != null) { continueHandover(handover, isEligible); }
-}
+        if (handover != null) {
+            continueHandover(handover, isEligible);
+        }
+    }
 
-/** Campaigns, or votes for the successor, once the log is complete. */
-private void continueHandover(Handover request, boolean isEligible) {
-long nextView = request.lastPosition().view() + 1;
-if (!ballot.hasVoteLeft(nextView) || decidedView == nextView || !site.isRecent(handoverNanos)) {
-handover = null;
-} else if (!request.lastPosition().isAfter(log.getLastPosition())) {
-int successorId = request.successorSiteId();
-if (successorId == 0 && isEligible) { campaign(nextView, request.reason()); }
-else if (successorId != 0 && successorId != site.id && ballot.isVoting()) {
-leaveView();
-ballot.offerVote(nextView, successorId, peers.get(successorId).getIncarnation());
-}
-}
+    /** Campaigns, or votes for the successor, once the log is complete. */
+    private void continueHandover(Handover request, boolean isEligible) {
+        long nextView = request.lastPosition().view() + 1;
+        if (!ballot.hasVoteLeft(nextView) || decidedView == nextView || !site.isRecent(handoverNanos)) {
+            handover = null;
+        } else if (!request.lastPosition().isAfter(log.getLastPosition())) {
+            int successorId = request.successorSiteId();
+            if (successorId == 0 && isEligible) {
+                campaign(nextView, request.reason());
+            } else if (successorId != 0 && successorId != site.id && ballot.isVoting()) {
+                leaveView();
+                ballot.offerVote(nextView, successorId, peers.get(successorId).getIncarnation());
+            }
+        }
     }
 
     private boolean hasDirectMajority(int siteId, long[] roundTripMicros) {

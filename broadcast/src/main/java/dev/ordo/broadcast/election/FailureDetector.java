@@ -1,10 +1,10 @@
 package dev.ordo.broadcast.election;
-import org.jspecify.annotations.Nullable;
 
 import dev.ordo.broadcast.link.Peer;
 import dev.ordo.broadcast.link.Peers;
 import dev.ordo.broadcast.log.ReplicatedLog;
 import dev.ordo.broadcast.site.LocalSite;
+import org.jspecify.annotations.Nullable;
 
 /** Judges single peers by comparison with the majority. A wrong verdict costs time, and never safety. */
 final class FailureDetector {
@@ -23,7 +23,7 @@ final class FailureDetector {
     private @Nullable Alarm alarm;
 
     /** Until when sequencers get the whole failure timeout, because a running one was replaced. */
-private long falseAlarmEndNanos;
+    private long falseAlarmEndNanos;
 
     FailureDetector(LocalSite site, Peers peers, ReplicatedLog log) {
         this.site = site;
@@ -39,8 +39,13 @@ private long falseAlarmEndNanos;
         for (Peer peer : peers.getAll()) {
             longestPauseNanos = Math.max(longestPauseNanos, peer.getRecentPauseNanos());
         }
-        long minTimeoutNanos = site.getElapsedNanos() < site.timeouts.startupNanos ? site.timeouts.initialSequencerSilenceNanos : site.timeouts.sequencerSilenceNanos;
-sequencerTimeoutNanos = wasMajorityLate() || site.getNowNanos() < falseAlarmEndNanos || site.congestion.isCongested() || !isMajorityTimely()
+        long minTimeoutNanos = site.getElapsedNanos() < site.timeouts.startupNanos
+                ? site.timeouts.initialSequencerSilenceNanos
+                : site.timeouts.sequencerSilenceNanos;
+        sequencerTimeoutNanos = wasMajorityLate()
+                        || site.getNowNanos() < falseAlarmEndNanos
+                        || site.congestion.isCongested()
+                        || !isMajorityTimely()
                 ? Long.MAX_VALUE
                 : Math.max(minTimeoutNanos, PAUSE_FACTOR * longestPauseNanos);
     }
@@ -60,7 +65,7 @@ sequencerTimeoutNanos = wasMajorityLate() || site.getNowNanos() < falseAlarmEndN
             alarm = new Alarm(sequencer, view, sequencer.heardNanos);
         } else if (alarm != null && !site.isRecent(alarm.heardNanos())) {
             if (view > alarm.view() && alarm.sequencer().heardDirectlyNanos > alarm.heardNanos()) {
-                
+
                 falseAlarmEndNanos = site.getNowNanos() + site.timeouts.falseAlarmMemoryNanos;
             }
             alarm = null;

@@ -4,7 +4,6 @@ import dev.ordo.broadcast.entry.SiteSet;
 import dev.ordo.broadcast.link.Peer;
 import dev.ordo.broadcast.link.Peers;
 import dev.ordo.broadcast.log.ReplicatedLog;
-
 import dev.ordo.broadcast.message.Role;
 import dev.ordo.broadcast.message.SiteReport;
 import dev.ordo.broadcast.site.LocalSite;
@@ -55,18 +54,21 @@ final class Succession {
         }
         Peer successor = peers.get(successorId);
         return successor.getStanding().isEligible()
-                && TimeUnit.MILLISECONDS.toNanos(successor.report.placementCostMillis()) < 2 * site.timeouts.failureNanos
+                && TimeUnit.MILLISECONDS.toNanos(successor.report.placementCostMillis())
+                        < 2 * site.timeouts.failureNanos
                 && site.getNanosSince(successor.heardDirectlyNanos) < site.timeouts.successorSilenceNanos;
     }
 
     /** Votes for the successor if it and a majority seek a sequencer. This site must seek one too. Returns whether it has voted. */
-boolean offerVoteIfDue() {
+    boolean offerVoteIfDue() {
         if (expectsPeer()
                 && isSupporter(peers.get(successorId))
                 && log.isMajority(peers.selectWithSelf(this::isSupporter))
                 && peers.select(this::isRival) == SiteSet.EMPTY) {
-            ballot.offerVote(nextView, successorId, peers.get(successorId).getIncarnation()); return true; }
-return false;
+            ballot.offerVote(nextView, successorId, peers.get(successorId).getIncarnation());
+            return true;
+        }
+        return false;
     }
 
     private boolean isVoteUnused() {
@@ -76,10 +78,14 @@ return false;
     private boolean isSupporter(Peer peer) {
         SiteReport.Standing standing = peer.getStanding();
         return peer.isConnected
-                && (standing.view() == nextView ? standing.isVoting() : standing.view() == nextView - 1 && standing.seeksSequencer());
+                && (standing.view() == nextView
+                        ? standing.isVoting()
+                        : standing.view() == nextView - 1 && standing.seeksSequencer());
     }
 
     private boolean isRival(Peer peer) {
-        return peer.id != successorId && peer.getStanding().view() == nextView && peer.getStanding().role() != Role.FOLLOWER;
+        return peer.id != successorId
+                && peer.getStanding().view() == nextView
+                && peer.getStanding().role() != Role.FOLLOWER;
     }
 }

@@ -1,5 +1,4 @@
 package dev.ordo.broadcast.link;
-import org.jspecify.annotations.Nullable;
 
 import dev.ordo.broadcast.entry.LogPosition;
 import dev.ordo.broadcast.message.Message;
@@ -12,6 +11,7 @@ import dev.ordo.broadcast.site.LocalSite;
 import dev.ordo.broadcast.site.Ordering;
 import dev.ordo.broadcast.timing.LinkEstimator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What this site knows of another site and of the link to it. Times are in protocol time. */
 public final class Peer {
@@ -37,7 +37,7 @@ public final class Peer {
 
     /** When a frame from it last arrived, by any route. */
     public long heardNanos;
-    
+
     /** When a frame from it last arrived on the direct link. */
     public long heardDirectlyNanos;
     /** When its last report arrived. */
@@ -72,7 +72,7 @@ public final class Peer {
     private final LocalSite site;
     private long longestPauseNanos;
     private long longestPauseEndNanos;
-    
+
     private long disconnectedNanos;
     private long incarnation;
     private boolean runsEarlierRelease;
@@ -91,9 +91,11 @@ public final class Peer {
         return report.standing();
     }
 
-    public long getIncarnation() { return incarnation; }
+    public long getIncarnation() {
+        return incarnation;
+    }
 
-public boolean isAlive() {
+    public boolean isAlive() {
         return site.isRecent(heardNanos + site.congestion.getQueueAllowanceNanos());
     }
 
@@ -176,7 +178,7 @@ public boolean isAlive() {
         reportSentNanos = heartbeat.sentNanos();
         report = heartbeat.report();
         ordering = heartbeat.ordering();
-availability = heartbeat.availability();
+        availability = heartbeat.availability();
         Message.Extension extension = heartbeat.extension();
         runsEarlierRelease = extension == null;
         failureTimeoutNanos =
@@ -207,7 +209,9 @@ availability = heartbeat.availability();
                 relaySiteId,
                 getRoundTripNanos(),
                 getStanding().participation(),
-                getStanding().isDiskStalled(), hasDiskFailed(), report.firstSeqno(),
+                getStanding().isDiskStalled(),
+                hasDiskFailed(),
+                report.firstSeqno(),
                 lastPosition.seqno(),
                 report.appliedSeqno(),
                 lastPosition.isAfter(localLastPosition),
@@ -234,9 +238,7 @@ availability = heartbeat.availability();
         return site.getNanosSince(longestPauseEndNanos) < site.timeouts.pauseMemoryNanos ? longestPauseNanos : 0;
     }
 
-    
-
-private void recordSilence(long silenceNanos) {
+    private void recordSilence(long silenceNanos) {
         long heartbeatIntervalNanos = site.timeouts.heartbeatIntervalNanos;
         // The pauses of a site that starts or catches up predict none of a sequencer.
         long pauseNanos = getStanding().isEligible() ? silenceNanos - heartbeatIntervalNanos : 0;
@@ -247,6 +249,5 @@ private void recordSilence(long silenceNanos) {
         } else if (pauseNanos > getRecentPauseNanos() / 2 && silenceNanos < site.timeouts.failureNanos) {
             longestPauseEndNanos = site.getNowNanos();
         }
-        
     }
 }

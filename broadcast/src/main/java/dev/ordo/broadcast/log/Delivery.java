@@ -36,7 +36,7 @@ public final class Delivery {
         this.hasAppliedState = recovered.hasAppliedState;
         this.optimisticSeqno = recovered.baseSeqno;
         this.uniformSeqno = recovered.baseSeqno;
-this.durableSeqno = recovered.baseSeqno;
+        this.durableSeqno = recovered.baseSeqno;
         this.appliedSeqno = recovered.baseSeqno;
     }
 

@@ -140,8 +140,8 @@ public final class DiskQueue {
                     "sync of an unknown write: writeId=%d, lastWriteId=%d".formatted(writeId, lastWriteId));
         }
         syncedWriteId = Math.max(syncedWriteId, writeId);
-syncedNanos = site.getNowNanos();
-wasSyncLate = isOldestWriteLate();
+        syncedNanos = site.getNowNanos();
+        wasSyncLate = isOldestWriteLate();
         while (!unsyncedWrites.isEmpty() && unsyncedWrites.getFirst().id <= writeId) {
             Write write = unsyncedWrites.removeFirst();
             unsyncedBytes -= write.byteCount;

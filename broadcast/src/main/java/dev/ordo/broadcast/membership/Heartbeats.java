@@ -1,7 +1,4 @@
 package dev.ordo.broadcast.membership;
-import dev.ordo.broadcast.message.Message.Ack;
-import dev.ordo.broadcast.message.Channel;
-import dev.ordo.broadcast.message.Message.Availability;
 
 import dev.ordo.broadcast.election.Election;
 import dev.ordo.broadcast.entry.LogPosition;
@@ -11,6 +8,9 @@ import dev.ordo.broadcast.link.Peers;
 import dev.ordo.broadcast.log.Delivery;
 import dev.ordo.broadcast.log.DiskQueue;
 import dev.ordo.broadcast.log.ReplicatedLog;
+import dev.ordo.broadcast.message.Channel;
+import dev.ordo.broadcast.message.Message.Ack;
+import dev.ordo.broadcast.message.Message.Availability;
 import dev.ordo.broadcast.message.Message.Heartbeat;
 import dev.ordo.broadcast.message.Role;
 import dev.ordo.broadcast.message.SiteReport;
@@ -129,7 +129,7 @@ public final class Heartbeats {
                 election.seeksSequencer(),
                 seesProgress());
         if (standing.equals(sentStanding) && !hasRouteChanged && site.getNanosSince(sentNanos) < getIntervalNanos()) {
-sendKeepalives();
+            sendKeepalives();
             return;
         }
         sentStanding = standing;
@@ -156,7 +156,8 @@ sendKeepalives();
                         getSeenVoteView(peer),
                         log.getLastState().getIncarnation(peer.id),
                         site.settings.ordering(),
-                        forks.createExtension(peer.id), new Availability(disk.hasFailed(), placement.getSuccessorId()));
+                        forks.createExtension(peer.id),
+                        new Availability(disk.hasFailed(), placement.getSuccessorId()));
                 peers.sendHeartbeat(peer, heartbeat);
             }
         }

@@ -39,7 +39,7 @@ public final class Placement {
     private long wellConnectedNanos;
 
     private long handoverNanos;
-private int successorId;
+    private int successorId;
 
     public Placement(
             LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, Election election, Sequencer sequencer) {
@@ -120,9 +120,12 @@ private int successorId;
             handoverNanos = site.getNowNanos();
             sequencer.pause(site.timeouts.handoverNanos);
             peers.send(successor, Channel.CONTROL, new Handover(log.getLastPosition(), reason, 0));
-if (!hasEarlierRelease()) {
-peers.sendToAll(log.getVoterSet() & ~SiteSet.of(successor.id), Channel.CONTROL, new Handover(log.getLastPosition(), reason, successor.id));
-}
+            if (!hasEarlierRelease()) {
+                peers.sendToAll(
+                        log.getVoterSet() & ~SiteSet.of(successor.id),
+                        Channel.CONTROL,
+                        new Handover(log.getLastPosition(), reason, successor.id));
+            }
         }
     }
 
@@ -136,7 +139,7 @@ peers.sendToAll(log.getVoterSet() & ~SiteSet.of(successor.id), Channel.CONTROL, 
             advertisedCostMillis = failoverCostNanos / NANOS_PER_MILLI;
         }
         designateSuccessor();
-Peer successor = sequencer.isOrdering() ? findSuccessor(0) : null;
+        Peer successor = sequencer.isOrdering() ? findSuccessor(0) : null;
         long costNanos = computeCostNanos(site.id, 0);
         if (successor == null
                 || site.congestion.isCongested()
@@ -149,21 +152,26 @@ Peer successor = sequencer.isOrdering() ? findSuccessor(0) : null;
     }
 
     /** Returns whether a peer knows no designated successor, and would campaign against one. */
-private boolean hasEarlierRelease() { return peers.select(peer -> peer.isConnected && peer.availability == null) != SiteSet.EMPTY; }
+    private boolean hasEarlierRelease() {
+        return peers.select(peer -> peer.isConnected && peer.availability == null) != SiteSet.EMPTY;
+    }
 
-private void designateSuccessor() {
+    private void designateSuccessor() {
         Peer best = election.getRole() == Role.SEQUENCER && !hasEarlierRelease() ? findSuccessor(site.id) : null;
         if (best == null) {
             successorId = 0;
         } else if (successorId == 0
                 || !canSucceed(peers.get(successorId))
-                || computeCostNanos(best.id, site.id) < computeCostNanos(successorId, site.id) - site.timeouts.minPlacementGainNanos / 2) {
+                || computeCostNanos(best.id, site.id)
+                        < computeCostNanos(successorId, site.id) - site.timeouts.minPlacementGainNanos / 2) {
             successorId = best.id;
         }
     }
 
     private boolean canSucceed(Peer peer) {
-        return SiteSet.contains(log.getVoterSet(), peer.id) && peer.getStanding().isEligible() && isCurrent(peer);
+        return SiteSet.contains(log.getVoterSet(), peer.id)
+                && peer.getStanding().isEligible()
+                && isCurrent(peer);
     }
 
     private boolean hearsSequencer() {

@@ -29,7 +29,9 @@ public sealed interface Message {
             long seenVoteView,
             long seenIncarnation,
             Ordering ordering,
-            @Nullable Extension extension, @Nullable Availability availability) implements Message {
+            @Nullable Extension extension,
+            @Nullable Availability availability)
+            implements Message {
         public Heartbeat(
                 long incarnation,
                 long sentNanos,
@@ -154,7 +156,7 @@ public sealed interface Message {
     record VoteOffer(VoteGrant grant, long voterIncarnation, LogPosition lastPosition) implements Message {}
 
     /** The sequencer has stopped at {@code lastPosition}, and asks for the election of {@code successorSiteId}, or of the destination if that is 0. */
-record Handover(LogPosition lastPosition, View.Reason reason, int successorSiteId) implements Message {}
+    record Handover(LogPosition lastPosition, View.Reason reason, int successorSiteId) implements Message {}
 
     /** Asks for a {@link dev.ordo.broadcast.entry.Rejoin} entry, unless {@code previousIncarnation} is already superseded. */
     record RejoinRequest(long incarnation, long previousIncarnation) implements Message {}

@@ -1,5 +1,4 @@
 package dev.ordo.broadcast.message;
-import dev.ordo.broadcast.message.Message.VoteOffer;
 
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.EntryCodec;
@@ -27,6 +26,7 @@ import dev.ordo.broadcast.message.Message.Stamp;
 import dev.ordo.broadcast.message.Message.Stamper;
 import dev.ordo.broadcast.message.Message.Submission;
 import dev.ordo.broadcast.message.Message.VoteGrant;
+import dev.ordo.broadcast.message.Message.VoteOffer;
 import dev.ordo.broadcast.message.Message.VoteRequest;
 import dev.ordo.broadcast.site.BroadcastStatus.Participation;
 import dev.ordo.broadcast.site.Ordering;
@@ -52,7 +52,7 @@ public final class MessageCodec {
     private static final int CONFIGURATION_REQUEST = 12;
     private static final int RELAYED = 13;
     private static final int LANE_UPDATE = 14;
-private static final int VOTE_OFFER = 15;
+    private static final int VOTE_OFFER = 15;
 
     private MessageCodec() {}
 
@@ -92,11 +92,16 @@ private static final int VOTE_OFFER = 15;
                                 .writeLong(request.incarnation()),
                         request.lastPosition());
             case VoteGrant grant -> writeGrant(writer.writeByte(VOTE_GRANT), grant);
-case VoteOffer offer -> { writeGrant(writer.writeByte(VOTE_OFFER), offer.grant()); writePosition(writer.writeLong(offer.voterIncarnation()), offer.lastPosition()); }
+            case VoteOffer offer -> {
+                writeGrant(writer.writeByte(VOTE_OFFER), offer.grant());
+                writePosition(writer.writeLong(offer.voterIncarnation()), offer.lastPosition());
+            }
             case Handover handover -> {
                 writePosition(writer.writeByte(HANDOVER), handover.lastPosition());
                 writer.writeEnum(handover.reason());
-if (handover.successorSiteId() != 0) { writer.writeVarLong(handover.successorSiteId()); }
+                if (handover.successorSiteId() != 0) {
+                    writer.writeVarLong(handover.successorSiteId());
+                }
             }
             case RejoinRequest request ->
                 writer.writeByte(REJOIN_REQUEST)
@@ -141,8 +146,12 @@ if (handover.successorSiteId() != 0) { writer.writeVarLong(handover.successorSit
                         reader.readList(EntryCodec::readEntry));
             case VOTE_REQUEST -> new VoteRequest(reader.readVarLong(), reader.readLong(), readPosition(reader));
             case VOTE_GRANT -> readGrant(reader);
-case VOTE_OFFER -> new VoteOffer(readGrant(reader), reader.readLong(), readPosition(reader));
-            case HANDOVER -> new Handover(readPosition(reader), reader.readEnum(View.Reason.class), reader.hasRemaining() ? reader.readSiteId() : 0);
+            case VOTE_OFFER -> new VoteOffer(readGrant(reader), reader.readLong(), readPosition(reader));
+            case HANDOVER ->
+                new Handover(
+                        readPosition(reader),
+                        reader.readEnum(View.Reason.class),
+                        reader.hasRemaining() ? reader.readSiteId() : 0);
             case REJOIN_REQUEST -> new RejoinRequest(reader.readLong(), reader.readLong());
             case CONFIGURATION_REQUEST -> new ConfigurationRequest(EntryCodec.readConfiguration(reader));
             case RELAYED ->
@@ -229,11 +238,15 @@ case VOTE_OFFER -> new VoteOffer(readGrant(reader), reader.readLong(), readPosit
         return new PayloadId(originSiteId, reader.readLong(), reader.readVarLong());
     }
 
-    private static void writeGrant(WireWriter writer, VoteGrant grant) { writer.writeVarLong(grant.view()).writeLong(grant.candidateIncarnation()); }
+    private static void writeGrant(WireWriter writer, VoteGrant grant) {
+        writer.writeVarLong(grant.view()).writeLong(grant.candidateIncarnation());
+    }
 
-private static VoteGrant readGrant(WireReader reader) { return new VoteGrant(reader.readVarLong(), reader.readLong()); }
+    private static VoteGrant readGrant(WireReader reader) {
+        return new VoteGrant(reader.readVarLong(), reader.readLong());
+    }
 
-private static void writePosition(WireWriter writer, LogPosition position) {
+    private static void writePosition(WireWriter writer, LogPosition position) {
         writer.writeVarLong(position.view()).writeVarLong(position.seqno());
     }
 
@@ -290,7 +303,7 @@ private static void writePosition(WireWriter writer, LogPosition position) {
                 isExtended ? reader.readLong() : 0,
                 isExtended && reader.readBoolean() ? Ordering.TIMESTAMP : Ordering.SEQUENCER,
                 reader.hasRemaining() ? readExtension(reader) : null,
-reader.hasRemaining() ? new Message.Availability(reader.readBoolean(), reader.readSiteId()) : null);
+                reader.hasRemaining() ? new Message.Availability(reader.readBoolean(), reader.readSiteId()) : null);
     }
 
     private static void writeReport(WireWriter writer, SiteReport report) {

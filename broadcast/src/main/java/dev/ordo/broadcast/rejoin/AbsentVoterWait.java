@@ -59,9 +59,12 @@ final class AbsentVoterWait {
     }
 
     /** Returns where the order can have been when this site stopped: as many entries as were unstable can have been on their way. */
-private LogPosition estimateOrderEnd() { return new LogPosition(recoveredLastPosition.view(), 2 * recoveredLastPosition.seqno() - recoveredStablePosition.seqno()); }
+    private LogPosition estimateOrderEnd() {
+        return new LogPosition(
+                recoveredLastPosition.view(), 2 * recoveredLastPosition.seqno() - recoveredStablePosition.seqno());
+    }
 
-boolean isWaiting() {
+    boolean isWaiting() {
         if (runRecord == RunRecord.COMPLETE) {
             return false;
         }

@@ -150,8 +150,9 @@ public final class LogRepair {
         }
         if (target.isAfter(lastPosition) && (isUrgent || site.getNanosSince(targetNanos) >= maxLagNanos)) {
             // After a link has failed, the entries are lost and not queued.
-boolean mayBeQueued = areEntriesInTransit || (!isUrgent && streamedBytes > MIN_WINDOW_BYTES && election.hasWorkingSequencer());
-startRepair(site.congestion.isCongested() || (mayBeQueued && !site.isRerouting));
+            boolean mayBeQueued = areEntriesInTransit
+                    || (!isUrgent && streamedBytes > MIN_WINDOW_BYTES && election.hasWorkingSequencer());
+            startRepair(site.congestion.isCongested() || (mayBeQueued && !site.isRerouting));
         } else {
             repairableNanos = site.getNowNanos();
         }

@@ -32,7 +32,7 @@ public final class LogServer {
 
     private static final int MAX_SEARCHED_ENTRIES = 2048;
 
-private static final class PendingResponse {
+    private static final class PendingResponse {
         final long lastView;
         final long firstSeqno;
 
@@ -93,7 +93,9 @@ private static final class PendingResponse {
         List<MissingPayload> absentPayloads = new ArrayList<>();
         for (MissingPayload missing : request.payloads()) {
             Payload payload = pool.find(missing.id());
-            if (payload == null) { payload = findInLog(missing); }
+            if (payload == null) {
+                payload = findInLog(missing);
+            }
             if (payload != null) {
                 // Not on the payload channel: if this site is the origin, that connection is the stalled one.
                 peers.send(requester, Channel.CATCH_UP, new Submission(payload));
@@ -114,18 +116,22 @@ private static final class PendingResponse {
     }
 
     /** Under timestamp order a request names no seqno, and its payload may just have become stable. */
-private @Nullable Payload findInLog(MissingPayload missing) {
-PayloadId id = missing.id();
-boolean needsSearch = missing.seqno() == 0 && id.counter() <= log.getStableState().getCounter(id.originSiteId());
-long lastSeqno = needsSearch ? log.getStableSeqno() : missing.seqno();
-long firstSeqno = needsSearch ? lastSeqno - MAX_SEARCHED_ENTRIES : lastSeqno;
-for (long seqno = lastSeqno; seqno >= firstSeqno && log.isInMemory(seqno); seqno--) {
-if (log.get(seqno).body() instanceof Payload logged && PayloadId.of(logged).equals(id)) { return logged; }
-}
-return null;
-}
+    private @Nullable Payload findInLog(MissingPayload missing) {
+        PayloadId id = missing.id();
+        boolean needsSearch =
+                missing.seqno() == 0 && id.counter() <= log.getStableState().getCounter(id.originSiteId());
+        long lastSeqno = needsSearch ? log.getStableSeqno() : missing.seqno();
+        long firstSeqno = needsSearch ? lastSeqno - MAX_SEARCHED_ENTRIES : lastSeqno;
+        for (long seqno = lastSeqno; seqno >= firstSeqno && log.isInMemory(seqno); seqno--) {
+            if (log.get(seqno).body() instanceof Payload logged
+                    && PayloadId.of(logged).equals(id)) {
+                return logged;
+            }
+        }
+        return null;
+    }
 
-private List<Entry> readFromMemory(LogRequest request) {
+    private List<Entry> readFromMemory(LogRequest request) {
         List<Entry> entries = new ArrayList<>();
         long byteCount = 0;
         for (long seqno = request.firstSeqno();

@@ -20,7 +20,7 @@ final class OverloadDetector {
     private static final long MAX_SATURATED_NANOS = 80 * TARGET_DELAY_NANOS;
 
     /** A possible wait of this much in the clients' pools is an overload by itself. */
-    private static final long MAX_HIDDEN_WAIT_NANOS = 10 * TARGET_DELAY_NANOS;
+    private static final long MAX_HIDDEN_WAIT_NANOS = 6 * TARGET_DELAY_NANOS;
 
     /** Time counts only while updates keep completing. Before a view change, a few ever later ones still do. */
     private static final long MAX_INTERVAL_NANOS = CongestionController.SAMPLE_INTERVAL_NANOS * 3 / 2;

@@ -69,7 +69,7 @@ final class InFlightLimit {
         lastDataLatencyNanos = latencyNanos;
         double ratio = (double) (baseLatencyNanos + MAX_QUEUE_NANOS) / Math.max(1, latencyNanos);
         // The second factor drains a long queue, in which new payloads would delay the seqnos and acks of earlier ones.
-estimatedBytes = ratio < 1
+        estimatedBytes = ratio < 1
                 ? ratio * ratio * Math.max(sentBytes, remainingBytes)
                 : Math.clamp(ratio * sentBytes, estimatedBytes, estimatedBytes + MAX_GROWTH_FACTOR * byteCount);
     }

@@ -28,9 +28,11 @@ final class AbsentSites {
         }
     }
 
-    boolean containsSite(int siteId) { return expiryMillisBySite.containsKey(siteId); }
+    boolean containsSite(int siteId) {
+        return expiryMillisBySite.containsKey(siteId);
+    }
 
-void setSites(Set<Integer> siteIds, long nowMillis) {
+    void setSites(Set<Integer> siteIds, long nowMillis) {
         if (!expiryMillisBySite.keySet().equals(siteIds)) {
             expiryMillisBySite.keySet().retainAll(siteIds);
             siteIds.forEach(siteId -> expiryMillisBySite.putIfAbsent(siteId, nowMillis + GRACE_MILLIS));

@@ -280,9 +280,11 @@ public final class LockTable {
     }
 
     /** Treats a removed site as absent, because its lease still lets it confirm row locks. */
-public void handleRemoval(long seqno, int removedSiteId, long nowMillis) { handleView(seqno, siteId -> siteId == removedSiteId || absentSites.containsSite(siteId), nowMillis); }
+    public void handleRemoval(long seqno, int removedSiteId, long nowMillis) {
+        handleView(seqno, siteId -> siteId == removedSiteId || absentSites.containsSite(siteId), nowMillis);
+    }
 
-public void expireAbsentSites(long seqno, long nowMillis) {
+    public void expireAbsentSites(long seqno, long nowMillis) {
         Set<Integer> siteIds = absentSites.removeExpiredSites(nowMillis);
         if (!siteIds.isEmpty()) {
             releaseSites(seqno, siteIds::contains);

@@ -1,7 +1,7 @@
 package dev.ordo.recovery.evidence;
-import dev.ordo.broadcast.entry.Rejoin;
 
 import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.Rejoin;
 import dev.ordo.log.CorruptionException;
 import dev.ordo.log.StateFile;
 import dev.ordo.recovery.evidence.LogWatermark.Position;
@@ -58,8 +58,7 @@ public final class AppliedEntryFile {
      *
      * @param marks the only record that release 0.2.0 leaves. This call must precede their replacement
      */
-    public synchronized void startRun(Path volatileFile, List<LogWatermark.Mark> marks)
-            throws IOException {
+    public synchronized void startRun(Path volatileFile, List<LogWatermark.Mark> marks) throws IOException {
         this.volatileFile = volatileFile;
         marks.forEach(mark -> raisePosition(mark.applied()));
         try {
@@ -146,12 +145,15 @@ public final class AppliedEntryFile {
     }
 
     /** Returns false if path is unreadable, or lacks token. */
-private boolean adoptVolatilePosition(Path path, long token) {
+    private boolean adoptVolatilePosition(Path path, long token) {
         try {
             if (Files.getOwner(path, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(file))) {
                 ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
                 Position recordedPosition = new Position(content.getLong(), content.getLong());
-                if (content.getLong() == token) { raisePosition(recordedPosition); return true; }
+                if (content.getLong() == token) {
+                    raisePosition(recordedPosition);
+                    return true;
+                }
             }
         } catch (IOException | BufferUnderflowException exception) {
             LOGGER.debug("Cannot read file={}: {}", path, exception.toString());

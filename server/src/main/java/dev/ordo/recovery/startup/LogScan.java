@@ -39,7 +39,9 @@ record LogScan(RecoveredLog recoveredLog, DiskEvidence.Log evidence) {
             Entry entry = Entry.decode(record);
             recoveredLog.add(entry);
             if (!recoveredLog.isSuperseded()
-                    && marks.stream().anyMatch(mark -> mark.applied().view() == entry.view() && mark.applied().seqno() >= entry.seqno())) {
+                    && marks.stream()
+                            .anyMatch(mark -> mark.applied().view() == entry.view()
+                                    && mark.applied().seqno() >= entry.seqno())) {
                 recoveredLog.markStable(entry.seqno());
             }
         });

@@ -334,8 +334,8 @@ class StateTransferTest {
         @Override
         public BroadcastStatus getBroadcastStatus() {
             List<PeerStatus> peers = DONOR_IDS.stream()
-                    .map(id ->
-                            new PeerStatus(id, true, 0, id * 1000L, Participation.ACTIVE, false, false, 1, 2, 2, false, false))
+                    .map(id -> new PeerStatus(
+                            id, true, 0, id * 1000L, Participation.ACTIVE, false, false, 1, 2, 2, false, false))
                     .toList();
             return new BroadcastStatus(
                     siteId,
@@ -344,7 +344,8 @@ class StateTransferTest {
                     1,
                     true,
                     true,
-                    false, false,
+                    false,
+                    false,
                     false,
                     false,
                     CONFIGURATION,
