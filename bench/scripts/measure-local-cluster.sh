@@ -4,6 +4,7 @@
 #   measure-local-cluster.sh cpu     the sites' CPU time for a point read, a rail read, an update and a checkout
 #   measure-local-cluster.sh update  the same for an update alone, after a longer warm-up and with more thread groups
 #   measure-local-cluster.sh sales   rates, failures and latencies of the workloads that lock or replay
+#   measure-local-cluster.sh peak    latencies and CPU time of nine sites at the peak, and with 4,000 checkouts a second
 # SITE_COUNT, BASE_PORT, SCALE and RATE_PERCENT override the defaults. Further arguments go to `ordo cluster start`.
 set -euo pipefail
 scenario=${1:?scenario}
@@ -120,6 +121,14 @@ case $scenario in
     start_cluster 3 "$@"
     run_quietly run_bench load --scale "$scale"
     run_workload update 'all updates' 10000 0 38 12 --first-seat 0
+    ;;
+  peak)
+    thread_group_count=10
+    start_cluster 9 "$@"
+    run_quietly run_bench load --scale "$scale"
+    run_quietly run_bench load-shop --trains 300 --customers 50000
+    run_workload peak 'all updates|all reads' 20000 200000 25 15 --first-seat 0
+    run_workload checkout 'all updates' 4000 0 12 8 --workload checkout
     ;;
   sales)
     thread_group_count=0
