@@ -323,4 +323,9 @@ final class ApplyBenchmark implements Cluster, Scheduler {
     public void schedule(Runnable task, long delayNanos) {
         tasks.add(new Task(nowNanos + delayNanos, taskCount++, task));
     }
+
+    @Override
+    public void awaitCompletion(CompletableFuture<?> future) {
+        await(future);
+    }
 }
