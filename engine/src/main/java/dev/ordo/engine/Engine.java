@@ -20,6 +20,7 @@ import dev.ordo.memory.MemoryAccount;
 import dev.ordo.memory.SiteMemory;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.statemachine.RowVerifier;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.cluster.ReplicaTable;
@@ -299,6 +300,11 @@ public final class Engine implements AutoCloseable {
                 site.intents.removeCommit(CommitIntents.of(commit), entry);
             }
         }
+    }
+
+    /** Does the part of {@link #prefetch} that needs no disk, which for a few entries costs less than a task. It is optional. */
+    public void verifyCachedRows(DecodedEntry entry) {
+        RowVerifier.verifyAhead(entry, site.store, BlockingMode.NON_BLOCKING);
     }
 
     /** Returns whether {@link #prefetch} is worth a task. It never blocks. */

@@ -13,7 +13,7 @@ import java.util.List;
 /**
  * Loads, between optimistic and uniform delivery, the rows that the apply thread would otherwise read from the store.
  * Certification of a recent snapshot reads none, so it loads only the reads of old snapshots, and the other reads of a
- * statement that touches a recently conflicted row. It affects only speed. Thread-safe.
+ * statement that is likely to be executed again. It affects only speed. Thread-safe.
  */
 final class Prefetcher {
     /** Beyond this many entries, the store's index of recent writes is too full to prove rows unchanged. */
@@ -68,6 +68,6 @@ final class Prefetcher {
                 || step.findFilteredRange() != null
                 || (step.invocation() != null
                         && step.reads().size() > MIN_READ_COUNT
-                        && conflicts.containsAny(step.reads()));
+                        && conflicts.findExecutedRead(step.reads()) != null);
     }
 }

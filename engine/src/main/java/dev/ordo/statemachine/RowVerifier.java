@@ -7,15 +7,18 @@ import com.google.common.primitives.Longs;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.RowChecksum;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.statemachine.message.StepTrace;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
+import dev.ordo.storage.WouldBlockException;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +36,18 @@ public final class RowVerifier {
         this.state = state;
     }
 
-    /** Returns whether {@link #verifyAhead} has work for message. */
-    public static boolean hasChecksum(Message message) {
+    /** Returns whether {@link #verifyAhead} has work left for entry. */
+    public static boolean hasUnverifiedRows(DecodedEntry entry) {
+        List<Message> messages = entry.getMessages();
+        for (int index = entry.verifiedMessageCount; index < messages.size(); index++) {
+            if (hasChecksum(messages.get(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean hasChecksum(Message message) {
         if (message instanceof Message.Commit commit) {
             for (Step step : commit.steps()) {
                 if (step.checksum() != null || step.trace() != null) {
@@ -45,29 +58,53 @@ public final class RowVerifier {
         return message instanceof Message.Chunk chunk && Step.hasChecksum(chunk.step());
     }
 
-    /** Compares the rows on the latest snapshot, which also loads them. Thread-safe, and may read the disk. */
-    public static void verifyAhead(Message message, Store store) {
-        if (!hasChecksum(message)) {
-            return;
-        }
+    /**
+     * Compares the rows of entry on the latest snapshot, which also loads them. If mode stops it, a later call continues. Thread-safe.
+     */
+    public static void verifyAhead(DecodedEntry entry, Store store, BlockingMode mode) {
+        List<Message> messages = entry.getMessages();
         try (Snapshot latest = store.acquireSnapshot()) {
-            if (message instanceof Message.Chunk chunk) {
-                var _ = findDifferentRead(chunk, latest);
-            } else if (message instanceof Message.Commit commit) {
-                for (Step step : commit.steps()) {
-                    RowChecksum checksum = step.checksum();
-                    if (checksum != null
-                            && checksum.compareRows(step, commit.steps(), latest, commit.snapshotSeqno())
-                                    == RowChecksum.Verdict.EQUAL) {
-                        checksum.setVerifiedSeqno(latest.getSeqno());
-                    }
-                    if (step.trace() != null && latest.getSeqno() >= commit.snapshotSeqno()) {
-                        step.trace().verifyRows(step, latest, commit.snapshotSeqno());
-                    }
+            for (; entry.verifiedMessageCount < messages.size(); entry.verifiedMessageCount++) {
+                Message message = messages.get(entry.verifiedMessageCount);
+                if (message instanceof Message.Commit commit && latest.getSeqno() >= commit.snapshotSeqno()) {
+                    verifyCommit(commit, latest, mode);
+                } else if (hasChecksum(message) && mode == BlockingMode.NON_BLOCKING) {
+                    return;
+                } else if (message instanceof Message.Commit commit) {
+                    loadRows(commit, latest);
+                } else if (message instanceof Message.Chunk chunk && hasChecksum(chunk)) {
+                    var _ = findDifferentRead(chunk, latest);
                 }
             }
-        } catch (SnapshotExpiredException _) {
-            // The apply thread compares the rest.
+        } catch (WouldBlockException | SnapshotExpiredException _) {
+            // A later call or the apply thread compares the rest.
+        }
+    }
+
+    private static void verifyCommit(Message.Commit commit, Snapshot latest, BlockingMode mode) {
+        for (Step step : commit.steps()) {
+            RowChecksum checksum = step.checksum();
+            if (checksum != null
+                    && checksum.compareRows(step, commit.steps(), latest, commit.snapshotSeqno(), mode)
+                            == RowChecksum.Verdict.EQUAL) {
+                checksum.setVerifiedSeqno(latest.getSeqno());
+            }
+            if (step.trace() != null) {
+                step.trace().verifyRows(step, latest, commit.snapshotSeqno(), mode);
+            }
+        }
+    }
+
+    /** A site that has not reached the snapshot of commit can compare nothing yet. */
+    private static void loadRows(Message.Commit commit, Snapshot latest) {
+        for (Step step : commit.steps()) {
+            var _ = RowChecksum.compute(
+                    new Step(null, step.reads(), step.writes()),
+                    commit.steps(),
+                    false,
+                    latest,
+                    0,
+                    BlockingMode.BLOCKING);
         }
     }
 
@@ -81,14 +118,16 @@ public final class RowVerifier {
         long snapshotSeqno = commit.snapshotSeqno();
         StepTrace trace = step.trace();
         for (int row = 0; trace != null && row < trace.getRowCount(); row++) {
-            if ((changedRows == null || !changedRows.get(row)) && !trace.isRowEqual(step, row, state, snapshotSeqno)) {
+            if ((changedRows == null || !changedRows.get(row))
+                    && !trace.isRowEqual(step, row, state, snapshotSeqno, BlockingMode.BLOCKING)) {
                 return countMismatch(trace.getRead(step, row));
             }
         }
         RowChecksum checksum = step.checksum();
         return checksum == null
                         || checksum.getVerifiedSeqno() >= snapshotSeqno
-                        || checksum.compareRows(step, commit.steps(), state, snapshotSeqno) == RowChecksum.Verdict.EQUAL
+                        || checksum.compareRows(step, commit.steps(), state, snapshotSeqno, BlockingMode.BLOCKING)
+                                == RowChecksum.Verdict.EQUAL
                 ? null
                 : countMismatch(RowChecksum.getFirstCoveredRead(step));
     }
@@ -106,7 +145,7 @@ public final class RowVerifier {
     private static @Nullable Read findDifferentRead(Message.Chunk chunk, StoreReader state) {
         ByteReader in = new ByteReader(chunk.step());
         Step step = Step.decode(in);
-        return requireNonNull(step.checksum()).compareRows(step, List.of(), state, in.readLong())
+        return requireNonNull(step.checksum()).compareRows(step, List.of(), state, in.readLong(), BlockingMode.BLOCKING)
                         == RowChecksum.Verdict.DIFFERENT
                 ? RowChecksum.getFirstCoveredRead(step)
                 : null;

@@ -223,19 +223,17 @@ public final class StateMachine {
     /** Returns whether {@link #prefetch} would load anything. Thread-safe, and reads no row. */
     public boolean needsPrefetch(DecodedEntry entry) {
         for (Message message : entry.getMessages()) {
-            if (RowVerifier.hasChecksum(message)
-                    || (message instanceof Message.Commit commit
-                            && prefetcher.needsPrefetch(commit, entry.getSeqno()))) {
+            if (message instanceof Message.Commit commit && prefetcher.needsPrefetch(commit, entry.getSeqno())) {
                 return true;
             }
         }
-        return false;
+        return RowVerifier.hasUnverifiedRows(entry);
     }
 
     /** Loads the rows that applying entry is likely to read from the store. Thread-safe, and may read the disk. */
     public void prefetch(DecodedEntry entry) {
+        RowVerifier.verifyAhead(entry, store, BlockingMode.BLOCKING);
         for (Message message : entry.getMessages()) {
-            RowVerifier.verifyAhead(message, store);
             if (message instanceof Message.Commit commit) {
                 prefetcher.prefetch(commit, entry.getSeqno(), requestGeneration);
             }

@@ -188,7 +188,7 @@ final class TransactionProcessor {
                 continue;
             }
             if (!CatalogKeys.isVersionKey(changedRead.key())) {
-                conflicts.addKey(changedRead.key());
+                conflicts.recordConflict(changedRead.key());
             }
             if (!record.isReplayEnabled) {
                 return new Outcome.Conflict(changedRead.key(), "replay is turned off");
@@ -232,7 +232,10 @@ final class TransactionProcessor {
         long snapshotSeqno = commit.snapshotSeqno();
         List<Read> reads = step.reads();
         for (int i = 0; i < reads.size(); i++) {
-            if (certifier.hasChanged(reads.get(i), snapshotSeqno) && !changedReads.addRead(stepIndex, reads.get(i))) {
+            boolean hasChanged = (step.trace() != null && step.trace().isCountedRange(i))
+                    ? certifier.hasRowCountChanged(reads.get(i), snapshotSeqno)
+                    : certifier.hasChanged(reads.get(i), snapshotSeqno);
+            if (hasChanged && !changedReads.addRead(stepIndex, reads.get(i))) {
                 return changedReads.findFirstRead(stepIndex);
             }
         }
@@ -247,6 +250,10 @@ final class TransactionProcessor {
 
         SqlEvaluator.ReplayResult result =
                 evaluators.getEvaluator().replayTransaction(commit, changedReads, writer, isOracleEnabled);
+        if (result.outcome() instanceof Outcome.Replayed replayed
+                && !CatalogKeys.isVersionKey(replayed.conflictKey())) {
+            conflicts.recordReplay(replayed.conflictKey(), replayed.isPartial());
+        }
         Outcome lockConflict = rowLocks.findForbiddenWrite(commit, result.writes());
         if (lockConflict != null) {
             return lockConflict;

@@ -45,6 +45,9 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     /** Decoded entries are many objects, so a site that lags would spend its CPU on collecting a decoded backlog. */
     private static final int MAX_DECODED_BYTES = 4 << 20;
 
+    /** The decode thread compares the rows of this much of a group itself, which saves a wake-up of a prefetch thread. */
+    private static final int MAX_INLINE_VERIFICATION_BYTES = 16 << 10;
+
     private static final int PREFETCH_TASK_BYTES = 64 << 10;
     private static final int MAX_PREFETCH_TASKS = 4096;
 
@@ -200,6 +203,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     private void decodeEntries(List<Slot> slots) {
         List<DecodedEntry> prefetchedEntries = new ArrayList<>();
+        long groupBytes = 0;
         int byteCount = 0;
         for (Slot slot : slots) {
             DecodedEntry decoded;
@@ -209,7 +213,14 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                 slot.decoded().completeExceptionally(failure); // The site fails when it applies or discards the entry.
                 continue;
             }
-            slot.decoded().complete(decoded);
+            groupBytes += slot.entry().estimateBytes();
+            try {
+                if (groupBytes <= MAX_INLINE_VERIFICATION_BYTES) {
+                    engine.verifyCachedRows(decoded);
+                }
+            } finally {
+                slot.decoded().complete(decoded);
+            }
             if (engine.needsPrefetch(decoded)) {
                 prefetchedEntries.add(decoded);
                 byteCount += slot.entry().estimateBytes();

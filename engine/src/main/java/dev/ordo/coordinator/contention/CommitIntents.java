@@ -39,7 +39,7 @@ public record CommitIntents(
                 }
             }
             for (Write write : exposedRows.isEmpty() ? List.<Write>of() : step.writes()) {
-                if (exposedRows.stream().anyMatch(read -> read.coversKey(write.key()))) {
+                if (isCovered(write.key(), exposedRows)) {
                     intents.exposedWrites.add(write);
                     intents.turnKeys.add(write.key());
                 }
@@ -49,9 +49,16 @@ public record CommitIntents(
     }
 
     private static boolean writesIn(Message.Commit commit, Read range) {
-        return commit.steps().stream()
-                .flatMap(step -> step.writes().stream())
-                .anyMatch(write -> range.coversKey(write.key()));
+        return commit.steps().stream().anyMatch(step -> step.hasWriteIn(range));
+    }
+
+    private static boolean isCovered(byte[] key, List<Read> reads) {
+        for (int i = 0; i < reads.size(); i++) {
+            if (reads.get(i).coversKey(key)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether the client has received rows, which replay must reproduce. */

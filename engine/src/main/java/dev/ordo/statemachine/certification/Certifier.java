@@ -52,6 +52,20 @@ public final class Certifier {
         return mayHaveChanged && !read.isUnchanged(state, snapshotSeqno, BlockingMode.BLOCKING);
     }
 
+    /** Returns whether range holds another number of rows than at snapshotSeqno. */
+    public boolean hasRowCountChanged(Read range, long snapshotSeqno) {
+        if (!state.mayHaveChanged(range.key(), range.end(), snapshotSeqno)) {
+            return false;
+        }
+        long rowCount = 0;
+        try (Cursor rows = state.scan(range.key(), range.end(), false, BlockingMode.BLOCKING)) {
+            while (rowCount <= range.rowCount() && rows.next()) {
+                rowCount++;
+            }
+        }
+        return rowCount != range.rowCount();
+    }
+
     /** As {@link #findChangedRead}, for reads in key order. A bulk insert into an empty range costs one seek. */
     public @Nullable Read findChangedSortedRead(List<Read> reads, long snapshotSeqno) {
         // Between two tables or indexes there may be any number of deleted rows.

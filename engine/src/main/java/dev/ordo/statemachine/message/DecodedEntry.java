@@ -24,6 +24,9 @@ public final class DecodedEntry {
     private boolean isIgnored;
     private boolean hasRowMismatch;
 
+    /** How many messages have had their rows compared ahead. The decoding thread hands this over to one that prefetches. */
+    public int verifiedMessageCount;
+
     /** Decodes entry. This needs no state, so it runs off the apply thread. */
     public DecodedEntry(Entry entry) {
         this.entry = entry;

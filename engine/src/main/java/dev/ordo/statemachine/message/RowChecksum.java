@@ -57,13 +57,18 @@ public final class RowChecksum {
      * @param steps those of its commit, or none for a chunk. Of a watched range, it covers the rows that they overwrite or delete
      */
     public static @Nullable RowChecksum compute(
-            Step step, List<Step> steps, boolean coversReplacedRows, StoreReader state, long snapshotSeqno) {
-        Accumulator rows = new Accumulator(state);
+            Step step,
+            List<Step> steps,
+            boolean coversReplacedRows,
+            StoreReader state,
+            long snapshotSeqno,
+            BlockingMode mode) {
+        Accumulator rows = new Accumulator(state, mode);
         StepTrace trace = step.trace();
         SortedSet<byte[]> writtenKeys = null;
         for (int index = 0; index < step.reads().size(); index++) {
             Read read = step.reads().get(index);
-            if (isCovered(read) && (trace == null || !trace.hasChecksumOf(index))) {
+            if (isCovered(read) && (trace == null || !trace.mayChange(step, index))) {
                 if (read.end() == null) {
                     rows.addRow(read.key());
                 } else {
@@ -100,8 +105,8 @@ public final class RowChecksum {
     }
 
     /** Compares the rows of step in state. */
-    public Verdict compareRows(Step step, List<Step> steps, StoreReader state, long snapshotSeqno) {
-        RowChecksum local = compute(step, steps, coversReplacedRows, state, snapshotSeqno);
+    public Verdict compareRows(Step step, List<Step> steps, StoreReader state, long snapshotSeqno, BlockingMode mode) {
+        RowChecksum local = compute(step, steps, coversReplacedRows, state, snapshotSeqno, mode);
         return local == null || local.rowCount != rowCount
                 ? Verdict.OTHER_ROWS
                 : local.value == value ? Verdict.EQUAL : Verdict.DIFFERENT;
@@ -136,16 +141,18 @@ public final class RowChecksum {
 
     private static final class Accumulator {
         final StoreReader state;
+        final BlockingMode mode;
         final CRC32C checksum = new CRC32C();
         int count;
         long maxSeqno;
 
-        Accumulator(StoreReader state) {
+        Accumulator(StoreReader state, BlockingMode mode) {
+            this.mode = mode;
             this.state = state;
         }
 
         void addRow(byte[] key) {
-            VersionedValue row = state.get(key, BlockingMode.BLOCKING);
+            VersionedValue row = state.get(key, mode);
             if (row != null) {
                 addValue(key, row.value(), row.seqno());
             }
@@ -153,7 +160,7 @@ public final class RowChecksum {
 
         /** It stops at the first row beyond those that the origin has found. */
         void addRange(Read range) {
-            try (Cursor rows = state.scan(range.key(), range.end(), false, BlockingMode.BLOCKING)) {
+            try (Cursor rows = state.scan(range.key(), range.end(), false, mode)) {
                 for (long index = 0; index <= range.rowCount() && rows.next(); index++) {
                     addValue(rows.getKey(), rows.getValue(), rows.getSeqno());
                 }

@@ -56,6 +56,15 @@ public record Step(
         return null;
     }
 
+    public boolean hasWriteIn(Read read) {
+        for (int i = 0; i < writes.size(); i++) {
+            if (read.coversKey(writes.get(i).key())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void encode(ByteWriter out) {
         out.writeByte((invocation != null ? HAS_INVOCATION : 0)
                 | (usesRequestId ? USES_REQUEST_ID : 0)

@@ -15,9 +15,11 @@ import dev.ordo.statemachine.certification.Write;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -39,24 +41,48 @@ public final class StepTrace {
     /** The first reads of the keys whose existence the trace checks, since it may compute other keys in their place. */
     private final int[] keyReadIndexes;
 
+    /** In ascending order: the ranges of which each row has a read of its own, so that only their row counts need certification. */
+    private final int[] rangeReadIndexes;
+
     private final byte[] program;
 
     /** The rows that this site has found equal. It only saves the apply thread the comparison. */
     private volatile @Nullable BitSet verifiedRows;
 
-    private StepTrace(int[] readIndexes, int[] checksums, int[] keyReadIndexes, byte[] program) {
+    private StepTrace(
+            int[] readIndexes, int[] checksums, int[] keyReadIndexes, int[] rangeReadIndexes, byte[] program) {
+        this.rangeReadIndexes = rangeReadIndexes;
         this.keyReadIndexes = keyReadIndexes;
         this.readIndexes = readIndexes;
         this.checksums = checksums;
         this.program = program;
     }
 
-    /** Returns null if trace is useless or too large. resultTypes is null if the result must stay as it is. */
-    public static @Nullable StepTrace create(
-            StatementTrace trace, List<Read> reads, List<Write> writes, @Nullable List<SqlType> resultTypes) {
-        TraceEncoder.EncodedTrace encoded = TraceEncoder.encodeTrace(trace, new Elements(reads, writes), resultTypes);
+    /**
+     * Returns step with trace, unless that is useless or too large.
+     *
+     * @param earlierSteps those that precede it in its transaction
+     * @param resultTypes null if the result must stay as it is
+     */
+    public static Step attachTrace(
+            Step step, StatementTrace trace, List<Step> earlierSteps, @Nullable List<SqlType> resultTypes) {
+        List<Read> reads = new ArrayList<>(step.reads().size());
+        List<Integer> rangeReadIndexes = new ArrayList<>(0);
+        for (Read read : step.reads()) {
+            List<byte[]> rowKeys = read.kind() == Read.Kind.RANGE
+                    ? trace.listScannedKeys(read.key(), Objects.requireNonNull(read.end()))
+                    : List.of();
+            // Without earlier writes, the rows that the statement has found are stored ones.
+            if (!rowKeys.isEmpty() && rowKeys.size() == read.rowCount() && !hasWriteIn(earlierSteps, read)) {
+                rowKeys.forEach(key -> reads.add(Read.ofKey(Read.Kind.VALUE, key)));
+                rangeReadIndexes.add(reads.size());
+            }
+            reads.add(read);
+        }
+        TraceEncoder.EncodedTrace encoded =
+                TraceEncoder.encodeTrace(trace, new Elements(reads, step.writes()), resultTypes);
         if (encoded == null || encoded.program().length > MAX_PROGRAM_BYTES) {
-            return null;
+            return step;
         }
         int[] readIndexes = new int[encoded.rows().size()];
         int[] checksums = new int[readIndexes.length];
@@ -64,7 +90,22 @@ public final class StepTrace {
             readIndexes[row] = encoded.rows().get(row).readIndex();
             checksums[row] = computeChecksum(encoded.rows().get(row).value());
         }
-        return new StepTrace(readIndexes, checksums, Ints.toArray(encoded.keyReadIndexes()), encoded.program());
+        return new Step(
+                step.invocation(),
+                reads,
+                step.writes(),
+                step.usesRequestId(),
+                null,
+                new StepTrace(
+                        readIndexes,
+                        checksums,
+                        Ints.toArray(encoded.keyReadIndexes()),
+                        Ints.toArray(rangeReadIndexes),
+                        encoded.program()));
+    }
+
+    private static boolean hasWriteIn(List<Step> steps, Read range) {
+        return steps.stream().anyMatch(step -> step.hasWriteIn(range));
     }
 
     private static int computeChecksum(byte[] value) {
@@ -106,26 +147,32 @@ public final class StepTrace {
         return read.kind() == Read.Kind.VALUE || read.kind() == Read.Kind.OWN_WRITE;
     }
 
-    boolean hasChecksumOf(int readIndex) {
-        return Arrays.binarySearch(readIndexes, readIndex) >= 0;
+    /** Returns whether only the row count of the range at readIndex needs certification. */
+    public boolean isCountedRange(int readIndex) {
+        return Arrays.binarySearch(rangeReadIndexes, readIndex) >= 0;
+    }
+
+    /** Returns whether the rows of the read at readIndex may change in a partial replay, so that the checksum of step must omit them. */
+    boolean mayChange(Step step, int readIndex) {
+        return isCountedRange(readIndex) || findInput(step, step.reads().get(readIndex)) >= 0;
     }
 
     /** Returns whether state holds row as the origin's snapshot did, or whether that was the transaction's own write. */
-    public boolean isRowEqual(Step step, int row, StoreReader state, long snapshotSeqno) {
+    public boolean isRowEqual(Step step, int row, StoreReader state, long snapshotSeqno, BlockingMode mode) {
         BitSet verified = verifiedRows;
         Read read = getRead(step, row);
         if ((verified != null && verified.get(row)) || read.kind() != Read.Kind.VALUE) {
             return true;
         }
-        VersionedValue stored = state.get(read.key(), BlockingMode.BLOCKING);
+        VersionedValue stored = state.get(read.key(), mode);
         return stored != null && stored.seqno() <= snapshotSeqno && computeChecksum(stored.value()) == checksums[row];
     }
 
     /** Remembers the rows that are equal in state, which must include snapshotSeqno. Thread-safe. */
-    public void verifyRows(Step step, StoreReader state, long snapshotSeqno) {
+    public void verifyRows(Step step, StoreReader state, long snapshotSeqno, BlockingMode mode) {
         BitSet verified = new BitSet();
         for (int row = 0; row < readIndexes.length; row++) {
-            verified.set(row, isRowEqual(step, row, state, snapshotSeqno));
+            verified.set(row, isRowEqual(step, row, state, snapshotSeqno, mode));
         }
         verifiedRows = verified;
     }
@@ -144,10 +191,8 @@ public final class StepTrace {
         for (int row = 0; row < readIndexes.length; row++) {
             out.writeVarInt(readIndexes[row]).writeInt(checksums[row]);
         }
-        out.writeVarInt(keyReadIndexes.length);
-        for (int readIndex : keyReadIndexes) {
-            out.writeVarInt(readIndex);
-        }
+        encodeIndexes(out, keyReadIndexes);
+        encodeIndexes(out, rangeReadIndexes);
         out.writeSizedBytes(program);
     }
 
@@ -158,9 +203,22 @@ public final class StepTrace {
             readIndexes[row] = in.readVarInt();
             checksums[row] = in.readInt();
         }
-        int[] keyReadIndexes = new int[in.readVarInt()];
-        Arrays.setAll(keyReadIndexes, _ -> in.readVarInt());
-        return new StepTrace(readIndexes, checksums, keyReadIndexes, in.readSizedBytes());
+        return new StepTrace(readIndexes, checksums, decodeIndexes(in), decodeIndexes(in), in.readSizedBytes());
+    }
+
+    private static void encodeIndexes(ByteWriter out, int[] indexes) {
+        out.writeVarInt(indexes.length);
+        for (int index : indexes) {
+            out.writeVarInt(index);
+        }
+    }
+
+    private static int[] decodeIndexes(ByteReader in) {
+        int[] indexes = new int[in.readVarInt()];
+        for (int i = 0; i < indexes.length; i++) {
+            indexes[i] = in.readVarInt();
+        }
+        return indexes;
     }
 
     private record Elements(List<Read> reads, List<Write> writes) implements TracedStep {

@@ -108,34 +108,31 @@ public final class CommitEncoder {
             invocationBytes += invocation == null ? 0 : invocation.getByteCount();
             List<Read> stepReads = dropRepeatedReads(reads.subList(readStart, end.readEnd()));
             List<Write> stepWrites = transaction.getWrites(writeStart, end.writeEnd());
-            steps.add(new Step(
+            Step step = new Step(
                     invocation,
                     stepReads,
                     stepWrites,
-                    transaction.usesRequestId(steps.size()) && clusterVersion.getAsInt() >= ClusterVersion.CORRECTIONS,
-                    null,
-                    captured == null || invocation == null
-                            ? null
-                            : createTrace(captured, isReceived, stepReads, stepWrites)));
+                    transaction.usesRequestId(steps.size()) && clusterVersion.getAsInt() >= ClusterVersion.CORRECTIONS);
+            steps.add(captured == null || invocation == null ? step : attachTrace(step, captured, isReceived, steps));
             readStart = end.readEnd();
             writeStart = end.writeEnd();
         }
         return steps;
     }
 
-    private @Nullable StepTrace createTrace(
-            CapturedStatement captured, boolean isReceived, List<Read> reads, List<Write> writes) {
+    private Step attachTrace(Step step, CapturedStatement captured, boolean isReceived, List<Step> earlierSteps) {
         StatementTrace trace = captured.trace();
         if (trace == null
-                || (reads.size() + writes.size() < MIN_TRACED_ELEMENT_COUNT && !conflicts.containsAny(reads))) {
-            return null;
+                || (step.reads().size() + step.writes().size() < MIN_TRACED_ELEMENT_COUNT
+                        && !conflicts.containsAny(step.reads()))) {
+            return step;
         }
         // A new result replaces the held notices too.
         boolean isResultFinal = isReceived || captured.hasNotices();
-        return StepTrace.create(
+        return StepTrace.attachTrace(
+                step,
                 trace,
-                reads,
-                writes,
+                earlierSteps,
                 isResultFinal ? null : Lists.transform(captured.statement().getColumns(), ResultColumn::type));
     }
 

@@ -4,6 +4,7 @@ import dev.ordo.statemachine.RowVerifier;
 import dev.ordo.statemachine.message.RowChecksum;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.statemachine.version.ClusterVersion;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.ArrayList;
@@ -32,7 +33,8 @@ record StepChecksums(LocalDatabase database, long snapshotSeqno, boolean hasLarg
         // The transaction's own snapshot may have been reclaimed. A row that is newer in this one fails certification
         // anyway.
         try (Snapshot latest = database.store.acquireSnapshot()) {
-            return step.withChecksum(RowChecksum.compute(step, steps, coversReplacedRows, latest, snapshotSeqno));
+            return step.withChecksum(
+                    RowChecksum.compute(step, steps, coversReplacedRows, latest, snapshotSeqno, BlockingMode.BLOCKING));
         }
     }
 }

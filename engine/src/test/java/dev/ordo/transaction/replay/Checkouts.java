@@ -37,6 +37,12 @@ enum Checkouts {
             END IF;
             UPDATE legs SET sold = sold + 1 WHERE id = leg AND sold < capacity RETURNING price INTO STRICT fare;
             INSERT INTO invoice_lines VALUES (buyer % 10, number, leg, fare);"""),
+    /** A journey checks and increments a range of legs. */
+    RANGED("""
+            SELECT min(capacity - sold), max(price) INTO number, fare FROM legs WHERE id BETWEEN leg AND leg + 2;
+            IF number < 1 THEN RAISE no_data_found; END IF;
+            UPDATE legs SET sold = sold + 1 WHERE id >= leg AND id < leg + 1;
+            INSERT INTO tickets (order_id, leg_id, price) VALUES (new_id, leg, fare * rate);"""),
     /** The control flow depends on the counter's exact value, which needs a full replay. */
     BRANCHED("""
             UPDATE legs SET sold = sold + 1 WHERE id = leg AND sold < capacity RETURNING price, sold INTO STRICT fare, number;

@@ -92,6 +92,7 @@ class PartialReplayTest {
     @CsvSource(delimiter = '|', textBlock = """
             GUARDED   | UPDATE legs SET sold = capacity WHERE id = 3                                                   | P0002
             SELECTED  | UPDATE legs SET sold = capacity WHERE id = 3                                                   | P0002
+            RANGED    | UPDATE legs SET sold = capacity WHERE id = 5                                                   | P0002
             GUARDED   | UPDATE customers SET points = 2147483647 WHERE id = 1                                          | 22003
             NUMBERED  | UPDATE legs SET sold = 0 WHERE id = 2                                                          | 23505
             SEQUENCED | WITH d AS (UPDATE districts SET next_no = 2000) INSERT INTO invoices VALUES (1, 2000, 1)       | 23505
@@ -134,6 +135,24 @@ class PartialReplayTest {
 
         assertReplayCounts(2, 1);
         assertThat(client.run("SELECT no FROM invoices")).containsExactly("3", "6");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            UPDATE legs SET sold = 7 WHERE id = 9         | 2,8   | 1
+            INSERT INTO legs VALUES (10, 5, 0, 20)        | 2,2,1 | 0
+            UPDATE legs SET id = 11, sold = 4 WHERE id = 9 | 2,5   | 0
+            """)
+    void patchesAScanOnlyWhileItFindsTheSameRows(String change, String expectedCounts, int expectedPartialCount) {
+        String sale = "UPDATE legs SET sold = sold + 1 WHERE id > 5";
+        client.run(sale);
+        client.executeHeld(sale);
+        otherClient.run(change);
+        client.commit();
+
+        assertReplayCounts(1, expectedPartialCount);
+        assertThat(String.join(",", client.run("SELECT sold FROM legs WHERE id > 7")))
+                .isEqualTo(expectedCounts);
     }
 
     @Test

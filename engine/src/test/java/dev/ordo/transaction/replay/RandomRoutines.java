@@ -81,6 +81,10 @@ final class RandomRoutines {
             "UPDATE hot SET doc = jsonb_set(doc, '{n}', to_jsonb((doc->>'n')::int + n)) WHERE <row>",
             "UPDATE hot SET id = 11 - id WHERE code = 104 AND <rare a>",
             "UPDATE hot SET b = b + 1 WHERE id > 2 AND <rare a>",
+            "UPDATE hot SET a = a + 1 WHERE id BETWEEN n AND k + 1 AND a < bound",
+            "UPDATE totals SET a = a + take(k, 1) WHERE id > 1",
+            "UPDATE tickets SET a = a + 1",
+            "INSERT INTO tickets SELECT u + 500 + g, NULL, 1 FROM generate_series(1, 15) g WHERE peek(k) % 3 = 0",
             "UPDATE totals t SET a = t.a + h.a, b = h.b FROM hot h WHERE h.id = k AND t.id = n",
             "INSERT INTO totals VALUES (n, k) ON CONFLICT (id) DO UPDATE SET a = totals.a + excluded.a WHERE <bool totals.a>",
             "INSERT INTO tickets SELECT <unique>, id, <int a b>, b, jsonb_build_object('a', a) FROM hot WHERE <row>",
@@ -106,7 +110,10 @@ final class RandomRoutines {
             "SELECT max(no), sum(a)::int FROM orders o WHERE o.k = n",
             "WITH RECURSIVE t(v) AS (SELECT b FROM hot WHERE id IN (1, 2) UNION SELECT v / 2 FROM t) SELECT count(*)::int, n FROM t",
             "SELECT low, high::int FROM split(take(k, 1))",
-            "SELECT * FROM list_values(k)");
+            "SELECT * FROM list_values(k)",
+            "SELECT min(bound - a), sum(b)::int FROM hot WHERE id >= n",
+            "SELECT a::int, id FROM totals WHERE id >= n AND <bool a> ORDER BY id DESC LIMIT 1",
+            "SELECT max(a), count(a)::int FROM tickets");
 
     private static final List<String> COMMANDS = List.of(
             "<modification>;",

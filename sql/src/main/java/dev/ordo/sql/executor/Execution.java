@@ -388,15 +388,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
     public <T> T chargePlanning(
             Object key, Object variant, int textLength, Supplier<T> planner, ToIntFunction<T> stepCounter) {
         PlanningLedger ledger = context.getPlanningLedger();
-        return ledger == null
-                ? planner.get()
-                : ledger.chargePlanning(
-                        List.of(key, getRoleName(), getSearchPath()),
-                        List.of(variant, catalog.getVersion()),
-                        textLength,
-                        this,
-                        planner,
-                        stepCounter);
+        if (ledger == null) {
+            return planner.get();
+        }
+        ledger.selectScope(getRoleName(), getSearchPath());
+        return ledger.chargePlanning(key, variant, catalog.getVersion(), textLength, this, planner, stepCounter);
     }
 
     @Override

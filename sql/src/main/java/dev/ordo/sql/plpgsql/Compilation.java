@@ -23,6 +23,9 @@ final class Compilation {
 
     private static final int LEVELS_PER_BLOCK = 3;
 
+    /** Identifies a statement equally at all sites. owner is the oid of its routine, or the compilation of its DO block. */
+    private record StatementId(Object owner, int triggerTableOid, int index) {}
+
     final Catalog catalog;
     final List<String> searchPath;
     final PlanFactory planFactory;
@@ -108,7 +111,7 @@ final class Compilation {
                 text,
                 this,
                 lastVariable,
-                List.of(
+                new StatementId(
                         routine == null ? this : routine.oid(),
                         triggerVariables == null ? 0 : triggerVariables.tableOid,
                         statementCount++));

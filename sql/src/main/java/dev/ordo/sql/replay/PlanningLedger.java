@@ -2,9 +2,12 @@ package dev.ordo.sql.replay;
 
 import dev.ordo.sql.type.ValueContext;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Charges for parsing and planning. Whether a plan is cached differs between sites, so each plan is charged as if it
@@ -18,7 +21,23 @@ public final class PlanningLedger {
 
     private static final long CHARACTER_COST = 400;
 
-    private final Map<Object, Object> chargedVariants = new HashMap<>();
+    /** All that a plan depends on besides its statement. */
+    private record Scope(String roleName, List<String> searchPath) {}
+
+    private record Charge(Object variant, Object catalogVersion) {}
+
+    private final Map<Scope, Map<Object, Charge>> chargesByScope = new HashMap<>();
+    private @Nullable Scope scope;
+    private Map<Object, Charge> charges = Map.of();
+
+    /** Selects the plans to which the following charges refer. */
+    @SuppressWarnings("ReferenceEquality") // The statements of a routine share these objects.
+    public void selectScope(String roleName, List<String> searchPath) {
+        if (scope == null || scope.roleName != roleName || scope.searchPath != searchPath) {
+            scope = new Scope(roleName, searchPath);
+            charges = chargesByScope.computeIfAbsent(scope, _ -> new HashMap<>());
+        }
+    }
 
     /**
      * Returns the result of planner. Unless key was last charged for variant, it first charges the most that this can
@@ -30,17 +49,22 @@ public final class PlanningLedger {
     public <T> T chargePlanning(
             Object key,
             Object variant,
+            Object catalogVersion,
             int textLength,
             ValueContext context,
             Supplier<T> planner,
             ToIntFunction<T> stepCounter) {
-        if (variant.equals(chargedVariants.get(key))) {
+        Map<Object, Charge> scopeCharges = charges;
+        Charge last = scopeCharges.get(key);
+        if (last != null
+                && Objects.equals(last.variant, variant)
+                && Objects.equals(last.catalogVersion, catalogVersion)) {
             return planner.get();
         }
         context.chargeCost(textLength * CHARACTER_COST + MAX_STEP_COUNT * STEP_COST);
         T plan = planner.get();
         context.chargeCost((stepCounter.applyAsInt(plan) - MAX_STEP_COUNT) * STEP_COST);
-        chargedVariants.put(key, variant);
+        scopeCharges.put(key, new Charge(variant, catalogVersion));
         return plan;
     }
 }

@@ -1,6 +1,7 @@
 package dev.ordo.sql.trace;
 
 import dev.ordo.sql.codec.RowCodec;
+import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The dataflow of a statement's first execution, through all the routines, triggers and constraints that it runs.
  *
- * <p>The transaction reports every access of a key. A row counts as traced only if each read of its value went through {@link #readRow}, so
+ * <p>The transaction reports every access of a key. A row counts as traced only if each read of its value went through {@link #readRow} or
+ * {@link #traceScan}, so
  * code that knows nothing of traces makes the statement depend on the whole row.
  */
 @SuppressWarnings("ReferenceEquality") // It recognizes arrays and values by their identity.
@@ -26,8 +28,16 @@ public final class StatementTrace {
     /** An estimate of the heap that one recorded object takes besides its values. */
     private static final int OBJECT_BYTES = 100;
 
+    /** The rows of a longer scan would enlarge the message by more than their replay costs. */
+    private static final int MAX_SCANNED_ROW_COUNT = 32;
+
+    /** A scanned range. isTraced says whether all of its rows went through {@link #traceScan}. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Range(byte[] start, byte[] end) {}
+    record Range(byte[] start, byte[] end, boolean isTraced) {
+        boolean containsKey(byte[] key) {
+            return Arrays.compareUnsigned(start, key) <= 0 && Arrays.compareUnsigned(key, end) < 0;
+        }
+    }
 
     final Map<ByteBuffer, TracedKey> keys = new LinkedHashMap<>();
     final List<Range> ranges = new ArrayList<>(0);
@@ -51,6 +61,7 @@ public final class StatementTrace {
 
     private long byteCount;
     private boolean hasRows;
+    private boolean isInTracedScan;
     private boolean hasRolledBack;
     private boolean isStopped;
 
@@ -100,7 +111,7 @@ public final class StatementTrace {
         TracedKey accessed = recordAccess(key);
         if (accessed != null) {
             Splice.addGuards(accessed.splices);
-            accessed.hasUntracedRead |= key != currentReadKey;
+            accessed.hasUntracedRead |= key != currentReadKey && !isInTracedScan;
         }
     }
 
@@ -125,7 +136,7 @@ public final class StatementTrace {
     /** Reports that the transaction may read all of {@code [start, end)}. */
     public void recordRangeRead(byte[] start, byte[] end) {
         if (tryReserve((long) start.length + end.length)) {
-            ranges.add(new Range(start, end));
+            ranges.add(new Range(start, end, isInTracedScan));
         }
     }
 
@@ -150,6 +161,25 @@ public final class StatementTrace {
         } finally {
             currentReadKey = null;
         }
+    }
+
+    /** Returns rows, a scan of a table, as a cursor whose values the caller must treat like those of {@link #readRow}. */
+    public KeyValueCursor traceScan(KeyValueCursor rows) {
+        return isStopped ? rows : new TracedScan(rows);
+    }
+
+    /**
+     * Returns the keys of the rows in a range that the statement has found there, without its own insertions. Returns none unless it has a
+     * traced scan of just that range.
+     */
+    public List<byte[]> listScannedKeys(byte[] start, byte[] end) {
+        return ranges.stream()
+                .filter(range -> range.isTraced && Arrays.equals(range.start, start) && Arrays.equals(range.end, end))
+                .limit(1)
+                .flatMap(range ->
+                        keys.values().stream().filter(key -> key.initialValue != null && range.containsKey(key.key)))
+                .map(key -> key.key)
+                .toList();
     }
 
     /** Replaces the columns that codec has decoded from value into target by traced values. codec is null if there are none. */
@@ -293,5 +323,62 @@ public final class StatementTrace {
 
     List<Splice> getSplices(byte[] bytes) {
         return splicesByArray == null ? List.of() : splicesByArray.getOrDefault(bytes, List.of());
+    }
+
+    /** Claims what the transaction reports while it advances or closes rows, until it has returned too many. */
+    private final class TracedScan implements KeyValueCursor {
+        private final KeyValueCursor rows;
+        private int rowCount;
+
+        TracedScan(KeyValueCursor rows) {
+            this.rows = rows;
+        }
+
+        @Override
+        public boolean next() {
+            if (rowCount > MAX_SCANNED_ROW_COUNT) {
+                return rows.next();
+            }
+            boolean hasRow;
+            isInTracedScan = true;
+            try {
+                hasRow = rows.next();
+            } finally {
+                isInTracedScan = false;
+            }
+            if (hasRow && ++rowCount <= MAX_SCANNED_ROW_COUNT) {
+                var _ = recordAccess(rows.getKey());
+            } else if (hasRow) {
+                // A cursor that reads ahead may have reported its range already.
+                byte[] key = rows.getKey();
+                ranges.replaceAll(range -> range.containsKey(key) ? new Range(range.start, range.end, false) : range);
+            }
+            return hasRow;
+        }
+
+        @Override
+        public byte[] getKey() {
+            return rows.getKey();
+        }
+
+        @Override
+        public byte[] getValue() {
+            return rows.getValue();
+        }
+
+        @Override
+        public void markMatch() {
+            rows.markMatch();
+        }
+
+        @Override
+        public void close() {
+            isInTracedScan = rowCount <= MAX_SCANNED_ROW_COUNT;
+            try {
+                rows.close();
+            } finally {
+                isInTracedScan = false;
+            }
+        }
     }
 }

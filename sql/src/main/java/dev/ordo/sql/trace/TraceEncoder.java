@@ -94,8 +94,7 @@ public final class TraceEncoder {
             key.keyIndex = -1;
             for (int i = 0; i < trace.ranges.size(); i++) {
                 StatementTrace.Range range = trace.ranges.get(i);
-                key.hasUntracedRead |= Arrays.compareUnsigned(range.start(), key.key) <= 0
-                        && Arrays.compareUnsigned(key.key, range.end()) < 0;
+                key.hasUntracedRead |= !range.isTraced() && range.containsKey(key.key);
                 // A changed key could enter or leave the range.
                 if (!key.splices.isEmpty()
                         && TracedKey.getStorageId(range.start()) == TracedKey.getStorageId(key.key)) {

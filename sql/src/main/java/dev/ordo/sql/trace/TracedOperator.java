@@ -44,6 +44,7 @@ public final class TracedOperator {
     private static final int LIST = 3;
     private static final int GREATEST = 4;
     private static final int LEAST = 5;
+    private static final int AGGREGATE = 6;
 
     private static final int MAX_ENCODING_BYTES = 4096;
     private static final LoadingCache<ByteBuffer, TracedOperator> OPERATORS_BY_ENCODING = Caffeine.newBuilder()
@@ -65,6 +66,7 @@ public final class TracedOperator {
         this.operandTypes = TypeCodec.decodeTypes(in);
         this.body = switch (kind) {
             case FUNCTION -> decodeFunction(in, operandTypes);
+            case AGGREGATE -> decodeFunction(in, operandTypes.subList(0, 1));
             case ASSIGNMENT_CAST -> createCast(operandTypes.getFirst(), resultType, CastContext.ASSIGNMENT);
             case EXPLICIT_CAST -> createCast(operandTypes.getFirst(), resultType, CastContext.EXPLICIT);
             case LIST -> (_, operands) -> Arrays.asList(operands);
@@ -92,6 +94,9 @@ public final class TracedOperator {
         ResolvedFunction function =
                 FunctionRegistry.getBuiltin().resolveOverload(name, parameterTypeOids, operandTypes);
         FunctionCost cost = requireNonNull(ReplayableFunctions.findCost(function.definition()));
+        if (function.body() instanceof FunctionBody.Aggregate aggregate) {
+            return createAggregate(aggregate, cost);
+        }
         FunctionBody.Scalar body = (FunctionBody.Scalar) function.body();
         boolean isStrict = function.definition().isStrict();
         return (context, operands) -> {
@@ -100,6 +105,18 @@ public final class TracedOperator {
             }
             cost.chargeCall(operands, 1, context);
             return body.apply(context, operands);
+        };
+    }
+
+    private static FunctionBody.Scalar createAggregate(FunctionBody.Aggregate aggregate, FunctionCost cost) {
+        return (context, operands) -> {
+            FunctionBody.Accumulator accumulator = aggregate.createAccumulator();
+            for (Object operand : operands) {
+                @Nullable Object[] arguments = {operand};
+                cost.chargeCall(arguments, 1, context);
+                accumulator.add(context, arguments);
+            }
+            return accumulator.getResult(context);
         };
     }
 
@@ -116,6 +133,19 @@ public final class TracedOperator {
     }
 
     public static @Nullable TracedOperator findFunction(ResolvedFunction function) {
+        return findBuiltin(FUNCTION, function, function.argumentTypes());
+    }
+
+    /** Returns function, an aggregate of one argument, with an operand for each of rowCount rows. */
+    public static @Nullable TracedOperator findAggregate(ResolvedFunction function, int rowCount) {
+        return findBuiltin(
+                AGGREGATE,
+                function,
+                Collections.nCopies(rowCount, function.argumentTypes().getFirst()));
+    }
+
+    private static @Nullable TracedOperator findBuiltin(
+            int kind, ResolvedFunction function, List<SqlType> operandTypes) {
         FunctionDefinition definition = function.definition();
         if (definition.volatility() == Volatility.VOLATILE
                 || !FunctionRegistry.getBuiltin()
@@ -126,7 +156,7 @@ public final class TracedOperator {
         }
         ByteWriter identity = new ByteWriter().writeString(definition.name());
         definition.parameterTypes().forEach(type -> identity.writeVarInt(type.oid()));
-        return findOperator(FUNCTION, function.returnType(), function.argumentTypes(), identity.toByteArray());
+        return findOperator(kind, function.returnType(), operandTypes, identity.toByteArray());
     }
 
     public static @Nullable TracedOperator findCast(SqlType source, SqlType target, CastContext context) {

@@ -1,5 +1,6 @@
 package dev.ordo.sql.executor.operator;
 
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.HashKey;
 import dev.ordo.sql.executor.MemoryAccount;
@@ -10,7 +11,10 @@ import dev.ordo.sql.executor.sort.RowOrder;
 import dev.ordo.sql.executor.sort.SortedRuns;
 import dev.ordo.sql.function.FunctionBody;
 import dev.ordo.sql.function.ResolvedFunction;
+import dev.ordo.sql.trace.TracedOperator;
+import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -70,6 +74,9 @@ public record AggregateCall(
 
     /** The state of the call for one group. */
     final class State {
+        private static final int MAX_TRACED_ROW_COUNT = 32;
+        private static final int MAX_TRACED_ARGUMENT_BYTES = 256;
+
         private final FunctionBody.Accumulator accumulator =
                 ((FunctionBody.Aggregate) function.body()).createAccumulator();
         private final @Nullable Object[] values = new Object[arguments.size()];
@@ -84,16 +91,25 @@ public record AggregateCall(
         /** The distinct arguments that no longer fit in heldRows. */
         private @Nullable SortedRuns spilledRows;
 
+        /** The arguments so far, while the result can be traced. */
+        private @Nullable List<@Nullable Object> tracedArguments =
+                heldRows == null && values.length == 1 ? List.of() : null;
+
         void addRow(Frame frame, MemoryAccount memory) {
             if (filter != null && !filter.isTrue(frame)) {
                 return;
             }
             for (int i = 0; i < values.length; i++) {
-                values[i] = arguments.get(i).evaluate(frame);
+                values[i] = keepArgument(arguments.get(i).evaluateTraced(frame));
             }
             callCost.chargeCall(values, frame.execution);
             if (heldRows == null) {
-                accumulator.add(frame.execution, values);
+                try {
+                    accumulator.add(frame.execution, values);
+                } catch (SqlException e) {
+                    stopTracing();
+                    throw e;
+                }
                 if (isGrowing) {
                     for (Object value : values) {
                         memory.addValue(value);
@@ -113,6 +129,27 @@ public record AggregateCall(
                 heldRows.clear();
                 memory.addBytes(-heldByteCount);
                 heldByteCount = 0;
+            }
+        }
+
+        /** Returns the plain value of argument. */
+        private @Nullable Object keepArgument(@Nullable Object argument) {
+            if (tracedArguments == null
+                    || (tracedArguments.isEmpty() && !(argument instanceof TracedValue))
+                    || tracedArguments.size() == MAX_TRACED_ROW_COUNT
+                    || Values.estimateSize(argument) > MAX_TRACED_ARGUMENT_BYTES) {
+                stopTracing();
+                return TracedValue.guard(argument);
+            }
+            tracedArguments = tracedArguments.isEmpty() ? new ArrayList<>(4) : tracedArguments;
+            tracedArguments.add(argument);
+            return TracedValue.unwrap(argument);
+        }
+
+        private void stopTracing() {
+            if (tracedArguments != null) {
+                tracedArguments.forEach(TracedValue::guard);
+                tracedArguments = null;
             }
         }
 
@@ -141,7 +178,14 @@ public record AggregateCall(
                 }
                 rows.forEach(row -> accumulator.add(frame.execution, Arrays.copyOf(row, values.length)));
             }
-            return accumulator.getResult(frame.execution);
+            if (tracedArguments == null || tracedArguments.isEmpty()) {
+                return accumulator.getResult(frame.execution);
+            }
+            @Nullable Object[] operands = tracedArguments.toArray();
+            return TracedValue.apply(
+                    () -> TracedOperator.findAggregate(function, operands.length),
+                    operands,
+                    _ -> accumulator.getResult(frame.execution));
         }
     }
 }

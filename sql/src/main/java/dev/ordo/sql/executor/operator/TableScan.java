@@ -214,7 +214,12 @@ public final class TableScan implements Operator {
     }
 
     private byte @Nullable [] readRow(byte[] key, Frame frame) {
-        return mode.isRecorded ? frame.execution.readTracedRow(frame.reader, key) : read(key, frame);
+        StatementTrace trace = findTrace(frame);
+        return trace != null ? trace.readRow(frame.reader, key) : read(key, frame);
+    }
+
+    private @Nullable StatementTrace findTrace(Frame frame) {
+        return mode.isRecorded && !frame.readsLaterState ? frame.execution.trace : null;
     }
 
     /** Decodes an entry into the slots, and returns whether it passes the filters. */
@@ -229,7 +234,7 @@ public final class TableScan implements Operator {
             // The transaction deleted the row after this cursor was opened.
             return false;
         }
-        StatementTrace trace = mode.isRecorded && (isSecondary || entries == null) ? frame.execution.trace : null;
+        StatementTrace trace = findTrace(frame);
         decodeRow(output.rowDecoder, rowKey, rowValue, frame);
         output.rowDecoder.traceColumns(rowKey, rowValue, frame.slots, trace);
         if (output.keySlot >= 0) {
@@ -314,6 +319,8 @@ public final class TableScan implements Operator {
             if (start != null && end != null && Arrays.compareUnsigned(start, end) < 0) {
                 if (mode.isRecorded) {
                     entries = scanRecorded(start, end, takeFilteredScan());
+                    StatementTrace trace = isSecondary || output.rowDecoder == null ? null : findTrace(frame);
+                    entries = trace == null ? entries : trace.traceScan(entries);
                 } else if (!frame.execution.isReplay()) {
                     entries = frame.reader.scanUnrecorded(start, end, mode.isReverse);
                     frame.getCandidateReads()
