@@ -30,18 +30,21 @@ public final class LogCursor implements SortedRun.EntryCursor {
      * Returns null if no node has a version at {@code seqno}.
      *
      * @param nodes the nodes in the cursor's order, and then {@link EntryLog#NO_ENTRY}
-     * @param maxReportedSeqno later entries get the sequence number of this seqno
+     * @param maxReportedSeqno later entries get the sequence number of this seqno. If it exceeds {@code seqno}, a key that has
+     *     only later versions is not skipped, so that the caller can bound the work of one step
      */
     public static @Nullable LogCursor open(EntryLog log, IntSupplier nodes, long seqno, long maxReportedSeqno) {
-        int firstEntry = findNextEntry(log, nodes, seqno);
+        int firstEntry = findNextEntry(log, nodes, seqno, maxReportedSeqno);
         return firstEntry == NO_ENTRY ? null : new LogCursor(log, nodes, seqno, maxReportedSeqno, firstEntry);
     }
 
-    private static int findNextEntry(EntryLog log, IntSupplier nodes, long seqno) {
+    private static int findNextEntry(EntryLog log, IntSupplier nodes, long seqno, long maxReportedSeqno) {
         for (int node; (node = nodes.getAsInt()) != NO_ENTRY; ) {
             int version = log.findVersion(node, seqno);
             if (version != NO_ENTRY) {
                 return version;
+            } else if (maxReportedSeqno > seqno) {
+                return node;
             }
         }
         return NO_ENTRY;
@@ -49,7 +52,7 @@ public final class LogCursor implements SortedRun.EntryCursor {
 
     @Override
     public boolean next() {
-        if (isStarted && (entry = findNextEntry(log, nodes, seqno)) == NO_ENTRY) {
+        if (isStarted && (entry = findNextEntry(log, nodes, seqno, maxReportedSeqno)) == NO_ENTRY) {
             return false;
         }
         isStarted = true;

@@ -142,10 +142,7 @@ final class Memtable implements SortedRun, AutoCloseable {
     @Override
     public @Nullable EntryCursor openCursor(TreeCursor.Scan scan, Visibility visibility) {
         return LogCursor.open(
-                log,
-                versions.openCursor(scan.from(), scan.to(), scan.reverse()),
-                visibility.seqno(),
-                visibility.seqno());
+                log, versions.openCursor(scan.from(), scan.to(), scan.reverse()), visibility.seqno(), Long.MAX_VALUE);
     }
 
     /** No reader may use the memtable any longer. */

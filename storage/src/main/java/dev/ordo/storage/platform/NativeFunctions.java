@@ -106,9 +106,9 @@ public final class NativeFunctions {
         }
     }
 
-    public static long computeXxh3(MemorySegment data) {
+    public static long computeXxh3(long address, long sizeBytes) {
         try {
-            return (long) XXH3.invokeExact(data.address(), data.byteSize());
+            return (long) XXH3.invokeExact(address, sizeBytes);
         } catch (Throwable e) {
             throw propagate(e);
         }

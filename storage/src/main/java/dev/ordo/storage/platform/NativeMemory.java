@@ -32,9 +32,11 @@ public final class NativeMemory {
     }
 
     public static MemorySegment allocateCopy(MemorySegment content) {
-        return allocate(CACHE_LINE_BYTES, content.byteSize())
-                .asSlice(0, content.byteSize())
-                .copyFrom(content);
+        return allocate(content.byteSize()).copyFrom(content);
+    }
+
+    public static MemorySegment allocate(long sizeBytes) {
+        return allocate(CACHE_LINE_BYTES, sizeBytes).asSlice(0, sizeBytes);
     }
 
     private static MemorySegment allocate(long alignment, long minBytes) {

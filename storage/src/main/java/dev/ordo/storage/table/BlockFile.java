@@ -11,7 +11,7 @@ import dev.ordo.storage.StorageException;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.storage.platform.CLibrary;
 import dev.ordo.storage.platform.NativeFunctions;
-import java.lang.foreign.Arena;
+import dev.ordo.storage.platform.NativeMemory;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
@@ -69,7 +69,7 @@ public final class BlockFile implements AutoCloseable {
         checksumBase = footer.get(FIXED_INT, CHECKSUM_BASE_OFFSET);
         int checksum = footer.get(FIXED_INT, FOOTER_CHECKSUM_OFFSET);
         footer.set(FIXED_INT, FOOTER_CHECKSUM_OFFSET, 0);
-        verifyChecksum(footer, offset, checksum);
+        verifyChecksum(footer, FOOTER_BYTES - 1, offset, checksum);
         int version = footer.get(FIXED_INT, FORMAT_VERSION_OFFSET);
         if (version != FORMAT_VERSION || footer.get(FIXED_LONG, FOOTER_BYTES - Long.BYTES) != MAGIC_NUMBER) {
             throw createUnsupportedFailure("tableFormatVersion=" + version);
@@ -87,16 +87,17 @@ public final class BlockFile implements AutoCloseable {
     <T> T readBlock(Handle handle, BlockingMode mode, Function<MemorySegment, T> decoder) {
         ReadBuffers buffers = ReadBuffers.getCurrent();
         long sizeBytes = handle.sizeBytes();
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment stored = selectBuffer(buffers.input, sizeBytes + TRAILER_BYTES, arena, mode);
+        MemorySegment stored = selectBuffer(buffers.input, sizeBytes + TRAILER_BYTES, mode);
+        MemorySegment output = buffers.output;
+        try {
             readFully(handle.offset(), stored, mode, buffers);
-            verifyChecksum(stored.asSlice(0, sizeBytes + 1), handle.offset(), stored.get(FIXED_INT, sizeBytes + 1));
+            verifyChecksum(stored, sizeBytes, handle.offset(), stored.get(FIXED_INT, sizeBytes + 1));
             byte codec = stored.get(JAVA_BYTE, sizeBytes);
             if (codec == UNCOMPRESSED) {
                 return decoder.apply(stored.asSlice(0, sizeBytes));
             }
             SegmentReader header = new SegmentReader(stored, 0);
-            MemorySegment output = selectBuffer(buffers.output, header.readVarLong(), arena, mode);
+            output = selectBuffer(buffers.output, header.readVarLong(), mode);
             MemorySegment input = stored.asSlice(header.getOffset(), sizeBytes - header.getOffset());
             long outputBytes = switch (codec) {
                 case LZ4, LZ4_HIGH_COMPRESSION -> NativeFunctions.decompressLz4(input, output);
@@ -107,14 +108,25 @@ public final class BlockFile implements AutoCloseable {
                 throw createCorruption("decompression failure", handle.offset());
             }
             return decoder.apply(output);
+        } finally {
+            freeIfLarge(stored);
+            freeIfLarge(output);
         }
     }
 
-    private static MemorySegment selectBuffer(MemorySegment reusable, long sizeBytes, Arena arena, BlockingMode mode) {
+    private static MemorySegment selectBuffer(MemorySegment reusable, long sizeBytes, BlockingMode mode) {
         if (sizeBytes > MAX_NON_BLOCKING_BYTES && mode == BlockingMode.NON_BLOCKING) {
             throw WouldBlockException.INSTANCE;
         }
-        return (sizeBytes <= reusable.byteSize() ? reusable : arena.allocate(sizeBytes)).asSlice(0, sizeBytes);
+        return sizeBytes <= ReadBuffers.BUFFER_BYTES
+                ? reusable.asSlice(0, sizeBytes)
+                : NativeMemory.allocate(sizeBytes);
+    }
+
+    private static void freeIfLarge(MemorySegment buffer) {
+        if (buffer.byteSize() > ReadBuffers.BUFFER_BYTES) {
+            NativeFunctions.freeMemory(buffer);
+        }
     }
 
     /** In non-blocking mode the kernel returns only what is in the page cache, and starts to read the rest. */
@@ -142,9 +154,8 @@ public final class BlockFile implements AutoCloseable {
         NativeFunctions.adviseFile(descriptor, offset, length, POSIX_FADV_WILLNEED);
     }
 
-    private void verifyChecksum(MemorySegment data, long offset, int storedChecksum) {
-        long lastIndex = data.byteSize() - 1;
-        int checksum = (int) NativeFunctions.computeXxh3(data.asSlice(0, lastIndex))
+    private void verifyChecksum(MemorySegment data, long lastIndex, long offset, int storedChecksum) {
+        int checksum = (int) NativeFunctions.computeXxh3(data.address(), lastIndex)
                 ^ (Byte.toUnsignedInt(data.get(JAVA_BYTE, lastIndex)) * LAST_BYTE_MULTIPLIER);
         if (checksum + (checksumBase ^ ((int) offset + (int) (offset >>> Integer.SIZE))) != storedChecksum) {
             throw createCorruption("block checksum mismatch", offset);

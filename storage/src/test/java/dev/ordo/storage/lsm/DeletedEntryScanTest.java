@@ -1,11 +1,13 @@
 package dev.ordo.storage.lsm;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
 import dev.ordo.storage.BlockReads;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.RangeDeletion;
+import dev.ordo.storage.WouldBlockException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,6 +18,7 @@ import java.util.Random;
 import java.util.TreeSet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +85,16 @@ class DeletedEntryScanTest {
                 checkScan(snapshot, from, from + 1 + random.nextInt(KEY_COUNT), random.nextBoolean());
             }
         }
+    }
+
+    @Test
+    void refusesANonBlockingScanOverManyLaterKeys() {
+        BaseSnapshot snapshot = takeSnapshot();
+        writeKeys(0, KEY_COUNT, true);
+        try (TreeCursor cursor = snapshot.scanTree(new byte[0], null, false, BlockingMode.NON_BLOCKING, false)) {
+            assertThatThrownBy(cursor::next).isInstanceOf(WouldBlockException.class);
+        }
+        checkScan(snapshot, 0, KEY_COUNT, false);
     }
 
     /** Compares the keys in {@code [from, to)} with the model, and returns the bytes that the scan has read. */
