@@ -23,7 +23,7 @@ public interface Feature {
                 new Privileges(),
                 new SetStatements(),
                 new EscrowColumns(),
-                new TransactionState());
+                new TransactionState(), new LargeTable());
     }
 
     /** Returns the statements that create the feature's objects in the current schema, each ending in a semicolon. */

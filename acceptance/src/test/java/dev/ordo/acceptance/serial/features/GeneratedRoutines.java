@@ -38,6 +38,7 @@ final class GeneratedRoutines implements Feature {
             "DELETE FROM orders WHERE id = marker AND <condition>;",
             "INSERT INTO audit VALUES (marker, <value>);",
             "<variable> := <value>;",
+            "RAISE NOTICE 'value=%', <value>;",
             "<variable> := take_stock(<item>, amount);",
             "list[1 + coalesce(<variable>, 0) % 2] := <value>;");
 
