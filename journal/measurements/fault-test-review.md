@@ -77,3 +77,12 @@ A model that wrote none of these changes reviewed them.
 | --- | --- | --- |
 | The checker's `AvailabilityChecks` | `CUT_OFF_SERVICE` accepts 57P01, with which a cut-off site now ends sessions | As strict. It does so only for a session outside `stale` mode that received no row |
 | `ReplicaTest` | An open session at a removed replica is ended instead of refused | As strict. A new session must still get the original refusal |
+| `waitsForTheWholeLeaseOfARenewalThatWasDeliveredLate` | It asserts that the client's read at the other site is refused, instead of the end of that site's 1.5 s lease | As strict for P3, with the same schedule |
+| `killWaitsForMainThreadThatExitsLast` | The main thread lingers for 2 s instead of 30, and the expected failure became a plain test | As strict. A `kill` that does not wait returns within milliseconds |
+| `ordersViewAfterLastPayloadOfNonMember` | A stall of 8 s beside the original 3 s | Stricter |
+| `findsRoutesOfLongChainWithinBound` | An expected failure, now of the worst of six seeds | Stricter. The original seed is among them, and the bound is the same |
+| `keepsLeasesBesideLargePayloadsOnSlowLinks` | An expected failure, which now accepts any wrong answer instead of only 40003 | The same load and assertion. It no longer pins how the open bug shows |
+| `UpstreamLinkTest` | An expected failure became a plain test | Stricter |
+| The simulation's `SiteProcess` | A checkpoint is stored only once the log is durable up to it | As strict. It models the store's rule |
+| The simulation's `RandomSimulation` | At the end, a member may be a standby whose region has a voter | As strict. Other variants have no standby, and draw the same random numbers |
+| `spec/broadcast.pml`, `ModelCheckTest`, `RaceTest` | Offered votes, and more cases | Stricter |

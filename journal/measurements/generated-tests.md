@@ -34,3 +34,11 @@ Each was planted alone in a copy of e40b7e10, and the test ran once with its def
 | In a transaction with a large scan, the row checksum of a later statement covered a row that the statement did not certify | Without any fault, all sites reported corrupt rows and stopped serving |
 | A replay could raise a notice for a statement whose result the client already had | The notice was lost |
 | An autocommit statement that ran again at its origin and was then replayed | Its notices were sent twice |
+
+## Mistakes of the serial comparison itself
+
+| False alarm | Correction |
+| --- | --- |
+| It did not check deferred keys at the end of an implicit transaction | It does |
+| It took 55006, for DDL beside an online schema change, as a result | It counts as a conflict |
+| A transaction that lost a race on a unique key got 23505, where PostgreSQL first reported its missing parent row | The manual promises that 23505, so it matches any error, but no success |

@@ -17,6 +17,11 @@ record Response(List<String> messages, String errorMessage) {
         return isError() ? messages.getFirst() : "00000";
     }
 
+    /** The loser of a race on a unique key gets 23505, even if it would now fail earlier for another reason. */
+    boolean matchesResponse(Response expected) {
+        return messages.equals(expected.messages) || (getSqlState().equals("23505") && expected.isError());
+    }
+
     boolean isTransientError() {
         return TRANSIENT_STATES.contains(getSqlState()) || isResultTypeChanged();
     }

@@ -88,8 +88,7 @@ final class SerialExecution {
             postgres.addRequest(statements, Protocol.EXTENDED);
             Response expected = postgres.readResponse();
             boolean isEqual = index < transaction.responses.size()
-                    ? expected.messages()
-                            .equals(transaction.responses.get(index).messages())
+                    ? transaction.responses.get(index).matchesResponse(expected)
                     : !expected.isError();
             if (!isEqual) {
                 return "PostgreSQL answers request %d with %s".formatted(index, expected);

@@ -23,7 +23,8 @@ public interface Feature {
                 new Privileges(),
                 new SetStatements(),
                 new EscrowColumns(),
-                new TransactionState(), new LargeTable());
+                new TransactionState(),
+                new LargeTable());
     }
 
     /** Returns the statements that create the feature's objects in the current schema, each ending in a semicolon. */

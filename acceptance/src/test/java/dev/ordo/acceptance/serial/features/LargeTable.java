@@ -1,13 +1,9 @@
 package dev.ordo.acceptance.serial.features;
 
-import static dev.ordo.acceptance.serial.features.Statement.Kind.BLOCK_COMMAND;
 import static dev.ordo.acceptance.serial.features.Statement.Kind.COMMAND;
-import static dev.ordo.acceptance.serial.features.Statement.Kind.MAINTENANCE;
-import static dev.ordo.acceptance.serial.features.Statement.Kind.MARKED_WRITE;
 import static dev.ordo.acceptance.serial.features.Statement.Kind.READ;
 import static dev.ordo.acceptance.serial.features.Statement.Kind.WRITE;
 
-import java.util.ArrayList;
 import java.util.List;
 
 /** Scans, updates and migrations of more rows than a read set or one message holds. */
