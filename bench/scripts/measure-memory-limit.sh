@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures a site whose data far exceeds its memory, from a checkout's root. Site 3 of three runs in a memory cgroup and
-# serves a ninth of the rail peak. The other sites add updates up to 20,000 a second. Needs ORDO_PASSWORD.
+# serves a ninth of the rail peak. The other sites add updates up to 20,000 a second. Needs ORDO_PASSWORD and pg_isready.
 #   measure-memory-limit.sh BASE_PORT BACKUP BACKUP_COPY CGROUP SITE_CORES OTHER_CORES
 # BACKUP comes from import-rail-data.sh. Site 3 reads the files of BACKUP_COPY, so that it shares no cached page.
 # CGROUP is the directory of an empty cgroup with the limit. The cores are lists for taskset.
@@ -20,6 +20,7 @@ sed -i '/^memory.budget/d; /^cpu.count/d' "$cluster/site-3/ordo.conf"
   echo $BASHPID >"$cgroup/cgroup.procs"
   exec taskset -c "$site_cores" ./ordo cluster restart --data-dir "$cluster" 3
 )
+until pg_isready -q -h 127.0.0.1 -p $((port + 3)); do sleep 0.5; done
 site_pid=$(head -1 "$cgroup/cgroup.procs")
 
 format_url() { echo "jdbc:postgresql://127.0.0.1:$((port + $1))/ordo?sslmode=disable"; }

@@ -140,6 +140,9 @@ public final class RowWriter {
             files.add(createTemporaryPath());
             try (RowFile file = createFile(files.getLast(), TableFileWriter.HIGH_IO_PRIORITY)) {
                 deletions.forEach(file::deleteRange);
+                // RocksDB compacts a file with only one deletion at once, which rewrites all of level 0 and the next
+                // level.
+                file.deleteRange(deletions.getFirst());
                 file.finish();
             }
         }

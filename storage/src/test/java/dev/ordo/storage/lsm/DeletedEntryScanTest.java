@@ -22,6 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RocksDBException;
 
 /** Scans over many deleted entries. The tree has no block cache, so the bytes that a scan reads measure its work. */
 class DeletedEntryScanTest {
@@ -47,7 +50,9 @@ class DeletedEntryScanTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void seeksPastRangeTombstone(boolean reverse) {
+    void seeksPastRangeTombstone(boolean reverse) throws RocksDBException {
+        // A compaction would put the later row with the seqno into the same file, which then cannot be skipped.
+        disableCompactions();
         writeKeys(0, KEY_COUNT, true);
         long fullScanBytes = checkScan(takeSnapshot(), 0, KEY_COUNT, reverse);
         deleteRange(1, KEY_COUNT - 1);
@@ -88,6 +93,21 @@ class DeletedEntryScanTest {
     }
 
     @Test
+    void rangeDeletionStartsNoCompaction() throws RocksDBException {
+        writeKeys(0, 100, true);
+        tree.flush();
+        disableCompactions();
+        try (var options = new CompactRangeOptions()
+                .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce)) {
+            // A file of the last level with sequence numbers would be pending too.
+            tree.database.db.compactRange(null, null, null, options);
+        }
+        deleteRange(1, 50);
+        tree.flush();
+        assertThat(tree.database.readProperty("rocksdb.compaction-pending")).isZero();
+    }
+
+    @Test
     void refusesANonBlockingScanOverManyLaterKeys() {
         BaseSnapshot snapshot = takeSnapshot();
         writeKeys(0, KEY_COUNT, true);
@@ -110,6 +130,12 @@ class DeletedEntryScanTest {
         assertThat(reverse ? keys.reversed() : keys)
                 .isEqualTo(List.copyOf(keysBySnapshot.get(snapshot).subSet(from, to)));
         return BlockReads.getByteCount() - startBytes;
+    }
+
+    private void disableCompactions() throws RocksDBException {
+        tree.database.db.setOptions(MutableColumnFamilyOptions.builder()
+                .setDisableAutoCompactions(true)
+                .build());
     }
 
     private BaseSnapshot takeSnapshot() {
