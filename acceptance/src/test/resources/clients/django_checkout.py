@@ -19,6 +19,7 @@ class Event(models.Model):
     price = models.IntegerField()
     capacity = models.IntegerField()
     sold = models.IntegerField()
+    updated_at = models.DateTimeField(auto_now=True)
 
     class Meta:
         app_label = "shop"

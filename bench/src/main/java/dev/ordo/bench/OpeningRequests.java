@@ -48,6 +48,17 @@ final class OpeningRequests {
         final Timetable.Journey journey = Timetable.drawJourney();
         int seatCount = KeyChooser.drawBetween(1, MAX_SEATS_PER_HOLD);
         int trainId;
+        long transactionStartNanos;
+
+        /** Records the transaction that has just ended, without applicationTime. */
+        void recordTransaction(Counter outcome, Duration applicationTime) {
+            long latencyNanos = run.getElapsedNanos() - transactionStartNanos;
+            run.record(pool.client, RequestType.TRY_TRAIN, transactionStartNanos, statistics -> {
+                statistics.increment(outcome);
+                statistics.recordLatency(latencyNanos - applicationTime.toNanos());
+            });
+            transactionStartNanos += latencyNanos;
+        }
 
         /** Tries the trains of the route in turn, each in a transaction of its own. */
         boolean holdSeats(ClientConnection connection) throws SQLException {
@@ -70,6 +81,7 @@ final class OpeningRequests {
                     timetable.markSoldOut(journey, trainId);
                 }
                 connection.restartTransaction();
+                recordTransaction(Counter.REFUSAL, Duration.ZERO);
                 run.record(
                         pool.client,
                         RequestType.HOLD_SEATS,
@@ -90,7 +102,8 @@ final class OpeningRequests {
             connection.update("INSERT INTO held_seats SELECT ?, ?, unnest(?::int[])", id, trainId, seatNumbers);
         }
 
-        void schedulePayment() {
+        void handleCommit() {
+            recordTransaction(Counter.COMMIT, SELECTION_TIME);
             pool.client.acknowledgedRowId.set(id);
             if (ThreadLocalRandom.current().nextDouble() < PAYMENT_PROBABILITY) {
                 pool.scheduleRequest(
@@ -127,14 +140,15 @@ final class OpeningRequests {
         this.pool = pool;
     }
 
-    Request createHold() {
+    Request createHold(long arrivalNanos) {
         var hold = new Hold();
+        hold.transactionStartNanos = arrivalNanos;
         return new Request(
                 RequestType.HOLD_SEATS,
                 false,
                 hold::holdSeats,
                 ledger -> ledger.holdIds.add(hold.id),
-                hold::schedulePayment);
+                hold::handleCommit);
     }
 
     Request createRelease() {

@@ -129,6 +129,9 @@ public final class Report {
 
     private void add(int site, RequestType type, Statistics statistics) {
         byType.computeIfAbsent(type, _ -> new Statistics()).add(statistics);
+        if (type == RequestType.TRY_TRAIN) {
+            return;
+        }
         if (type.isUpdate()) {
             updates.add(statistics);
             updatesBySite.computeIfAbsent(site, _ -> new Statistics()).add(statistics);

@@ -12,6 +12,8 @@ public enum RequestType {
     SELL_FIRST_FREE(true),
     CHECKOUT(true),
     HOLD_SEATS(true),
+    /** One transaction of {@link #HOLD_SEATS}. It is a refusal if its train has no free seat. It counts toward no total. */
+    TRY_TRAIN(true),
     PAY_HOLD(true),
     RELEASE_HOLDS(true),
     GET_SEAT(false),

@@ -99,7 +99,9 @@ final class Run {
         if (second >= 0) {
             change.accept(client.statistics.get(type));
         }
-        change.accept(type.isUpdate() ? getUpdatesOfSecond(second) : getReadsOfSecond(second));
+        if (type != RequestType.TRY_TRAIN) {
+            change.accept(type.isUpdate() ? getUpdatesOfSecond(second) : getReadsOfSecond(second));
+        }
     }
 
     Statistics getUpdatesOfSecond(int second) {

@@ -63,7 +63,9 @@ final class Worker implements Runnable {
                 int doneCount = pool.isPipelined() ? processPipelinedReads(arrivals) : 0;
                 for (WorkerPool.Arrival arrival : arrivals.subList(doneCount, arrivals.size())) {
                     process(
-                            arrival.request() != null ? arrival.request() : createRequest(arrival.type()),
+                            arrival.request() != null
+                                    ? arrival.request()
+                                    : createRequest(arrival.type(), arrival.nanos()),
                             arrival.nanos());
                 }
                 pool.completeRequests(arrivals.size());
@@ -74,10 +76,10 @@ final class Worker implements Runnable {
         connection.close();
     }
 
-    private Request createRequest(RequestType type) {
+    private Request createRequest(RequestType type, long arrivalNanos) {
         return switch (type) {
             case CHECKOUT -> checkouts.createCheckout();
-            case HOLD_SEATS -> opening.createHold();
+            case HOLD_SEATS -> opening.createHold(arrivalNanos);
             case RELEASE_HOLDS -> opening.createRelease();
             default -> type.isUpdate() ? updates.createRequest(type) : reads.createRequest(type);
         };

@@ -24,6 +24,7 @@ import dev.ordo.statemachine.RowVerifier;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.cluster.ReplicaTable;
+import dev.ordo.statemachine.lock.RowLockCertifier;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
@@ -445,7 +446,7 @@ public final class Engine implements AutoCloseable {
             site.counters.partiallyReplayed.add(replayed.isPartial() ? 1 : 0);
             site.hotRows.countReplay(replayed.conflictKey());
 
-        } else {
+        } else if (!RowLockCertifier.hasYielded(outcome)) {
             site.counters.aborted.increment();
             if (outcome instanceof Outcome.Conflict conflict) {
                 site.hotRows.countAbort(conflict.key());

@@ -23,6 +23,7 @@ import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.cluster.HeapSizeTable;
 import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.statemachine.evaluation.Replayer;
+import dev.ordo.statemachine.evaluation.ShortBatchEvaluator;
 import dev.ordo.statemachine.evaluation.SqlEvaluators;
 import dev.ordo.statemachine.evaluation.StatementDictionary;
 import dev.ordo.statemachine.keyspace.Hashes;
@@ -95,7 +96,9 @@ public final class StateMachine {
         this.locks = new LockTable(
                 writer,
                 () -> HeapSizeTable.findSmallestHeap(writer, getOrderState().getConfiguration())
-                        .byteCount());
+                        .byteCount(),
+                record::getOrderedTimeMillis,
+                new ShortBatchEvaluator(sqlEngine, dictionary, writer));
         this.sqlEngine = sqlEngine;
         this.evaluators = new SqlEvaluators(
                 sqlEngine, new Replayer(sqlEngine, dictionary, locks), dictionary, record::getClusterVersion);
@@ -367,7 +370,9 @@ public final class StateMachine {
         if (link != null && outcome.isCommitted()) {
             link.recordCommit(writer);
         }
-        locks.release(getOrderState().getSeqno(), commit.guards().releasedLockTickets());
+        if (!RowLockCertifier.hasYielded(outcome)) {
+            locks.release(getOrderState().getSeqno(), commit.guards().releasedLockTickets());
+        }
 
         return outcome;
     }
@@ -398,6 +403,11 @@ public final class StateMachine {
             }
             case Message.AcquireLock request -> {
                 return locks.acquire(getOrderState().getSeqno(), originSiteId, request);
+            }
+            case Message.AcquireNextLock next -> {
+                return locks.isGranted(next.precedingTicket())
+                        ? applyMessage(originSiteId, next.request())
+                        : Outcome.Applied.INSTANCE;
             }
             case Message.AcquireRowLocks request -> {
                 return locks.acquireRows(getOrderState().getSeqno(), originSiteId, request);

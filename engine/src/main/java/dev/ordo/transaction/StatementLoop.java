@@ -10,7 +10,6 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
-import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.commit.DiskFullGuard;
 import dev.ordo.transaction.lock.LockParticipant;
@@ -115,6 +114,8 @@ final class StatementLoop {
         }
         StatementAttempt attempt = state.context.getAttempt();
         attempt.setStatement(planned.getStatement());
+        attempt.parameters = call.parameters();
+        attempt.transactionTimestamp = state.context.getTransactionTimestamp();
         attempt.enterStatementLoop(RetryPolicy.STATEMENT_RESTART.allowsRetry(restartCount + 1), call.forbidsEffects());
 
         RowLockParticipant rowLocks = isUpdate && state.context.client.getRowLockPolicy() != RowLockPolicy.FAIL
@@ -148,9 +149,8 @@ final class StatementLoop {
     private void prepareRestart(StatementRestart restart, boolean maySuspend, BlockingMode mode) {
         while (!restart.condition.isDone()) {
             state.context.client.checkInterrupted();
-            state.context.client.reportWait(SessionActivity.WaitEvent.ROW_LOCK);
-            CompletableFuture<?> wakeUp = Futures.awaitOrPoll(
-                    restart.condition, state.services.environment().scheduler());
+            state.catchUpWithNewHolder(mode);
+            CompletableFuture<?> wakeUp = state.context.getLocks().suspendStatement(restart.condition);
             if (maySuspend) {
                 throw new StatementSuspension(wakeUp);
             }

@@ -274,7 +274,7 @@ final class TransactionState {
             if (rowLocks == null) {
                 advance.run();
             } else {
-                rowLocks.prepareRestart(advance, mode);
+                rowLocks.prepareRestart(requireNonNull(recording), advance, mode);
             }
         } catch (SnapshotExpiredException e) {
             throw LocalDatabase.createSnapshotExpiredError(e);
@@ -285,6 +285,13 @@ final class TransactionState {
     @Nullable
     RowLockParticipant findRowLocks() {
         return context.participants.find(RowLockParticipant.class);
+    }
+
+    /** Does for a queued statement what its grant would do, so that one which is bound to fail leaves the queue before it delays the others. */
+    void catchUpWithNewHolder(BlockingMode mode) {
+        if (context.getLocks().prepareCatchUp(findRowLocks(), requireNonNull(recording), mode)) {
+            catchUpWithLocks(mode);
+        }
     }
 
     /** Shows the transaction the writes of the previous holders of its locks, or throws 40001. */

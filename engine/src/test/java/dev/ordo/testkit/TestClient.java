@@ -139,16 +139,18 @@ public final class TestClient extends SystemClient {
     }
 
     private QueryResult executeUntilDone(PreparedSql statement, Object[] values) {
-        try {
-            return transaction.execute(statement, values, BlockingMode.NON_BLOCKING);
-        } catch (StatementSuspension suspension) {
-            cluster.await(suspension.future);
-            return executeUntilDone(statement, values);
-        } catch (WouldBlockException _) {
-            if (!statement.isDdl()) {
-                cluster.settle(); // A reservation of sequence values arrives, for which this thread cannot block.
+        BlockingMode mode = BlockingMode.NON_BLOCKING;
+        while (true) {
+            try {
+                return transaction.executeOrSuspend(statement, values, false, mode);
+            } catch (StatementSuspension suspension) {
+                cluster.await(suspension.future);
+            } catch (WouldBlockException _) {
+                if (!statement.isDdl()) {
+                    cluster.settle(); // A reservation of sequence values arrives, for which this thread cannot block.
+                }
+                mode = BlockingMode.BLOCKING;
             }
-            return transaction.execute(statement, values, BlockingMode.BLOCKING);
         }
     }
 

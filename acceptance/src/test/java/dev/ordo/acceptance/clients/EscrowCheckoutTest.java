@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Throwables;
 import dev.ordo.acceptance.TestCluster;
 import dev.ordo.bench.Parallel;
+import jakarta.persistence.Column;
 import jakarta.persistence.Entity;
 import jakarta.persistence.GeneratedValue;
 import jakarta.persistence.GenerationType;
@@ -14,6 +15,7 @@ import jakarta.persistence.ManyToOne;
 import jakarta.persistence.PersistenceException;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.ToIntFunction;
@@ -21,6 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.hibernate.Session;
 import org.hibernate.SessionFactory;
+import org.hibernate.annotations.UpdateTimestamp;
 import org.hibernate.jpa.HibernatePersistenceConfiguration;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +48,10 @@ class EscrowCheckoutTest extends SingleSiteFixture {
         int price;
         int capacity;
         int sold;
+
+        @UpdateTimestamp
+        @Column(name = "updated_at")
+        Instant updatedAt;
     }
 
     @Entity(name = "Booking")
@@ -67,10 +74,10 @@ class EscrowCheckoutTest extends SingleSiteFixture {
     @BeforeAll
     void createTables() throws Exception {
         runPsql("""
-                CREATE TABLE event (id int PRIMARY KEY, price int, capacity int, sold int CHECK (sold <= capacity));
+                CREATE TABLE event (id int PRIMARY KEY, price int, capacity int, sold int CHECK (sold <= capacity), updated_at timestamptz);
                 CREATE TABLE booking (id bigserial PRIMARY KEY, price int,
                     event_id int REFERENCES event DEFERRABLE INITIALLY DEFERRED);
-                ALTER TABLE event ALTER COLUMN sold SET (escrow = true)""");
+                ALTER TABLE event ALTER COLUMN sold SET (escrow = true), ALTER COLUMN updated_at SET (escrow = overwrite)""");
         // The checkouts run on the restored schema.
         program.run("pg_dump", "-f", "dump.sql");
         runPsql("DROP TABLE booking, event");

@@ -1,6 +1,7 @@
 package dev.ordo.coordinator.commit;
 
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.statemachine.message.Message;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -17,8 +18,13 @@ final class Submission {
         OTHER
     }
 
+    /** A lock request costs the apply thread about as much as a commit of this size, and admits one. By its own size, a window would hold too many. */
+    private static final int MIN_LOCK_REQUEST_BYTES = 256;
+
     final CompletableFuture<Submitter.Delivery> future = new CompletableFuture<>();
+    /** Its share of the congestion window, which is at least its size. */
     final int byteCount;
+
     final Kind kind;
     final long submitNanos;
     final long deadlineNanos;
@@ -28,9 +34,10 @@ final class Submission {
 
     private @Nullable ByteWriter encoding;
 
-    Submission(ByteWriter encoding, Kind kind, long submitNanos, long deadlineNanos) {
+    Submission(Message message, ByteWriter encoding, Kind kind, long submitNanos, long deadlineNanos) {
         this.encoding = encoding;
-        this.byteCount = encoding.size();
+        this.byteCount =
+                Math.max(encoding.size(), message instanceof Message.AcquireRowLocks ? MIN_LOCK_REQUEST_BYTES : 0);
         this.kind = kind;
         this.submitNanos = submitNanos;
         this.deadlineNanos = deadlineNanos;
@@ -38,7 +45,7 @@ final class Submission {
 
     /** Appends the message to messages, and releases its own copy. */
     void moveEncoding(ByteWriter messages) {
-        messages.writeBytes(Objects.requireNonNull(encoding).array(), 0, byteCount);
+        messages.writeBytes(Objects.requireNonNull(encoding).array(), 0, encoding.size());
         encoding = null;
     }
 }

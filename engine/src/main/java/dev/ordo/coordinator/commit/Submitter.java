@@ -180,11 +180,11 @@ public final class Submitter {
         long nowNanos = scheduler.getNanoTime();
         long deadlineNanos = nowNanos + Math.max(timeoutNanos, timeouts.minSubmissionNanos());
         Submission.Kind kind = isUpdate ? classifyUpdate(message, trafficClass) : Submission.Kind.OTHER;
-        Submission submission = new Submission(encoding, kind, nowNanos, deadlineNanos);
+        Submission submission = new Submission(message, encoding, kind, nowNanos, deadlineNanos);
         submission.sendListener = sendListener;
         queue.add(submission);
         if (successor != null) {
-            queue.add(new Submission(MessageCodec.encodeMessage(successor), kind, nowNanos, deadlineNanos));
+            queue.add(new Submission(successor, MessageCodec.encodeMessage(successor), kind, nowNanos, deadlineNanos));
         }
         if (isClosed) {
             dropQueuedMessages();

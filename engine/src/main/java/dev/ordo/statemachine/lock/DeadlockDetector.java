@@ -3,13 +3,13 @@ package dev.ordo.statemachine.lock;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Searches the graph of the sessions that wait for each other, for advisory locks and row locks alike. */
 final class DeadlockDetector {
@@ -24,24 +24,29 @@ final class DeadlockDetector {
         this.requestsBySession = requestsBySession;
     }
 
-    /** Returns whether the session of request, which is queued, waits for itself. */
-    boolean closesCycle(LockRequest request) {
+    /** Returns the request to cancel if the session of request, which is queued, waits for itself, and otherwise null. It prefers a weak one. */
+    @Nullable
+    LockRequest findVictim(LockRequest request) {
         Set<Long> reachedSessionIds = new HashSet<>();
-        Deque<LockRequest> pendingRequests = new ArrayDeque<>(List.of(request));
-        while (!pendingRequests.isEmpty()) {
-            for (long sessionId : listAwaitedSessionIds(pendingRequests.remove())) {
-                if (sessionId == request.sessionId) {
-                    return true;
-                }
-                if (reachedSessionIds.add(sessionId)) {
+        List<LockRequest> reachedRequests = new ArrayList<>(List.of(request));
+
+        for (int index = 0; index < reachedRequests.size(); index++) {
+            for (long sessionId : listAwaitedSessionIds(reachedRequests.get(index))) {
+                if (reachedSessionIds.add(sessionId) && sessionId != request.sessionId) {
                     requestsBySession.get(sessionId).stream()
                             .filter(other -> !other.isGranted)
                             .max(PRECEDENCE)
-                            .ifPresent(pendingRequests::add);
+                            .ifPresent(reachedRequests::add);
                 }
             }
         }
-        return false;
+
+        return reachedSessionIds.contains(request.sessionId)
+                ? reachedRequests.stream()
+                        .filter(other -> other.isWeak)
+                        .max(PRECEDENCE)
+                        .orElse(request)
+                : null;
     }
 
     private List<Long> listAwaitedSessionIds(LockRequest request) {

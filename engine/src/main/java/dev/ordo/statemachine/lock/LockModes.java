@@ -11,7 +11,10 @@ import java.util.stream.IntStream;
 final class LockModes {
     private static final RowLockMode[] ROW_MODES = RowLockMode.values();
 
-    static final int COUNT = 2 * ROW_MODES.length;
+    /** The mode of a weak lock on a row. For requests that wait, it conflicts as {@link RowLockMode#SHARE} does. */
+    static final int WEAK_MODE = 2 * ROW_MODES.length;
+
+    static final int COUNT = WEAK_MODE + 1;
 
     private static final int[] CONFLICT_MASKS =
             IntStream.range(0, COUNT).map(LockModes::computeConflictMask).toArray();
@@ -27,7 +30,7 @@ final class LockModes {
     }
 
     static boolean isIntention(int mode) {
-        return mode >= ROW_MODES.length;
+        return mode >= ROW_MODES.length && mode != WEAK_MODE;
     }
 
     static boolean isShared(int mode) {
@@ -38,6 +41,15 @@ final class LockModes {
         return CONFLICT_MASKS[mode];
     }
 
+    /** As {@link #getConflictMask}, without {@link #WEAK_MODE}. */
+    static int getStrongConflictMask(int mode) {
+        return CONFLICT_MASKS[mode] & ~(1 << WEAK_MODE);
+    }
+
+    private static RowLockMode getRowMode(int mode) {
+        return mode == WEAK_MODE ? RowLockMode.SHARE : ROW_MODES[mode % ROW_MODES.length];
+    }
+
     static boolean conflictsWithAny(int mode, int modeMask) {
         return (CONFLICT_MASKS[mode] & modeMask) != 0;
     }
@@ -45,7 +57,7 @@ final class LockModes {
     private static int computeConflictMask(int mode) {
         return IntStream.range(0, COUNT)
                 .filter(other -> !(isIntention(mode) && isIntention(other))
-                        && ROW_MODES[mode % ROW_MODES.length].conflictsWith(ROW_MODES[other % ROW_MODES.length]))
+                        && getRowMode(mode).conflictsWith(getRowMode(other)))
                 .map(other -> 1 << other)
                 .sum();
     }

@@ -47,15 +47,20 @@ final class LockQueue {
         return waiters;
     }
 
-    /** Returns whether any session holds a mode that conflicts with mode. */
+    /** Returns whether any session holds a mode, other than the weak one, that conflicts with mode. */
     boolean isHeldAgainst(int mode) {
-        return LockModes.conflictsWithAny(mode, heldModeMask);
+        return (LockModes.getStrongConflictMask(mode) & heldModeMask) != 0;
     }
 
-    boolean hasConflictingHolder(int mode, long ownSessionId) {
-        return isHeldAgainst(mode)
-                && hasHolder(holder ->
-                        holder.request.sessionId != ownSessionId && LockModes.conflictsWithAny(mode, 1 << holder.mode));
+    boolean hasConflictingHolder(int conflictMask, long ownSessionId) {
+        for (Entry holder = (conflictMask & heldModeMask) == 0 ? null : firstHolder;
+                holder != null;
+                holder = holder.next) {
+            if ((conflictMask & 1 << holder.mode) != 0 && holder.request.sessionId != ownSessionId) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean hasHolder(Predicate<Entry> condition) {
@@ -85,9 +90,9 @@ final class LockQueue {
         return holders;
     }
 
-    boolean hasConflictingWaiter(int mode) {
+    boolean hasConflictingWaiter(int conflictMask) {
         for (int index = 0; index < waiters.size(); index++) {
-            if (LockModes.conflictsWithAny(mode, 1 << waiters.get(index).mode)) {
+            if ((conflictMask & 1 << waiters.get(index).mode) != 0) {
                 return true;
             }
         }

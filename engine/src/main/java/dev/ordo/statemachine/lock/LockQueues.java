@@ -42,6 +42,8 @@ final class LockQueues {
         }
     }
 
+    final ShortBatches shortBatches = new ShortBatches();
+
     private final StoredLocks storedLocks;
     private final Map<Long, LockRequest> requestsByTicket = new ConcurrentHashMap<>();
     private final Map<Key, LockQueue> queuesByKey = new ConcurrentHashMap<>();
@@ -116,10 +118,30 @@ final class LockQueues {
         return tableQueue != null && test.test(tableQueue, LockModes.getIntentionMode(lock.mode()));
     }
 
-    /** Returns whether a new request of sessionId for mode would have to wait in queue. */
-    boolean mustWait(LockQueue queue, int mode, long sessionId) {
-        return queue.hasConflictingHolder(mode, sessionId)
-                || (queue.hasConflictingWaiter(mode) && !queue.isHeldBy(sessionId, requestsBySession.get(sessionId)));
+    /** Returns whether a new request of sessionId, which conflicts with the modes in conflictMask, would have to wait in queue. */
+    boolean mustWait(LockQueue queue, int conflictMask, long sessionId) {
+        return queue.hasConflictingHolder(conflictMask, sessionId)
+                || (queue.hasConflictingWaiter(conflictMask)
+                        && !queue.isHeldBy(sessionId, requestsBySession.get(sessionId)));
+    }
+
+    /** Returns whether a new request of sessionId for lock would have to wait. */
+    boolean mustWaitForRow(RowLock lock, long sessionId, boolean honorsWeakLocks) {
+        return testQueues(
+                lock,
+                (queue, mode) -> mustWait(
+                        queue,
+                        honorsWeakLocks ? LockModes.getConflictMask(mode) : LockModes.getStrongConflictMask(mode),
+                        sessionId));
+    }
+
+    /** Grants request, which only weak locks may oppose. Then it releases replacedTickets. */
+    void addGrantedRequest(long seqno, LockRequest request, List<Long> replacedTickets) {
+        for (LockQueue.Entry entry : request.entries) {
+            openQueue(entry.key).addHolder(entry);
+        }
+        request.grantedCount = request.entries.size();
+        addRequest(seqno, request, replacedTickets);
     }
 
     /** Grants request as far as possible, and queues it for the rest. Then it releases replacedTickets. Returns false, and drops it, if it closes a cycle. */
@@ -128,11 +150,30 @@ final class LockQueues {
         advanceRequest(request);
         storedLocks.insertRequest(request);
         removeRequests(seqno, replacedTickets);
-        if (!request.isGranted && findRequest(request.ticket) != null && deadlocks.closesCycle(request)) {
-            removeRequest(seqno, request, LockTable.WaitEnd.DEADLOCK);
-            grantWaiters(seqno);
+
+        if (!request.isGranted && !request.isWeak) {
+            // A session that waits gives up its weak locks, so that they close no cycle.
+            removeRequests(
+                    seqno,
+                    requestsBySession.get(request.sessionId).stream()
+                            .filter(other -> other.isWeak)
+                            .map(other -> other.ticket)
+                            .sorted()
+                            .toList());
         }
-        return findRequest(request.ticket) != null;
+        resolveDeadlocks(seqno, request);
+        grantWaiters(seqno);
+        return request.isGranted || findRequest(request.ticket) != null;
+    }
+
+    private void resolveDeadlocks(long seqno, LockRequest request) {
+        while (!request.isGranted && findRequest(request.ticket) != null) {
+            LockRequest victim = deadlocks.findVictim(request);
+            if (victim == null) {
+                return;
+            }
+            removeRequest(seqno, victim, LockTable.WaitEnd.DEADLOCK);
+        }
     }
 
     void removeRequests(long seqno, List<Long> tickets) {
@@ -149,7 +190,7 @@ final class LockQueues {
         for (; request.grantedCount < request.entries.size(); request.grantedCount++) {
             LockQueue.Entry entry = request.getAwaitedEntry();
             LockQueue queue = openQueue(entry.key);
-            if (mustWait(queue, entry.mode, request.sessionId)) {
+            if (mustWait(queue, LockModes.getConflictMask(entry.mode), request.sessionId)) {
                 if (request.advisoryLockId == null) {
                     request.position = queue.getWaiters().isEmpty()
                             ? 1
@@ -167,6 +208,7 @@ final class LockQueues {
         requestsByTicket.remove(request.ticket);
         requestsBySession.remove(request.sessionId, request);
         countRequest(request, -1);
+        shortBatches.removeRequest(request);
         storedLocks.deleteRequest(request);
         for (LockQueue.Entry entry : request.getGrantedEntries()) {
             releaseSeqnos.set(getReleaseIndex(entry.key, LockModes.isShared(entry.mode)), seqno);
@@ -195,7 +237,11 @@ final class LockQueues {
             int earlierModeMask = 0;
             for (LockQueue.Entry waiter : List.copyOf(queue.getWaiters())) {
                 long sessionId = waiter.request.sessionId;
-                if (queue.hasConflictingHolder(waiter.mode, sessionId)
+                if (findRequest(waiter.request.ticket) == null) {
+                    continue; // It was the victim of a cycle that an earlier waiter has closed.
+                }
+
+                if (queue.hasConflictingHolder(LockModes.getConflictMask(waiter.mode), sessionId)
                         || (LockModes.conflictsWithAny(waiter.mode, earlierModeMask)
                                 && !queue.isHeldBy(sessionId, requestsBySession.get(sessionId)))) {
                     earlierModeMask |= 1 << waiter.mode;
@@ -215,9 +261,8 @@ final class LockQueues {
         storedLocks.updateProgress(request);
         if (request.isGranted) {
             waitListener.handleWaitEnd(request.ticket, LockTable.WaitEnd.GRANTED, seqno);
-        } else if (deadlocks.closesCycle(request)) {
-            removeRequest(seqno, request, LockTable.WaitEnd.DEADLOCK);
         }
+        resolveDeadlocks(seqno, request);
     }
 
     private LockQueue openQueue(byte[] key) {
@@ -228,6 +273,7 @@ final class LockQueues {
         requestsByTicket.put(request.ticket, request);
         requestsBySession.put(request.sessionId, request);
         countRequest(request, 1);
+        shortBatches.addRequest(request);
     }
 
     private void countRequest(LockRequest request, int difference) {

@@ -32,6 +32,12 @@ final class LockRequest {
 
     volatile boolean isGranted;
 
+    /** As {@link dev.ordo.statemachine.message.RowLockRequest#isWeak}. */
+    boolean isWeak;
+
+    /** Null unless its rows are a short batch. */
+    ShortBatches.@Nullable Batch shortBatch;
+
     /** The entries on tables. */
     private final List<LockQueue.Entry> intentions = new ArrayList<>(1);
 
@@ -51,8 +57,9 @@ final class LockRequest {
         return request;
     }
 
-    static LockRequest forRowLocks(int siteId, long ticket, long sessionId, List<RowLock> locks) {
+    static LockRequest forRowLocks(int siteId, long ticket, long sessionId, List<RowLock> locks, boolean isWeak) {
         LockRequest request = new LockRequest(siteId, ticket, sessionId, null);
+        request.isWeak = isWeak;
         locks.forEach(request::addRowLock);
         return request;
     }
@@ -60,6 +67,10 @@ final class LockRequest {
     /** Appends lock, after the intention on its table. */
     void addRowLock(RowLock lock) {
         rowLocks.add(lock);
+        if (isWeak) {
+            entries.add(new LockQueue.Entry(this, lock.key(), LockModes.WEAK_MODE));
+            return;
+        }
         byte[] tableKey = LockKeys.getTableKey(lock.key());
         int intentionMode = LockModes.getIntentionMode(lock.mode());
         if (tableKey.length < lock.key().length && !hasIntention(tableKey, intentionMode)) {

@@ -3,21 +3,18 @@ package dev.ordo.statemachine.lock;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.lock.RowLock;
-import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.keyspace.Hashes;
+import dev.ordo.statemachine.message.BatchQuery;
 import dev.ordo.statemachine.message.CommitRowLocks;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.message.RowLockRequest;
-import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreWriter;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -61,14 +58,22 @@ public final class LockTable {
     private final LockQueues queues;
     private final AbsentSites absentSites;
     private final LongSupplier smallestHeapBytes;
+    private final LongSupplier orderedTimeMillis;
+    private final ShortBatches.Evaluator batchEvaluator;
     private long maxRowLockBytes;
     private long maxRowLockBytesSeqno;
 
-    public LockTable(StoreWriter writer, LongSupplier smallestHeapBytes) {
+    public LockTable(
+            StoreWriter writer,
+            LongSupplier smallestHeapBytes,
+            LongSupplier orderedTimeMillis,
+            ShortBatches.Evaluator batchEvaluator) {
         this.writer = writer;
         this.queues = new LockQueues(writer);
         this.absentSites = new AbsentSites(writer);
         this.smallestHeapBytes = smallestHeapBytes;
+        this.orderedTimeMillis = orderedTimeMillis;
+        this.batchEvaluator = batchEvaluator;
     }
 
     /** Returns the lock that the arguments of an advisory lock function name: one bigint or two integers. */
@@ -104,7 +109,10 @@ public final class LockTable {
     public boolean isLockedByOther(RowLock lock, long ownSessionId) {
         return ownSessionId == CommitRowLocks.NO_SESSION_ID
                 ? isLocked(lock)
-                : queues.testQueues(lock, (queue, mode) -> queue.hasConflictingHolder(mode, ownSessionId));
+                : queues.testQueues(
+                        lock,
+                        (queue, mode) ->
+                                queue.hasConflictingHolder(LockModes.getStrongConflictMask(mode), ownSessionId));
     }
 
     /** Returns the estimated heap of all row locks. Thread-safe. */
@@ -156,7 +164,9 @@ public final class LockTable {
                 siteId, message.ticket(), message.sessionId(), message.lockId(), message.isShared());
         LockQueue queue = queues.findQueue(request.getAwaitedEntry().key);
         if (queue != null) {
-            if (!message.waits() && queues.mustWait(queue, request.getAwaitedEntry().mode, request.sessionId)) {
+            if (!message.waits()
+                    && queues.mustWait(
+                            queue, LockModes.getConflictMask(request.getAwaitedEntry().mode), request.sessionId)) {
                 return new Outcome.Answer(false);
             }
             for (LockQueue.Entry other : Iterables.concat(queue.listHolders(), queue.getWaiters())) {
@@ -169,23 +179,34 @@ public final class LockTable {
                 : new Outcome.Failed(createDeadlockError("advisory lock " + message.lockId()));
     }
 
-    /** Answers whether the request is granted at once. It is a {@link Outcome.Conflict} if a lock for which it does not wait is taken. */
+    /**
+     * Answers whether the request is granted at once. It is a {@link Outcome.Conflict} if a lock for which it does not wait is taken, and
+     * {@link Outcome.Applied} if SKIP LOCKED has got no row, so that there is nothing to hold.
+     */
     public Outcome acquireRows(long seqno, int siteId, Message.AcquireRowLocks message) {
         RowLockRequest rows = message.request();
         boolean mustWait = false;
         for (int index = 0; index < rows.locks().size(); index++) {
-            if (mustWait(rows.locks().get(index), message.sessionId())) {
-                if (rows.nowaitIndexes().get(index)) {
+            boolean waits = !rows.nowaitIndexes().get(index);
+            if (queues.mustWaitForRow(rows.locks().get(index), message.sessionId(), waits)) {
+                if (!waits) {
                     return RowLockCertifier.createConflict(
                             rows.locks().get(index).key());
                 }
                 mustWait = true;
             }
         }
+
         List<RowLock> locks = new ArrayList<>(rows.locks());
-        if (!mustWait) {
-            chooseCandidates(rows, message.sessionId(), locks); // After a wait, the statement has other candidates.
+        // After a wait, the statement has other candidates.
+        boolean hasAllChoices = mustWait
+                || rows.choices().isEmpty()
+                || new CandidateChooser(queues, writer, message.sessionId(), rows).tryChooseAll(locks);
+        if (locks.isEmpty()) {
+            queues.removeRequests(seqno, message.replacedTickets());
+            return Outcome.Applied.INSTANCE;
         }
+
         long maxBytes = getMaxRowLockBytes(seqno) / (locks.size() > MAX_SMALL_REQUEST_ROW_COUNT ? 2 : 1);
         if (queues.getRowLockBytes() + LockRequest.estimateHeapBytes(locks) > maxBytes) {
             return new Outcome.Failed(new SqlException(
@@ -194,10 +215,36 @@ public final class LockTable {
                                     .formatted(locks.size(), maxBytes))
                     .withHint("Lock fewer rows, or raise memory.budget at the site with the smallest one."));
         }
-        LockRequest request = LockRequest.forRowLocks(siteId, message.ticket(), message.sessionId(), locks);
-        return queues.addRequest(seqno, request, message.replacedTickets())
-                ? new Outcome.Answer(request.isGranted)
-                : new Outcome.Failed(createDeadlockError("the row"));
+        LockRequest request =
+                LockRequest.forRowLocks(siteId, message.ticket(), message.sessionId(), locks, rows.isWeak());
+        if (mustWait) {
+            return queues.addRequest(seqno, request, message.replacedTickets())
+                    ? new Outcome.Answer(request.isGranted)
+                    : new Outcome.Failed(createDeadlockError("the row"));
+        }
+
+        BatchQuery query = rows.batchQuery();
+        if (query != null && (query.isShort() || !hasAllChoices)) {
+            ShortBatches.Batch batch =
+                    batchEvaluator.createBatch(query, orderedTimeMillis.getAsLong() + ShortBatches.LIFETIME_MILLIS);
+            request.shortBatch = batch != null && queues.shortBatches.hasRoomFor(batch) ? batch : null;
+        }
+        queues.addGrantedRequest(seqno, request, message.replacedTickets());
+        return new Outcome.Answer(true);
+    }
+
+    /** Returns the key of a row that writes of commit turn into a match of a short batch to which commit yields, or null. */
+    byte @Nullable [] findNewMatch(Message.Commit commit, List<Write> writes) {
+        CommitRowLocks ownLocks = commit.guards().rowLocks();
+        if (ownLocks.yielding() == CommitRowLocks.Yielding.NEVER
+                || commit.chunkCount() > 0
+                || queues.shortBatches.isEmpty()) {
+            return null;
+        }
+
+        List<BatchQuery> queries =
+                queues.shortBatches.listAffectedQueries(writes, ownLocks.sessionId(), orderedTimeMillis.getAsLong());
+        return queries.isEmpty() ? null : batchEvaluator.findNewMatch(queries, commit, writes);
     }
 
     private long getMaxRowLockBytes(long seqno) {
@@ -206,37 +253,6 @@ public final class LockTable {
             maxRowLockBytes = smallestHeapBytes.getAsLong() / ROW_LOCK_HEAP_DIVISOR;
         }
         return maxRowLockBytes;
-    }
-
-    private boolean mustWait(RowLock lock, long sessionId) {
-        return queues.testQueues(lock, (queue, mode) -> queues.mustWait(queue, mode, sessionId));
-    }
-
-    private void chooseCandidates(RowLockRequest rows, long sessionId, List<RowLock> chosenLocks) {
-        Set<ByteBuffer> chosenKeys = new HashSet<>();
-        for (RowLockRequest.Choice choice : rows.choices()) {
-            int missingCount = choice.rowCount();
-            for (int index = 0; missingCount > 0 && index < choice.candidates().size(); index++) {
-                List<RowLock> candidate = choice.candidates().get(index);
-                if (isAvailable(candidate, sessionId, rows.snapshotSeqno())
-                        && chosenKeys.addAll(Lists.transform(candidate, lock -> ByteBuffer.wrap(lock.key())))) {
-                    chosenLocks.addAll(candidate);
-                    missingCount--;
-                }
-            }
-        }
-    }
-
-    private boolean isAvailable(List<RowLock> candidate, long sessionId, long snapshotSeqno) {
-        for (RowLock lock : candidate) {
-            if (mustWait(lock, sessionId)
-                    || (writer.mayHaveChanged(lock.key(), snapshotSeqno)
-                            && !Read.ofKey(Read.Kind.VALUE, lock.key())
-                                    .isUnchanged(writer, snapshotSeqno, BlockingMode.BLOCKING))) {
-                return false;
-            }
-        }
-        return true;
     }
 
     public static SqlException createDeadlockError(String lockName) {

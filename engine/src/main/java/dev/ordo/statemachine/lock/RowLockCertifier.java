@@ -23,6 +23,8 @@ public final class RowLockCertifier {
     /** The {@link Outcome.Conflict#reason} of a conflict with a row lock. */
     public static final String LOCKED_REASON = "another transaction has locked a row that it locks or changes";
 
+    private static final String YIELD_REASON = "it would abort a short batch of SKIP LOCKED";
+
     private final StoreReader state;
     private final LockTable locks;
     private final Supplier<Catalog> catalog;
@@ -36,6 +38,11 @@ public final class RowLockCertifier {
 
     static Outcome.Conflict createConflict(byte[] key) {
         return new Outcome.Conflict(key, LOCKED_REASON);
+    }
+
+    /** Returns whether outcome has only postponed a commit, which keeps its locks. Its origin then submits it again. */
+    public static boolean hasYielded(Outcome outcome) {
+        return outcome instanceof Outcome.Conflict conflict && conflict.reason().equals(YIELD_REASON);
     }
 
     public static SqlException createLostLocksError() {
@@ -71,14 +78,16 @@ public final class RowLockCertifier {
         return conflict;
     }
 
-    /** Returns the conflict of the first of writes that another session's lock forbids, or null. */
+    /** Returns the conflict of the first of writes that another session's lock forbids, or for which commit yields, or null. */
     public Outcome.@Nullable Conflict findForbiddenWrite(Message.Commit commit, List<Write> writes) {
         for (int index = 0; locks.hasRowLocks() && index < writes.size(); index++) {
             if (isForbidden(writes.get(index), commit.guards().rowLocks().sessionId())) {
                 return createConflict(writes.get(index).key());
             }
         }
-        return null;
+
+        byte[] matchKey = locks.findNewMatch(commit, writes);
+        return matchKey == null ? null : new Outcome.Conflict(matchKey, YIELD_REASON);
     }
 
     private boolean isForbidden(Write write, long sessionId) {

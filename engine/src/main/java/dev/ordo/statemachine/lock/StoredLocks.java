@@ -35,8 +35,9 @@ final class StoredLocks {
         Map<Long, ByteReader> waitsByTicket = new HashMap<>();
         scanRows(SystemKeys.ROW_LOCK_WAIT, waitsByTicket::put);
         scanRows(SystemKeys.ROW_LOCKS, (ticket, in) -> {
-            LockRequest request =
-                    LockRequest.forRowLocks(in.readByte(), ticket, in.readLong(), RowLockRequest.decodeLocks(in));
+            LockRequest request = LockRequest.forRowLocks(
+                    in.readByte(), ticket, in.readLong(), RowLockRequest.decodeLocks(in), in.readBoolean());
+            request.shortBatch = in.hasRemaining() ? ShortBatches.Batch.decode(in) : null;
             ByteReader wait = waitsByTicket.get(ticket);
             request.isGranted = wait == null;
             request.grantedCount = wait == null ? request.entries.size() : wait.readVarInt();
@@ -75,9 +76,11 @@ final class StoredLocks {
     void insertRequest(LockRequest request) {
         if (request.advisoryLockId == null) {
             ByteWriter out = new ByteWriter().writeByte(request.siteId).writeLong(request.sessionId);
-            writer.put(
-                    encodeKey(SystemKeys.ROW_LOCKS, request),
-                    RowLockRequest.encodeLocks(request.rowLocks, out).toByteArray());
+            RowLockRequest.encodeLocks(request.rowLocks, out).writeBoolean(request.isWeak);
+            if (request.shortBatch != null) {
+                request.shortBatch.encode(out);
+            }
+            writer.put(encodeKey(SystemKeys.ROW_LOCKS, request), out.toByteArray());
         }
         if (request.advisoryLockId != null || !request.isGranted) {
             updateProgress(request);

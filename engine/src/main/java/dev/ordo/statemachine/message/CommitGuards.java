@@ -33,6 +33,10 @@ public record CommitGuards(
         return new CommitGuards(roleRequestKey, lockTickets, List.of());
     }
 
+    public CommitGuards withoutYielding() {
+        return new CommitGuards(roleRequestKey, lockTickets, releasedLockTickets, rowLocks.withoutYielding());
+    }
+
     boolean isEmpty() {
         return roleRequestKey == null && lockTickets.isEmpty() && !hasRowLocks();
     }

@@ -13,26 +13,43 @@ import java.util.List;
  * @param tickets the requests that it must still hold
  * @param unreservedLocks by step: the locks that it has not reserved, and that no other session may hold at its seqno
  * @param skippedKeys the rows that its exhausted scans with SKIP LOCKED have skipped, and that replay skips too
+ * @param yielding the new matches of other sessions' short batches for which the commit is postponed
  */
 public record CommitRowLocks(
         boolean isOff,
         long sessionId,
         List<Long> tickets,
         List<List<RowLock>> unreservedLocks,
-        List<byte[]> skippedKeys) {
+        List<byte[]> skippedKeys,
+        Yielding yielding) {
+    /** The order of the constants is part of the message format. */
+    public enum Yielding {
+        NEVER,
+        FOR_UPDATED_ROWS,
+        FOR_ALL_ROWS
+    }
+
+    private static final Yielding[] YIELDINGS = Yielding.values();
+
     public static final long NO_SESSION_ID = 0;
-    public static final CommitRowLocks NONE = new CommitRowLocks(false, NO_SESSION_ID, List.of(), List.of(), List.of());
+    public static final CommitRowLocks NONE =
+            new CommitRowLocks(false, NO_SESSION_ID, List.of(), List.of(), List.of(), Yielding.NEVER);
 
     public boolean holdsLocks() {
         return !tickets.isEmpty();
     }
 
+    public CommitRowLocks withoutYielding() {
+        return new CommitRowLocks(isOff, sessionId, tickets, unreservedLocks, skippedKeys, Yielding.NEVER);
+    }
+
+    @SuppressWarnings("EnumOrdinal")
     public void encode(ByteWriter out) {
         CommitGuards.encodeTickets(tickets, out.writeBoolean(isOff).writeSignedVarLong(sessionId));
         out.writeVarInt(unreservedLocks.size());
         unreservedLocks.forEach(locks -> RowLockRequest.encodeLocks(locks, out));
-        out.writeVarInt(skippedKeys.size());
-        skippedKeys.forEach(out::writeSizedBytes);
+        FrontCoding.writeKeys(out, skippedKeys);
+        out.writeByte(yielding.ordinal());
     }
 
     public static CommitRowLocks decode(ByteReader in) {
@@ -41,6 +58,7 @@ public record CommitRowLocks(
                 in.readSignedVarLong(),
                 CommitGuards.decodeTickets(in),
                 RowLockRequest.decodeList(in, () -> RowLockRequest.decodeLocks(in)),
-                RowLockRequest.decodeList(in, in::readSizedBytes));
+                FrontCoding.readKeys(in),
+                YIELDINGS[in.readByte()]);
     }
 }

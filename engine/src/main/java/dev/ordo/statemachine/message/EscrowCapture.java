@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What replay needs to know about one statement's use of escrow columns.
  *
- * @param resultColumns the result columns that copy an escrow column. The result digest covers only whether they are null
+ * @param resultColumns the result columns that copy an escrow column. The result digest covers only whether they are null, and not
+ *     even that if the bit at the column count plus their index is set too
  * @param readColumns the escrow columns that the client had read before the statement
  */
 public record EscrowCapture(

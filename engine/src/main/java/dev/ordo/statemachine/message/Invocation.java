@@ -71,7 +71,7 @@ public record Invocation(
         for (@Nullable Object[] row : result.rows()) {
             for (int i = 0; i < columns.size(); i++) {
                 if (escrow != null && escrow.resultColumns().get(i)) {
-                    out.writeBoolean(row[i] == null);
+                    out.writeBoolean(row[i] == null && !escrow.resultColumns().get(columns.size() + i));
                 } else {
                     ValueCodec.encode(out, columns.get(i).type(), row[i]);
                 }

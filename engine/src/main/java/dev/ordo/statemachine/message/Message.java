@@ -60,6 +60,20 @@ public sealed interface Message {
             this(snapshotSeqno, timestamp, requestKey, steps, chunkGroupId, chunkCount, CommitGuards.NONE);
         }
 
+        public Commit withGuards(CommitGuards newGuards) {
+            return new Commit(
+                    snapshotSeqno,
+                    timestamp,
+                    requestKey,
+                    steps,
+                    chunkGroupId,
+                    chunkCount,
+                    newGuards,
+                    indexBuilds,
+                    predicateReads,
+                    sections);
+        }
+
         public Commit withSteps(List<Step> newSteps) {
             return new Commit(
                     snapshotSeqno,
@@ -172,6 +186,9 @@ public sealed interface Message {
      * @param waits whether the request is queued if it cannot be granted at once
      */
     record AcquireLock(long lockId, long ticket, long sessionId, boolean isShared, boolean waits) implements Message {}
+
+    /** Has the effect of request if the one with precedingTicket is granted. Otherwise its outcome is {@link Outcome.Applied}. */
+    record AcquireNextLock(long precedingTicket, AcquireLock request) implements Message {}
 
     /**
      * Requests the row locks of one statement. The first two fields are those of {@link AcquireLock}.

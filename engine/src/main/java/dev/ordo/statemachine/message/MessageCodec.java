@@ -67,6 +67,7 @@ public final class MessageCodec {
     private static final int RESERVE_CATALOG_IDS = 115;
 
     private static final int ACQUIRE_ROW_LOCKS = 70;
+    private static final int ACQUIRE_NEXT_LOCK = 71;
 
     private static final int NEEDS_ROW_IDS = 1;
     private static final int IS_STARTING = 2;
@@ -174,13 +175,10 @@ public final class MessageCodec {
             case Message.SetReplay setting -> out.writeByte(SET_REPLAY).writeBoolean(setting.isEnabled());
             case Message.SetRequestRetention setting ->
                 out.writeByte(SET_REQUEST_RETENTION).writeVarLong(setting.seconds());
-            case Message.AcquireLock request ->
-                out.writeByte(ACQUIRE_LOCK)
-                        .writeLong(request.lockId())
-                        .writeLong(request.ticket())
-                        .writeLong(request.sessionId())
-                        .writeBoolean(request.isShared())
-                        .writeBoolean(request.waits());
+            case Message.AcquireLock request -> encodeLockRequest(request, out.writeByte(ACQUIRE_LOCK));
+            case Message.AcquireNextLock next ->
+                encodeLockRequest(
+                        next.request(), out.writeByte(ACQUIRE_NEXT_LOCK).writeLong(next.precedingTicket()));
             case Message.AcquireRowLocks rows ->
                 rows.request()
                         .encode(CommitGuards.encodeTickets(
@@ -242,9 +240,8 @@ public final class MessageCodec {
             case DEFINE -> new Message.Define(new StatementDefinition(in.readSizedBytes()));
             case SET_REPLAY -> new Message.SetReplay(in.readBoolean());
             case SET_REQUEST_RETENTION -> new Message.SetRequestRetention(in.readVarLong());
-            case ACQUIRE_LOCK ->
-                new Message.AcquireLock(
-                        in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), in.readBoolean());
+            case ACQUIRE_LOCK -> decodeLockRequest(in);
+            case ACQUIRE_NEXT_LOCK -> new Message.AcquireNextLock(in.readLong(), decodeLockRequest(in));
             case ACQUIRE_ROW_LOCKS ->
                 new Message.AcquireRowLocks(
                         in.readLong(), in.readLong(), CommitGuards.decodeTickets(in), RowLockRequest.decode(in));
@@ -357,5 +354,14 @@ public final class MessageCodec {
                 indexBuilds,
                 predicateReads,
                 sections);
+    }
+
+    private static ByteWriter encodeLockRequest(Message.AcquireLock request, ByteWriter out) {
+        out.writeLong(request.lockId()).writeLong(request.ticket()).writeLong(request.sessionId());
+        return out.writeBoolean(request.isShared()).writeBoolean(request.waits());
+    }
+
+    private static Message.AcquireLock decodeLockRequest(ByteReader in) {
+        return new Message.AcquireLock(in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), in.readBoolean());
     }
 }

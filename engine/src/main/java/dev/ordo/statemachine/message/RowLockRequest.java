@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row locks of one statement.
@@ -15,19 +16,37 @@ import java.util.function.Supplier;
  * @param snapshotSeqno the state in which the statement found the candidates of choices
  * @param locks those that it needs, in the order in which they are taken
  * @param nowaitIndexes the indexes of the locks for which it does not wait
+ * @param isWeak whether locks only protect plain reads. They then delay only requests that wait, and never cause an error
+ * @param batchQuery null unless it has one choice, which may yield a short batch
  */
-public record RowLockRequest(long snapshotSeqno, List<RowLock> locks, BitSet nowaitIndexes, List<Choice> choices) {
+public record RowLockRequest(
+        long snapshotSeqno,
+        List<RowLock> locks,
+        BitSet nowaitIndexes,
+        List<Choice> choices,
+        boolean isWeak,
+        @Nullable BatchQuery batchQuery) {
     private static final RowLockMode[] MODES = RowLockMode.values();
 
     /** A scan with SKIP LOCKED. It gets the first rowCount of candidates whose rows are all free and unchanged. */
-    public record Choice(int rowCount, List<List<RowLock>> candidates) {}
+    public record Choice(int rowCount, CandidateList candidates) {
+        public Choice(int rowCount, List<List<RowLock>> candidates) {
+            this(rowCount, CandidateList.of(candidates));
+        }
+    }
+
+    public RowLockRequest(long snapshotSeqno, List<RowLock> locks, BitSet nowaitIndexes, List<Choice> choices) {
+        this(snapshotSeqno, locks, nowaitIndexes, choices, false, null);
+    }
 
     public ByteWriter encode(ByteWriter out) {
         encodeLocks(locks, out.writeVarLong(snapshotSeqno));
         out.writeSizedBytes(nowaitIndexes.toByteArray()).writeVarInt(choices.size());
-        for (Choice choice : choices) {
-            out.writeVarInt(choice.rowCount).writeVarInt(choice.candidates.size());
-            choice.candidates.forEach(candidate -> encodeLocks(candidate, out));
+        choices.forEach(choice -> choice.candidates.encode(out.writeVarInt(choice.rowCount)));
+
+        out.writeBoolean(isWeak).writeBoolean(batchQuery != null);
+        if (batchQuery != null) {
+            batchQuery.encode(out);
         }
         return out;
     }
@@ -37,7 +56,13 @@ public record RowLockRequest(long snapshotSeqno, List<RowLock> locks, BitSet now
                 in.readVarLong(),
                 decodeLocks(in),
                 BitSet.valueOf(in.readSizedBytes()),
-                decodeList(in, () -> new Choice(in.readVarInt(), decodeList(in, () -> decodeLocks(in)))));
+                decodeList(in, () -> new Choice(in.readVarInt(), new CandidateList(in.readSizedBytes()))),
+                in.readBoolean(),
+                in.readBoolean() ? BatchQuery.decode(in) : null);
+    }
+
+    static RowLockMode decodeMode(ByteReader in) {
+        return MODES[in.readByte()];
     }
 
     @SuppressWarnings("EnumOrdinal") // The order of the constants is fixed.
@@ -49,7 +74,7 @@ public record RowLockRequest(long snapshotSeqno, List<RowLock> locks, BitSet now
     }
 
     public static List<RowLock> decodeLocks(ByteReader in) {
-        return decodeList(in, () -> new RowLock(in.readSizedBytes(), MODES[in.readByte()]));
+        return decodeList(in, () -> new RowLock(in.readSizedBytes(), decodeMode(in)));
     }
 
     static <T> List<T> decodeList(ByteReader in, Supplier<T> elementDecoder) {

@@ -9,6 +9,7 @@ import dev.ordo.coordinator.contention.ConflictPredictor;
 import dev.ordo.coordinator.contention.HotRows;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.lock.RowLockCertifier;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.version.ClusterVersion;
@@ -29,6 +30,9 @@ final class PendingCommit {
 
     private static final long SUBMISSION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long DISCARD_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A commit stops yielding to short batches once less than this remains until its deadline. */
+    private static final long MIN_YIELDING_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(1600);
 
     /** A commit passes these in order, and skips those that it does not need. */
     private enum State {
@@ -200,6 +204,10 @@ final class PendingCommit {
 
     private void submitCommit() {
         enterState(State.SUBMITTED);
+        submitMessage(message);
+    }
+
+    private void submitMessage(Message.Commit commit) {
         // A client that attaches elsewhere after this point waits for that site's periodic report instead.
         boolean needsProgress = (path.attachments().isAttachedElsewhere(client)
                         || path.attachments().isAttachedElsewhere(firstClient))
@@ -209,15 +217,22 @@ final class PendingCommit {
                 needsProgress
                         ? path.submitter()
                                 .submitSharedCommit(
-                                        message,
+                                        commit,
                                         deadlineNanos - submitNanos,
                                         batchId -> path.attachments().handleCommitSent(client, batchId))
-                        : path.submitter().submit(message, deadlineNanos - submitNanos, null),
+                        : path.submitter().submit(commit, deadlineNanos - submitNanos, null),
                 this::handleDelivery,
                 this::handleInternalError);
     }
 
     private void handleDelivery(Submitter.Delivery delivery) {
+        if (delivery instanceof Submitter.Applied applied && RowLockCertifier.hasYielded(applied.outcome())) {
+            boolean mayYield = deadlineNanos - path.scheduler().getNanoTime() > MIN_YIELDING_SLACK_NANOS;
+            submitMessage(
+                    mayYield ? message : message.withGuards(message.guards().withoutYielding()));
+            return;
+        }
+
         receipt.recordDelivery(message, path.siteId(), delivery);
         switch (delivery) {
             case Submitter.Applied applied -> {

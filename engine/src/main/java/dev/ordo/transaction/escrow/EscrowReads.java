@@ -30,7 +30,11 @@ public final class EscrowReads implements TransactionParticipant {
     private record Exposure(
             int stepIndex, int resultIndex, int storageId, EscrowWrites.ColumnId column, ReturnedRows rows) {}
 
+    /** A result column that copies a column with {@link Column.Escrow#OVERWRITE}. */
+    private record OverwriteRead(int stepIndex, int resultIndex, int resultColumnCount, EscrowWrites.ColumnId column) {}
+
     private final RecordingTransaction transaction;
+    private final List<OverwriteRead> overwriteReads = new ArrayList<>();
     private final List<Exposure> exposures = new ArrayList<>();
     /** The rows for which a change without a new value is recorded, as for a deletion. */
     private final Set<ByteBuffer> clearedRowKeys = new HashSet<>();
@@ -55,10 +59,16 @@ public final class EscrowReads implements TransactionParticipant {
     /** Returns what the replay of a step needs, or null if that is nothing. */
     public @Nullable EscrowCapture createCapture(int stepIndex, EscrowWrites.@Nullable Recorder writes) {
         examineNewSteps();
-        if (exposures.isEmpty()) {
+        if (exposures.isEmpty() && overwriteReads.isEmpty()) {
             return null;
         }
         BitSet resultColumns = new BitSet();
+        for (OverwriteRead read : overwriteReads) {
+            if (read.stepIndex() == stepIndex) {
+                resultColumns.set(read.resultIndex());
+                resultColumns.set(read.resultColumnCount() + read.resultIndex());
+            }
+        }
         for (Exposure exposure : exposures) {
             if (exposure.stepIndex() == stepIndex && !hasUnrecordedMove(exposure)) {
                 resultColumns.set(exposure.resultIndex());
@@ -94,14 +104,16 @@ public final class EscrowReads implements TransactionParticipant {
     }
 
     public boolean hasRead(ResultColumn column) {
-        return listReadColumns(examinedStepCount)
-                .contains(new EscrowWrites.ColumnId(column.tableOid(), column.columnId()));
+        EscrowWrites.ColumnId id = new EscrowWrites.ColumnId(column.tableOid(), column.columnId());
+        return listReadColumns(examinedStepCount).contains(id)
+                || overwriteReads.stream().anyMatch(read -> read.column().equals(id));
     }
 
     /** Forgets the undone steps. Their reads are then certified. */
     @Override
     public void rollbackTo(Savepoint savepoint, RollbackCause cause) {
         exposures.removeIf(exposure -> exposure.stepIndex() >= savepoint.stepCount());
+        overwriteReads.removeIf(read -> read.stepIndex() >= savepoint.stepCount());
         examinedStepCount = Math.min(examinedStepCount, savepoint.stepCount());
     }
 
@@ -125,8 +137,18 @@ public final class EscrowReads implements TransactionParticipant {
             List<ResultColumn> columns = captured.statement().getColumns();
             for (int index = 0; index < columns.size(); index++) {
                 int columnId = columns.get(index).columnId();
-                if (catalog.findObject(columns.get(index).tableOid()) instanceof Table table
-                        && isEscrow(table, columnId)) {
+                if (!(catalog.findObject(columns.get(index).tableOid()) instanceof Table table)) {
+                    continue;
+                }
+
+                Column.Escrow escrow = findEscrow(table, columnId);
+                if (escrow == Column.Escrow.OVERWRITE) {
+                    overwriteReads.add(new OverwriteRead(
+                            examinedStepCount,
+                            index,
+                            columns.size(),
+                            new EscrowWrites.ColumnId(table.oid(), columnId)));
+                } else if (escrow != null) {
                     exposures.add(new Exposure(
                             examinedStepCount,
                             index,
@@ -138,13 +160,13 @@ public final class EscrowReads implements TransactionParticipant {
         }
     }
 
-    private static boolean isEscrow(Table table, int columnId) {
+    private static Column.@Nullable Escrow findEscrow(Table table, int columnId) {
         for (Column column : table.columns()) {
             if (column.id() == columnId) {
-                return column.escrow() != null;
+                return column.escrow();
             }
         }
-        return false;
+        return null;
     }
 
     /** Records the writes of one statement. */

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The advisory locks of one connection. Acquiring one blocks the calling worker for at least a round of the order. */
 public final class AdvisoryLocks {
@@ -89,26 +90,43 @@ public final class AdvisoryLocks {
 
     /** Despite waits, a request is refused if this site drops out of the view. */
     private LockWait.Status request(Lock lock, boolean waits, long startNanos) {
-        long ticket = manager.random.nextLong();
-        LockWait wait = manager.submitRequest(
-                new LockWait(
-                        manager,
-                        ticket,
-                        "advisory lock " + lock.id(),
-                        startNanos,
-                        waits ? session.getTimeoutNanos(lock.scope().defaultTimeout) : 0),
-                new Message.AcquireLock(lock.id(), ticket, session.id, lock.isShared(), waits));
+        LockWait wait = submitRequest(
+                session, lock, startNanos, waits ? session.getTimeoutNanos(lock.scope().defaultTimeout) : 0, null);
         LockWait.Status status = session.awaitAnswer(wait, SessionActivity.WaitEvent.ADVISORY_LOCK)
                 .status();
-        if (status != LockWait.Status.REFUSED) {
-            ticketsByLock
-                    .computeIfAbsent(lock, _ -> LinkedHashMultiset.create())
-                    .add(ticket);
-            if (lock.scope() == Scope.TRANSACTION) {
-                transactionLocks.add(lock);
-            }
+        return status == LockWait.Status.REFUSED ? status : addGrant(lock, wait);
+    }
+
+    /** Unless preceding is null, the request has an effect only if that one is granted at its position. Thread-safe. */
+    static LockWait submitRequest(
+            LockSession session, Lock lock, long startNanos, long timeoutNanos, @Nullable LockWait preceding) {
+        LockManager manager = session.manager;
+        Message.AcquireLock request = new Message.AcquireLock(
+                lock.id(), manager.random.nextLong(), session.id, lock.isShared(), timeoutNanos > 0);
+        return manager.submitRequest(
+                new LockWait(manager, request.ticket(), "advisory lock " + lock.id(), startNanos, timeoutNanos),
+                preceding == null ? request : new Message.AcquireNextLock(preceding.ticket, request));
+    }
+
+    /** Takes over granted, a request for lock, and returns its status. */
+    LockWait.Status addGrant(Lock lock, LockWait granted) {
+        ticketsByLock.computeIfAbsent(lock, _ -> LinkedHashMultiset.create()).add(granted.ticket);
+        if (lock.scope() == Scope.TRANSACTION) {
+            transactionLocks.add(lock);
         }
-        return status;
+        return granted.answer.resultNow().status();
+    }
+
+    boolean holdsLock(Lock lock) {
+        return ticketsByLock.containsKey(lock);
+    }
+
+    /** Requests newLocks, none of which it holds. */
+    AdvisoryLockBatch requestBatch(List<Lock> newLocks, long readSeqno) {
+        table.checkSessionShare(ticketsByLock.size() + newLocks.size() - 1);
+        AdvisoryLockBatch batch = new AdvisoryLockBatch(session, newLocks, readSeqno);
+        batch.requestLocksFrom(0);
+        return batch;
     }
 
     /** Undoes the oldest acquisition of a session-level lock without blocking, and returns whether the session still held it. */

@@ -1,5 +1,6 @@
 package dev.ordo.transaction.lock;
 
+import com.google.common.collect.Streams;
 import dev.ordo.sql.executor.table.RowChanges;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.statemachine.lock.LockKeys;
@@ -11,7 +12,9 @@ import dev.ordo.storage.VersionedValue;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Compares the state at the grant of request, which holds locks, with the snapshot on which recording has found those rows. */
 record GrantedRequest(
@@ -22,7 +25,7 @@ record GrantedRequest(
         if (snapshotSeqno >= answer.seqno()) {
             return;
         }
-        boolean isOutdated = hasChangedRow(mode) || lacksChangedCandidate();
+        boolean isOutdated = hasChangedRow(request.locks(), recording, mode) || lacksChangedCandidate();
         if (isOutdated
                 || request.locks().stream()
                         .anyMatch(lock ->
@@ -36,14 +39,15 @@ record GrantedRequest(
         }
     }
 
-    /** Returns whether a required row has had a change since the snapshot that its lock forbids. */
-    boolean hasChangedRow(BlockingMode mode) {
+    /** Returns whether the row of one of locks has had a change since the snapshot that its lock forbids. */
+    static boolean hasChangedRow(List<RowLock> locks, RecordingTransaction recording, BlockingMode mode) {
         try (Snapshot latest = recording.database.store.acquireSnapshot()) {
-            return request.locks().stream().anyMatch(lock -> hasForbiddenChange(lock, latest, mode));
+            return locks.stream().anyMatch(lock -> hasForbiddenChange(lock, recording, latest, mode));
         }
     }
 
-    private boolean hasForbiddenChange(RowLock lock, Snapshot latest, BlockingMode mode) {
+    private static boolean hasForbiddenChange(
+            RowLock lock, RecordingTransaction recording, Snapshot latest, BlockingMode mode) {
         if (LockKeys.isTableKey(lock.key())) {
             return recording.getReads().stream()
                     .anyMatch(read -> Arrays.equals(LockKeys.getTableKey(read.key()), lock.key())
@@ -64,7 +68,7 @@ record GrantedRequest(
         RowLockSet granted = new RowLockSet(locks);
         return request.choices().stream()
                 .filter(choice -> isIncomplete(choice, granted))
-                .flatMap(choice -> choice.candidates().stream().flatMap(List::stream))
+                .flatMap(choice -> Streams.stream(choice.candidates()).flatMap(List::stream))
                 .anyMatch(lock -> RowClaims.hasChanged(recording, lock.key()));
     }
 
@@ -74,40 +78,38 @@ record GrantedRequest(
     }
 
     private static boolean isIncomplete(RowLockRequest.Choice choice, RowLockSet granted) {
-        return choice.candidates().stream()
-                        .filter(candidate -> candidate.stream().allMatch(granted::covers))
-                        .count()
-                < choice.rowCount();
+        return granted.isEmpty() || visitPassedCandidates(choice, granted, _ -> {}) > 0;
     }
 
-    /** Returns the most candidates of one scan that were taken or changed. */
-    int countPassedCandidates() {
+    /** Adds the candidates that were taken or changed to passedRows, and returns the most of one scan. A request that has waited has examined none. */
+    int addPassedCandidates(PassedRows passedRows) {
+        int maxCount = 0;
         RowLockSet granted = new RowLockSet(locks);
-        return request.choices().stream()
-                .mapToInt(choice -> listPassedCandidates(choice, granted).size())
-                .max()
-                .orElse(0);
-    }
 
-    /** Adds the rows of those candidates to passedLocks. */
-    void addCandidatesTo(RowLockSet passedLocks) {
-        RowLockSet granted = new RowLockSet(locks);
-        request.choices()
-                .forEach(choice -> listPassedCandidates(choice, granted)
-                        .forEach(candidate -> candidate.forEach(passedLocks::addLock)));
-    }
-
-    /** A request that has waited has examined none. */
-    private List<List<RowLock>> listPassedCandidates(RowLockRequest.Choice choice, RowLockSet granted) {
-        List<List<RowLock>> passed = new ArrayList<>();
-        int missingCount = answer.status() == LockWait.Status.GRANTED ? choice.rowCount() : 0;
-        for (int index = 0; missingCount > 0 && index < choice.candidates().size(); index++) {
-            if (choice.candidates().get(index).stream().allMatch(granted::covers)) {
-                missingCount--;
-            } else {
-                passed.add(choice.candidates().get(index));
+        for (RowLockRequest.Choice choice : request.choices()) {
+            if (answer.status() != LockWait.Status.GRANTED_AFTER_WAIT) {
+                List<List<RowLock>> passed = new ArrayList<>();
+                visitPassedCandidates(choice, granted, passed::add);
+                passed.forEach(candidate -> candidate.forEach(passedRows::addLock));
+                maxCount = Math.max(maxCount, passed.size());
             }
         }
-        return passed;
+        return maxCount;
+    }
+
+    /** Returns the number of rows that choice has not got. */
+    private static int visitPassedCandidates(
+            RowLockRequest.Choice choice, RowLockSet granted, Consumer<List<RowLock>> visitor) {
+        int missingCount = choice.rowCount();
+        for (Iterator<List<RowLock>> candidates = choice.candidates().iterator();
+                missingCount > 0 && candidates.hasNext(); ) {
+            List<RowLock> candidate = candidates.next();
+            if (RowLockSet.allMatch(candidate, granted::covers)) {
+                missingCount--;
+            } else {
+                visitor.accept(candidate);
+            }
+        }
+        return missingCount;
     }
 }

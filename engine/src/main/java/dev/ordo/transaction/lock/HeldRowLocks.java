@@ -10,6 +10,9 @@ final class HeldRowLocks {
     /** A granted request. */
     record Grant(long ticket, List<RowLock> locks) {}
 
+    /** Whether the transaction has tried to reserve rows with SKIP LOCKED. */
+    boolean hasSkipLockedScan;
+
     private final LockSession session;
 
     /** Changed under this object's monitor. */

@@ -1,17 +1,32 @@
 package dev.ordo.transaction.lock;
 
+import java.util.Arrays;
+import com.google.common.collect.Lists;
+import java.util.Collections;
+import dev.ordo.sql.lock.RowLocker;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.lock.RowLock;
+import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.lock.LockKeys;
+import dev.ordo.statemachine.message.BatchQuery;
+import dev.ordo.statemachine.message.Invocation;
 import dev.ordo.statemachine.message.RowLockRequest;
+import dev.ordo.statemachine.message.StatementDefinition;
+import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.record.StatementAttempt;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The row locks that one attempt of a statement has used, apart from those of earlier statements. */
 final class LockDemand {
+    private static final int MAX_BATCH_QUERY_BYTES = 8 << 10;
+
     final RowLockSet locks = new RowLockSet();
 
     /** The rows for which it does not wait in any case. */
@@ -20,7 +35,10 @@ final class LockDemand {
     /** The scans with SKIP LOCKED that have taken rows without a reservation. */
     final List<ReservingSelection> selections = new ArrayList<>();
 
-    /** Whether one of {@link #locks} is not reserved. */
+    /** The number of all scans with SKIP LOCKED. */
+int scanCount;
+
+/** Whether one of {@link #locks} is not reserved. */
     boolean hasMissingLock;
 
     /** Whether NOWAIT applies to a lock on a whole table. */
@@ -34,7 +52,18 @@ final class LockDemand {
         }
     }
 
-    boolean isReserved() {
+    /** Returns the range of grantedLocks if they are exactly the rows that the attempt's only scan needs, and otherwise null. */
+RowLocker.@Nullable KeyRange findSufficientRange(List<RowLock> grantedLocks) {
+if (scanCount != 1 || selections.size() != 1 || !locks.isEmpty() || !selections.getFirst().isSatisfiedBy(grantedLocks.size())) {
+return null;
+}
+
+List<byte[]> keys = Lists.transform(grantedLocks, RowLock::key);
+byte[] lastKey = Collections.max(keys, Arrays::compareUnsigned);
+return new RowLocker.KeyRange(Collections.min(keys, Arrays::compareUnsigned), Arrays.copyOf(lastKey, lastKey.length + 1));
+}
+
+boolean isReserved() {
         return !hasMissingLock && selections.isEmpty();
     }
 
@@ -44,7 +73,7 @@ final class LockDemand {
         selections.clear();
     }
 
-    RowLockRequest createRequest(long snapshotSeqno, boolean waits) {
+    RowLockRequest createRequest(StatementAttempt attempt, ClientContext client, boolean waits) {
         List<RowLock> required = locks.listLocks();
         BitSet nowaitIndexes = new BitSet();
         for (int index = 0; index < required.size(); index++) {
@@ -56,9 +85,48 @@ final class LockDemand {
                                     && (nowaitKeys.contains(ByteBuffer.wrap(key)) || LockKeys.isTableKey(key))));
         }
         return new RowLockRequest(
-                snapshotSeqno,
+                attempt.getRecording().getSnapshotSeqno(),
                 required,
                 nowaitIndexes,
-                selections.stream().map(ReservingSelection::createChoice).toList());
+                selections.stream().map(ReservingSelection::createChoice).toList(),
+                false,
+                selections.size() == 1 && selections.getFirst().hasAllMatches()
+                        ? createBatchQuery(attempt, client)
+                        : null);
+    }
+
+    private @Nullable BatchQuery createBatchQuery(StatementAttempt attempt, ClientContext client) {
+        StateMachine stateMachine = attempt.getRecording().database.stateMachine;
+        PreparedSql statement = attempt.findStatement();
+        if (statement == null
+                || !(statement.getStatement() instanceof DmlStatement)
+                || attempt.findNonReplayableReason() != null
+                || !stateMachine.isReplayEnabled()) {
+            return null;
+        }
+
+        StatementDefinition definition = StatementDefinition.create(
+                statement,
+                client.getRoleName(),
+                client.getSearchPath(),
+                client.getTimeZone(),
+                client.getIntervalStyle(),
+                client.getDateOrder());
+        long definitionId = stateMachine.getDictionary().findId(definition);
+        Invocation invocation = new Invocation(
+                definitionId,
+                definitionId == 0 ? definition : null,
+                Invocation.encodeParameters(statement, attempt.parameters),
+                attempt.copyCapturedValues(),
+                null,
+                false,
+                true,
+                null);
+        return invocation.getByteCount() > MAX_BATCH_QUERY_BYTES
+                ? null
+                : new BatchQuery(
+                        invocation,
+                        attempt.transactionTimestamp,
+                        selections.getFirst().isExhausted());
     }
 }

@@ -1,5 +1,6 @@
 package dev.ordo.transaction.lock;
 
+import com.google.common.collect.EvictingQueue;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.admission.AdmissionControl;
@@ -13,6 +14,7 @@ import dev.ordo.statemachine.message.Message;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +24,8 @@ import java.util.random.RandomGenerator;
 public final class LockManager {
     private static final long RELEASE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long IDLE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     final LocalDatabase database;
     final Scheduler scheduler;
@@ -36,12 +40,19 @@ public final class LockManager {
     final LockTable table;
     final SpareCandidates spareCandidates = new SpareCandidates();
     final BatchPermits batchPermits = new BatchPermits();
+    final SuspendedStatements suspendedStatements = new SuspendedStatements();
 
     /** By session id. */
     final Map<Long, HeldRowLocks> rowLockHolders = new ConcurrentHashMap<>();
 
     private final Map<Long, LockWait> waitsByTicket = new ConcurrentHashMap<>();
     private long nextIdleCheckNanos;
+
+    /** The published seqno at each of the last idle checks. */
+    private final Queue<Long> sampledSeqnos = EvictingQueue.create((int) (RECENT_NANOS / IDLE_CHECK_INTERVAL_NANOS));
+
+    /** Later seqnos were published in about the last {@link #RECENT_NANOS}. */
+    volatile long recentSeqno;
 
     /** random must be thread-safe. */
     public LockManager(
@@ -120,9 +131,12 @@ public final class LockManager {
     /** Ends the waits that have timed out, and releases the row locks of idle transactions. It runs on the scheduler. */
     public void tick(long nowNanos) {
         waitsByTicket.values().forEach(wait -> wait.tick(nowNanos));
+        suspendedStatements.tick();
         if (nowNanos - nextIdleCheckNanos >= 0) {
             nextIdleCheckNanos = nowNanos + IDLE_CHECK_INTERVAL_NANOS;
             rowLockHolders.values().forEach(holder -> holder.expireIfIdle(nowNanos));
+            sampledSeqnos.add(database.store.getPublishedSeqno());
+            recentSeqno = sampledSeqnos.element();
         }
     }
 

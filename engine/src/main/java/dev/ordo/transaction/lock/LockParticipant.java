@@ -1,11 +1,17 @@
 package dev.ordo.transaction.lock;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.message.CapturedValues;
+import dev.ordo.statemachine.version.ClusterVersion;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.participant.CommitBuilder;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.participant.RollbackCause;
@@ -15,9 +21,11 @@ import dev.ordo.transaction.readset.BuiltInQueries;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.record.StatementAttempt;
 import dev.ordo.transaction.retry.StatementAbort;
+import dev.ordo.transaction.retry.StatementRestart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +47,14 @@ public final class LockParticipant implements TransactionParticipant {
 
     /** The locks of earlier attempts that this one has not asked for yet. */
     private final List<AdvisoryLocks.Lock> inheritedLocks = new ArrayList<>();
+
+    /** The locks that {@link #deferringAttempt} has asked for. They are requested together at its end, and the statement then runs again. */
+    private final List<AdvisoryLocks.Lock> deferredLocks = new ArrayList<>();
+
+    private @Nullable StatementAttempt deferringAttempt;
+
+    /** Null until the running statement has requested its deferred locks. */
+    private @Nullable AdvisoryLockBatch batch;
 
     public LockParticipant(
             LockManager manager, AdvisoryLocks locks, Function<Snapshot, @Nullable SqlException> requestIdCheck) {
@@ -76,12 +92,18 @@ public final class LockParticipant implements TransactionParticipant {
     public boolean acquireLock(AdvisoryLocks.Lock lock, boolean waits, StatementAttempt attempt) {
         attempt.requireWorker();
         attempt.checkEffectsAllowed();
+        if (waits && tryDeferLock(lock, attempt)) {
+            return true;
+        }
+
+        acquireDeferredLocks();
         if (attempt.isInStatementLoop() && tryInheritLock(lock, waits)) {
             return true;
         }
         int lockCount = locks.getTransactionLockCount();
         long startNanos = manager.scheduler.getNanoTime();
-        LockWait.Status grant = locks.acquire(lock, waits);
+        LockWait granted = attempt.isInStatementLoop() ? takeBatchGrant(lock) : null;
+        LockWait.Status grant = granted != null ? locks.addGrant(lock, granted) : locks.acquire(lock, waits);
         attempt.excludeWait(manager.scheduler.getNanoTime() - startNanos);
         if (grant == LockWait.Status.REFUSED) {
             return false;
@@ -107,6 +129,93 @@ public final class LockParticipant implements TransactionParticipant {
             }
         }
         return true;
+    }
+
+    /** A query that uses no object has read nothing under its locks, so it can ask for all of them before it has one. */
+    private boolean tryDeferLock(AdvisoryLocks.Lock lock, StatementAttempt attempt) {
+        if (lock.scope() != AdvisoryLocks.Scope.TRANSACTION
+                || batch != null
+                || !attempt.isRestartable()
+                || deferredLocks.size() == AdvisoryLockBatch.MAX_LOCK_COUNT) {
+            return false;
+        }
+        if (locks.holdsLock(lock) || deferredLocks.contains(lock)) {
+            return deferringAttempt != null;
+        }
+
+        if (deferringAttempt == null
+                && (manager.database.getClusterVersion() < ClusterVersion.ROW_LOCKS
+                        || attempt.isReplayDisabled()
+                        || !acquiredLocks.isEmpty()
+                        || !BuiltInQueries.usesNoObject(
+                                requireNonNull(attempt.findStatement()),
+                                attempt.getRecording().loadCurrentCatalog()))) {
+            return false;
+        }
+        deferringAttempt = attempt;
+        return deferredLocks.add(lock);
+    }
+
+    /** Acquires the deferred locks, if there are any, by a restart of the statement if possible. Call it before an effect outside the transaction. */
+    public void acquireDeferredLocks() {
+        StatementAttempt attempt = deferringAttempt;
+        if (attempt == null) {
+            return;
+        }
+
+        List<AdvisoryLocks.Lock> requested = List.copyOf(deferredLocks);
+        forgetDeferredLocks();
+        if (attempt.isRestartable()) {
+            RecordingTransaction recording = attempt.getRecording();
+            batch = locks.requestBatch(
+                    requested, recording.hasReadRows() ? recording.getSnapshotSeqno() : Long.MAX_VALUE);
+            throw new StatementRestart(batch.completion, true, StatementLocks.createChangedRowError());
+        }
+        requested.forEach(lock -> acquireLock(lock, true, attempt));
+    }
+
+    private void forgetDeferredLocks() {
+        deferringAttempt = null;
+        deferredLocks.clear();
+    }
+
+    private @Nullable LockWait takeBatchGrant(AdvisoryLocks.Lock lock) {
+        LockWait granted = batch == null ? null : batch.takeGrant(lock);
+        if (batch != null && granted == null && !locks.holdsLock(lock)) {
+            batch.withdrawRequests(); // Holding the others during a wait would break the statement's lock order.
+        }
+        return granted;
+    }
+
+    /** Reports that the running statement waits for condition, and returns as {@link SuspendedStatements#suspendStatement} does. */
+    public CompletableFuture<?> suspendStatement(CompletableFuture<?> condition) {
+        locks.session.client.reportWait(
+                batch != null ? SessionActivity.WaitEvent.ADVISORY_LOCK : SessionActivity.WaitEvent.ROW_LOCK);
+        return manager.suspendedStatements.suspendStatement(locks.session, condition);
+    }
+
+    /** Returns whether the awaited lock has passed from a holder whose writes recording must see, and if so, makes {@link LockVisibility#catchUp} require that. */
+    public boolean prepareCatchUp(
+            @Nullable RowLockParticipant rowLocks, RecordingTransaction recording, BlockingMode mode) {
+        if (!locks.session.hasNewHolder()) {
+            return false;
+        }
+        if (mode == BlockingMode.NON_BLOCKING) {
+            throw WouldBlockException.INSTANCE;
+        }
+
+        locks.session.waitWithNewHolder = null;
+        if (rowLocks != null && rowLocks.awaitsUnchangedRows(recording)) {
+            return false;
+        }
+        visibility.compareWithLatestState(recording);
+        visibility.requireCatchUp();
+        return true;
+    }
+
+    @Override
+    public void completeAttempt() {
+        acquireDeferredLocks();
     }
 
     /** As {@link AdvisoryLocks#release}, but it blocks until other sessions can take the lock. */
@@ -140,6 +249,7 @@ public final class LockParticipant implements TransactionParticipant {
 
     @Override
     public void rollbackTo(Savepoint savepoint, RollbackCause cause) {
+        forgetDeferredLocks();
         switch (cause) {
             case STATEMENT_RESTART, STATEMENT_ABORT -> {
                 inheritedLocks.addAll(acquiredLocks);
@@ -152,6 +262,10 @@ public final class LockParticipant implements TransactionParticipant {
 
     @Override
     public void endStatement() {
+        if (batch != null) {
+            batch.withdrawRequests();
+            batch = null;
+        }
         releaseInheritedLocks();
         acquiredLocks.clear();
     }

@@ -5,15 +5,20 @@ import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.record.RecordingTransaction;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** A connection's identity in the lock table. It sends the requests and releases of advisory locks and row locks alike. */
 final class LockSession {
     /** Applies to a transaction's locks while {@code lock_timeout} is 0. */
     static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final int MAX_OBSERVED_KEY_COUNT = 16;
 
     final LockManager manager;
     final ClientContext client;
@@ -25,6 +30,9 @@ final class LockSession {
     /** Completes when the last release of a granted lock is in the order, or has timed out. */
     CompletableFuture<?> lastRelease = Futures.DONE;
 
+    /** Set when the lock for which its statement is queued has passed to another holder. */
+    volatile @Nullable LockWait waitWithNewHolder;
+
     LockSession(LockManager manager, ClientContext client) {
         this.manager = manager;
         this.client = client;
@@ -34,6 +42,32 @@ final class LockSession {
 
     long getTimeoutNanos(Duration defaultTimeout) {
         return client.getLockTimeoutNanos() > 0 ? client.getLockTimeoutNanos() : defaultTimeout.toNanos();
+    }
+
+    /** Has {@link #hasNewHolder} set at each release of one of keys while wait is queued, if recording has results that the release may outdate. */
+    void observeHolders(LockWait wait, List<byte[]> keys, RecordingTransaction recording) {
+        if (recording.getStepCount() > 0 && recording.hasReadRows() && keys.size() <= MAX_OBSERVED_KEY_COUNT) {
+            observeHolders(wait, keys, recording.getSnapshotSeqno());
+        }
+    }
+
+    /** The same for the releases after snapshotSeqno. Thread-safe. */
+    void observeHolders(LockWait wait, List<byte[]> keys, long snapshotSeqno) {
+        AtomicLong observedSeqno = new AtomicLong(snapshotSeqno);
+        wait.queueObserver = () -> {
+            for (byte[] key : keys) {
+                long releaseSeqno = table.getReleaseSeqno(key, false);
+                if (releaseSeqno > observedSeqno.get() && releaseSeqno <= manager.database.store.getPublishedSeqno()) {
+                    observedSeqno.set(releaseSeqno);
+                    waitWithNewHolder = wait;
+                }
+            }
+        };
+    }
+
+    boolean hasNewHolder() {
+        LockWait wait = waitWithNewHolder;
+        return wait != null && !wait.answer.isDone();
     }
 
     /** Blocks the calling worker for the answer. If that fails, or the statement is interrupted, it withdraws the request. */

@@ -15,6 +15,8 @@ final class LockWait {
     enum Status {
         GRANTED,
         GRANTED_AFTER_WAIT,
+        /** It holds nothing: SKIP LOCKED has got no row, or the preceding advisory lock was not granted. */
+        EMPTY,
         /** It would have had to wait, or its site has dropped out of the view. */
         REFUSED
     }
@@ -30,6 +32,9 @@ final class LockWait {
 
     /** Whether the request has never left this site. */
     volatile boolean isRejected;
+
+    /** Runs on the scheduler at each tick while the request is queued. */
+    volatile Runnable queueObserver = () -> {};
 
     private final LockManager manager;
     private final String lockName;
@@ -60,6 +65,8 @@ final class LockWait {
             answer.completeExceptionally(failed.error());
         } else if (outcome instanceof Outcome.Conflict conflict) {
             answer.complete(new Answer(Status.REFUSED, seqno, conflict.key()));
+        } else if (outcome instanceof Outcome.Applied) {
+            answer.complete(new Answer(Status.EMPTY, seqno, null));
         } else if (((Outcome.Answer) outcome).value()) {
             answer.complete(new Answer(Status.GRANTED, seqno, null));
         } else if (timeoutNanos == 0) {
@@ -110,6 +117,7 @@ final class LockWait {
             return;
         }
         completeIfPublished();
+        queueObserver.run();
         if (manager.lease.isCurrent()) {
             lastConnectedNanos = nowNanos;
         }

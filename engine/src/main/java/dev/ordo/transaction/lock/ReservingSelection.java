@@ -1,5 +1,7 @@
 package dev.ordo.transaction.lock;
 
+import dev.ordo.coordinator.commit.Futures;
+import org.jspecify.annotations.Nullable;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.lock.RowLock;
@@ -23,12 +25,18 @@ final class ReservingSelection implements RowLocker.Selection {
     /** Takes over once the statement cannot run again. */
     private final BlockingSelection blocking;
 
-    private final List<List<RowLock>> candidates = new ArrayList<>();
+    /** Null, or the range of the reserved rows if those should suffice. */
+private final RowLocker.@Nullable KeyRange bounds;
+
+private final List<List<RowLock>> candidates = new ArrayList<>();
     private int missingRowCount;
     private long candidateKeyBytes;
     private long takenKeyBytes;
+    private boolean isExhausted;
+private boolean hasTakenReservedRow;
 
-    ReservingSelection(StatementLocks statement, RowClaims.Scan scan, BlockingSelection blocking) {
+    ReservingSelection(StatementLocks statement, RowClaims.Scan scan, BlockingSelection blocking, RowLocker.@Nullable KeyRange bounds) {
+this.bounds = bounds;
         this.statement = statement;
         this.scan = scan;
         this.blocking = blocking;
@@ -40,30 +48,46 @@ final class ReservingSelection implements RowLocker.Selection {
             return blocking.offerCandidate(locks, allowsDeferral);
         }
         // A row of an earlier statement keeps its position in the result.
-        if (locks.stream().allMatch(statement::isReserved)) {
+        if (RowLockSet.allMatch(locks, statement::isReserved)) {
             if (allowsDeferral && !candidates.isEmpty() && locks.stream().allMatch(statement::isHeldAlready)) {
                 return RowLocker.Decision.DEFER;
             }
             locks.forEach(lock -> statement.lockRow(lock, true));
+hasTakenReservedRow = true;
             return scan.takeRow(locks);
         }
         if (!allowsDeferral) {
             addMissingRow(locks);
             return scan.takeRow(locks);
         }
-        if (scan.trySkipRow(locks, statement::isLockedByOther) || statement.wasPassedOver(locks)) {
+        if (scan.trySkipRow(locks, statement::isSkipped)) {
             return RowLocker.Decision.SKIP;
         }
         if (candidateKeyBytes <= RowLockSet.MAX_KEY_BYTES) {
-            candidates.add(locks.stream()
-                    .filter(lock -> !statement.isHeldAlready(lock))
-                    .toList());
+            candidates.add(
+                    locks.size() == 1
+                            ? locks
+                            : locks.stream()
+                                    .filter(lock -> !statement.isHeldAlready(lock))
+                                    .toList());
             candidateKeyBytes += countKeyBytes(locks);
         }
         return RowLocker.Decision.DEFER;
     }
 
-    private void addMissingRow(List<RowLock> locks) {
+    @Override
+public RowLocker.@Nullable KeyRange findBounds() {
+return bounds;
+}
+
+private void requireAllCandidates() {
+if (bounds != null) {
+throw StatementLocks.createRestart(Futures.DONE);
+}
+}
+
+private void addMissingRow(List<RowLock> locks) {
+requireAllCandidates();
         if (locks.stream().allMatch(takenLocks::covers)) {
             return; // A join has repeated the row.
         }
@@ -82,7 +106,11 @@ final class ReservingSelection implements RowLocker.Selection {
     }
 
     private static long countKeyBytes(List<RowLock> locks) {
-        return locks.stream().mapToLong(lock -> lock.key().length).sum();
+        long byteCount = 0;
+        for (int index = 0; index < locks.size(); index++) {
+            byteCount += locks.get(index).key().length;
+        }
+        return byteCount;
     }
 
     @Override
@@ -99,10 +127,29 @@ final class ReservingSelection implements RowLocker.Selection {
 
     @Override
     public void reportExhaustion() {
+        requireAllCandidates();
+isExhausted = true;
         blocking.reportExhaustion();
     }
 
-    int getMissingRowCount() {
+    /** Returns whether the query needs more rows than it has candidates. */
+    boolean isExhausted() {
+        return isExhausted;
+    }
+
+    /** Returns whether the scan has reached its end before the limit on its candidates. */
+    boolean hasAllMatches() {
+        return isExhausted
+                || (candidates.size() < statement.getSpareCandidateCount()
+                        && candidateKeyBytes <= RowLockSet.MAX_KEY_BYTES);
+    }
+
+    /** Returns whether the query would take no other rows than rowCount granted candidates. */
+boolean isSatisfiedBy(int rowCount) {
+return rowCount == missingRowCount && !isExhausted && !hasTakenReservedRow;
+}
+
+int getMissingRowCount() {
         return missingRowCount;
     }
 

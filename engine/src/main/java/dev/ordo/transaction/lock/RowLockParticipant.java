@@ -1,9 +1,12 @@
 package dev.ordo.transaction.lock;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.statemachine.lock.RowLockCertifier;
+import dev.ordo.statemachine.message.CommitRowLocks;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.client.ClientContext;
@@ -13,7 +16,9 @@ import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.participant.RollbackCause;
 import dev.ordo.transaction.participant.Savepoint;
 import dev.ordo.transaction.participant.TransactionParticipant;
+import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.record.StatementAttempt;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +41,7 @@ public final class RowLockParticipant implements TransactionParticipant {
 
     private @Nullable StatementAttempt statementAttempt;
     private boolean hasStatementSucceeded;
+    private @Nullable WeakLocks weakLocks;
 
     public RowLockParticipant(LockParticipant advisoryLocks) {
         this.session = advisoryLocks.getSession();
@@ -127,12 +133,20 @@ public final class RowLockParticipant implements TransactionParticipant {
     }
 
     /** As {@link StatementLocks#prepareRestart}. */
-    public void prepareRestart(Runnable snapshotAdvance, BlockingMode mode) {
+    public void prepareRestart(RecordingTransaction recording, Runnable snapshotAdvance, BlockingMode mode) {
         if (statementLocks != null) {
-            statementLocks.prepareRestart(visibility, snapshotAdvance, mode);
+            statementLocks.prepareRestart(visibility, recording, snapshotAdvance, mode);
         } else {
             snapshotAdvance.run();
         }
+        if (weakLocks != null) {
+            weakLocks.prepareRestart(visibility, recording, mode);
+        }
+    }
+
+    /** As {@link StatementLocks#awaitsUnchangedRows}. */
+    boolean awaitsUnchangedRows(RecordingTransaction recording) {
+        return statementLocks != null && statementLocks.awaitsUnchangedRows(recording);
     }
 
     /** Returns whether a commit without writes must not simply succeed, because the transaction may have lost its locks. */
@@ -156,8 +170,22 @@ public final class RowLockParticipant implements TransactionParticipant {
         }
         if (statementLocks != null) {
             statementLocks.completeAttempt();
+        } else if (needsWeakLocks(attempt)) {
+            weakLocks = weakLocks != null ? weakLocks : new WeakLocks(session, held);
+            weakLocks.restartIfContended(attempt);
         }
         hasStatementSucceeded = true;
+    }
+
+    private boolean needsWeakLocks(StatementAttempt attempt) {
+        RecordingTransaction recording = attempt.getRecording();
+        return getPolicy() == RowLockPolicy.WAIT
+                && (recording.getWriteCount() > 0 || held.getGrantCount() > 0)
+                && recording.isRecording()
+                && attempt.isRestartable()
+                && requireNonNull(attempt.findStatement()).isReadOnly()
+                && !attempt.hasSideEffects()
+                && !session.client.hasSentTransactionEnd();
     }
 
     /** The error may stem from a row as it was before its present holder. */
@@ -189,6 +217,9 @@ public final class RowLockParticipant implements TransactionParticipant {
         if (statementLocks != null) {
             statementLocks.endStatement(hasStatementSucceeded);
         }
+        if (weakLocks != null) {
+            weakLocks.endRequest();
+        }
         statementLocks = null;
         statementAttempt = null;
         hasStatementSucceeded = false;
@@ -199,11 +230,25 @@ public final class RowLockParticipant implements TransactionParticipant {
     public void prepareCommit(CommitBuilder commit) {
         checkHeld();
         held.setBusy(true);
-        commit.setRowLocks(getPolicy() == RowLockPolicy.OFF, session.id, held.listTickets());
+        commit.setRowLocks(getPolicy() == RowLockPolicy.OFF, session.id, held.listTickets(), getYielding());
+        if (weakLocks != null) {
+            commit.setWeakLockTickets(List.copyOf(weakLocks.getTickets()));
+        }
+    }
+
+    /** Only a transaction that has chosen to wait, or to leave contended rows to others, is postponed for a short batch. */
+    private CommitRowLocks.Yielding getYielding() {
+        if (getPolicy() == RowLockPolicy.WAIT) {
+            return CommitRowLocks.Yielding.FOR_ALL_ROWS;
+        }
+        return held.hasSkipLockedScan ? CommitRowLocks.Yielding.FOR_UPDATED_ROWS : CommitRowLocks.Yielding.NEVER;
     }
 
     @Override
     public void complete(CommitResult result) {
         held.releaseGrantsFrom(0);
+        if (weakLocks != null) {
+            weakLocks.releaseLocks();
+        }
     }
 }

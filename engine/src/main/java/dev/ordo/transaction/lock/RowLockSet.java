@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Row locks in the order of their first use, with one mode for each row. Beyond the size of one message, a lock on the table replaces those on its rows. */
 final class RowLockSet {
@@ -19,6 +20,9 @@ final class RowLockSet {
     private final LinkedHashMap<ByteBuffer, RowLock> locksByKey = new LinkedHashMap<>();
     private long keyByteCount;
     private boolean hasTableLock;
+
+    /** A filter on the keys' last bytes, which spares most rows of a scan the hash. */
+    private long lastByteMask;
 
     RowLockSet() {}
 
@@ -36,6 +40,9 @@ final class RowLockSet {
 
     /** Returns whether it has a lock on the row, or on its table, that is at least as strong as lock. */
     boolean covers(RowLock lock) {
+        if (!hasTableLock && (lastByteMask & getLastByteBit(lock)) == 0) {
+            return false;
+        }
         return covers(lock.key(), lock.mode())
                 || (hasTableLock && covers(LockKeys.getTableKey(lock.key()), lock.mode()));
     }
@@ -45,7 +52,22 @@ final class RowLockSet {
         return known != null && known.mode().covers(mode);
     }
 
+    private static long getLastByteBit(RowLock lock) {
+        return 1L << (lock.key()[lock.key().length - 1] & (Long.SIZE - 1));
+    }
+
+    /** As that of a stream, which is too slow for each row of a scan. */
+    static boolean allMatch(List<RowLock> locks, Predicate<RowLock> condition) {
+        for (int index = 0; index < locks.size(); index++) {
+            if (!condition.test(locks.get(index))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     void addLock(RowLock lock) {
+        lastByteMask |= getLastByteBit(lock);
         RowLock known = locksByKey.putIfAbsent(ByteBuffer.wrap(lock.key()), lock);
         if (known != null) {
             locksByKey.put(

@@ -2,6 +2,7 @@ package dev.ordo.transaction.lock;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
@@ -55,10 +56,11 @@ final class StatementLocks implements RowLocker {
     /** The rows that another transaction held at the position of a request. */
     private final RowLockSet refusedLocks = new RowLockSet();
 
-    /** The candidates that the order has passed over, and the rows that late attempts have found locked. */
-    private final RowLockSet contendedLocks = new RowLockSet();
+    private final PassedRows passedRows = new PassedRows();
 
-    /** Whether this attempt runs on the snapshot of the last one, and so skips {@link #contendedLocks} for good. */
+    private final long firstSnapshotSeqno;
+
+    /** Whether this attempt runs on the snapshot of the last one, and so skips {@link #passedRows} for good. */
     private boolean keepsSnapshot;
 
     /** Whether this site's lock table has all releases that preceded the statement. */
@@ -67,6 +69,9 @@ final class StatementLocks implements RowLocker {
     private boolean hasExaminedAllRows;
     private BatchPermits.@Nullable Permit batchPermit;
     private int spareCandidateCount;
+
+/** The range of the rows that the next scan with SKIP LOCKED has just been granted in full, or null. */
+private @Nullable KeyRange grantedRange;
 
     /** The number of the transaction's writes at the attempt's last locking clause. */
     private int lockedWriteCount;
@@ -83,6 +88,7 @@ final class StatementLocks implements RowLocker {
         this.attempt = attempt;
         this.waits = session.client.getRowLockPolicy() == RowLockPolicy.WAIT;
         this.reserves = attempt.isStreaming() || !session.client.hasSentTransactionEnd();
+        this.firstSnapshotSeqno = attempt.getRecording().getSnapshotSeqno();
         this.startNanos = session.manager.scheduler.getNanoTime();
     }
 
@@ -138,8 +144,12 @@ final class StatementLocks implements RowLocker {
                 }
             });
         }
+        held.hasSkipLockedScan = true;
         RowClaims.Scan scan = claims.openScan();
-        return new ReservingSelection(this, scan, new BlockingSelection(this, scan, session.client.takeFetchDemand()));
+        KeyRange bounds = attempt.isRestartable() ? grantedRange : null;
+grantedRange = null;
+demand.scanCount++;
+return new ReservingSelection(this, scan, new BlockingSelection(this, scan, session.client.takeFetchDemand()), bounds);
     }
 
     StatementAttempt getAttempt() {
@@ -185,17 +195,29 @@ final class StatementLocks implements RowLocker {
 
     /** Answers from this site's state, which may lag. If the transaction has a weaker lock on the row, only the order can tell. */
     boolean isLockedByOther(RowLock lock) {
-        RowLock weakest = new RowLock(lock.key(), RowLockMode.KEY_SHARE);
-        boolean isLocked = session.table.isLocked(lock)
-                && (contendedLocks.covers(lock) || !(held.covers(weakest) || grantedLocks.covers(weakest)));
-        if (isLocked && grantCount >= FINAL_GRANT_COUNT - 1) {
-            contendedLocks.addLock(lock);
+        if (!session.table.isLocked(lock)) {
+            return false;
         }
-        return isLocked;
+        RowLock weakest = new RowLock(lock.key(), RowLockMode.KEY_SHARE);
+        return !(held.covers(weakest) || grantedLocks.covers(weakest)) || passedRows.covers(lock);
     }
 
-    boolean wasPassedOver(List<RowLock> locks) {
-        return keepsSnapshot && locks.stream().filter(contendedLocks::covers).anyMatch(lock -> !isReserved(lock));
+    /**
+     * Returns whether SKIP LOCKED passes over the row of lock. As in PostgreSQL, it does not return to a match that another transaction has held
+     * during the statement, so that one request decides the result.
+     */
+    boolean isSkipped(RowLock lock) {
+        if (isLockedByOther(lock)) {
+            if (passedRows.getRowCount() < RowLockSet.MAX_ROW_COUNT) {
+                passedRows.addLock(lock);
+            }
+            return true;
+        }
+
+        return grantCount > 0
+                && (keepsSnapshot || session.table.getReleaseSeqno(lock.key(), false) > firstSnapshotSeqno)
+                && !isReserved(lock)
+                && passedRows.covers(lock);
     }
 
     void addSelection(ReservingSelection selection) {
@@ -206,7 +228,8 @@ final class StatementLocks implements RowLocker {
     /** Returns how many free rows SKIP LOCKED offers beyond those that it needs, since requests in flight may take the first ones. */
     int getSpareCandidateCount() {
         if (spareCandidateCount == 0) {
-            spareCandidateCount = session.manager.spareCandidates.getCount(requireNonNull(attempt.findStatement()));
+            spareCandidateCount =
+                    session.manager.spareCandidates.getCount(requireNonNull(attempt.findStatement()), startNanos);
         }
         return spareCandidateCount;
     }
@@ -263,12 +286,30 @@ final class StatementLocks implements RowLocker {
             reserves = true;
         }
         if (attempt.isRestartable()) {
+            checkTimeout();
             awaitBatchPermit();
-            request = demand.createRequest(attempt.getRecording().getSnapshotSeqno(), waits);
+            request = demand.createRequest(attempt, session.client, waits);
             wait = submitRequest(request, grant == null ? List.of() : List.of(grant.ticket()));
 
+            if (waits) {
+                session.observeHolders(wait, Lists.transform(request.locks(), RowLock::key), attempt.getRecording());
+            }
             throw createRestart(wait.answer);
         }
+    }
+
+    /** No wait bounds a statement that keeps losing its candidates. */
+    private void checkTimeout() {
+        long timeoutNanos = session.getTimeoutNanos(LockSession.DEFAULT_TIMEOUT);
+        if (grantCount >= FINAL_GRANT_COUNT && session.manager.scheduler.getNanoTime() - startNanos > timeoutNanos) {
+            throw new StatementAbort(LockWait.createTimeoutError("free rows", timeoutNanos));
+        }
+    }
+
+    /** Returns whether it has a request in flight whose rows are all as in the snapshot of recording. */
+    boolean awaitsUnchangedRows(RecordingTransaction recording) {
+        return wait != null
+                && !GrantedRequest.hasChangedRow(requireNonNull(request).locks(), recording, BlockingMode.BLOCKING);
     }
 
     /** Restarts the statement once its large scan may send a request, unless it may now. One that may wait for a row holds no permit. */
@@ -297,7 +338,7 @@ final class StatementLocks implements RowLocker {
         }
     }
 
-    private static StatementRestart createRestart(CompletableFuture<?> condition) {
+    static StatementRestart createRestart(CompletableFuture<?> condition) {
         return new StatementRestart(condition, true, createChangedRowError());
     }
 
@@ -328,9 +369,14 @@ final class StatementLocks implements RowLocker {
      *
      * @param snapshotAdvance moves the snapshot to the latest state if that is cheap
      */
-    void prepareRestart(LockVisibility visibility, Runnable snapshotAdvance, BlockingMode mode) {
+    void prepareRestart(
+            LockVisibility visibility, RecordingTransaction recording, Runnable snapshotAdvance, BlockingMode mode) {
         LockWait answered = wait;
-        List<RowLock> locks = answered == null ? null : session.table.findRowLocks(answered.ticket);
+        List<RowLock> locks = answered == null
+                ? null
+                : answered.answer.resultNow().status() == LockWait.Status.EMPTY
+                        ? List.of()
+                        : session.table.findRowLocks(answered.ticket);
         if (answered == null || locks == null) {
             snapshotAdvance.run();
             byte[] conflictKey =
@@ -342,23 +388,29 @@ final class StatementLocks implements RowLocker {
             }
             keepsSnapshot = false;
         } else {
-            GrantedRequest granted = new GrantedRequest(
-                    requireNonNull(request), locks, answered.answer.resultNow(), attempt.getRecording());
-            keepsSnapshot = grantCount + 1 >= FINAL_GRANT_COUNT && !locks.isEmpty() && !granted.hasChangedRow(mode);
+            GrantedRequest granted =
+                    new GrantedRequest(requireNonNull(request), locks, answered.answer.resultNow(), recording);
+            keepsSnapshot = grantCount + 1 >= FINAL_GRANT_COUNT
+                    && !locks.isEmpty()
+                    && !GrantedRequest.hasChangedRow(request.locks(), recording, mode);
             if (!keepsSnapshot) {
                 snapshotAdvance.run();
                 granted.showPredecessors(visibility, session.table, mode);
             }
-            granted.addCandidatesTo(contendedLocks);
+
             if (!request.choices().isEmpty()) {
                 spareCandidateCount = session.manager.spareCandidates.recordGrant(
-                        requireNonNull(attempt.findStatement()), spareCandidateCount, granted.countPassedCandidates());
+                        requireNonNull(attempt.findStatement()),
+                        spareCandidateCount,
+                        granted.addPassedCandidates(passedRows),
+                        session.manager.scheduler.getNanoTime());
             }
             grantCount++;
-            if (granted.hasAllChoices()) {
+grantedRange = hasExaminedAllRows ? null : demand.findSufficientRange(locks);
+            if (batchPermit != null && granted.hasAllChoices()) {
                 releaseBatchPermit();
             }
-            setGrant(new HeldRowLocks.Grant(answered.ticket, locks));
+            setGrant(locks.isEmpty() ? null : new HeldRowLocks.Grant(answered.ticket, locks));
         }
         wait = null;
         session.client.reportWait(null);
@@ -372,7 +424,7 @@ final class StatementLocks implements RowLocker {
     /** Reserves the rows of an attempt that cannot run again, and so fails if one of them has changed. */
     private void reserveNow() {
         demand.requireTakenRows();
-        RowLockRequest rows = demand.createRequest(attempt.getRecording().getSnapshotSeqno(), waits);
+        RowLockRequest rows = demand.createRequest(attempt, session.client, waits);
         LockWait.Answer answer = awaitGrant(rows);
         byte[] conflictKey = answer.conflictKey();
         if (conflictKey != null) {
@@ -381,8 +433,7 @@ final class StatementLocks implements RowLocker {
         if (!rows.locks().stream().allMatch(held::covers)) {
             throw new StatementAbort(RowLockCertifier.createLostLocksError());
         }
-        if (new GrantedRequest(rows, rows.locks(), answer, attempt.getRecording())
-                .hasChangedRow(BlockingMode.BLOCKING)) {
+        if (GrantedRequest.hasChangedRow(rows.locks(), attempt.getRecording(), BlockingMode.BLOCKING)) {
             throw new StatementAbort(createChangedRowError());
         }
     }

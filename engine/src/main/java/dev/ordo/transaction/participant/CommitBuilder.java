@@ -26,6 +26,7 @@ public final class CommitBuilder {
     private byte @Nullable [] roleRequestKey;
     private List<Long> lockTickets = List.of();
     private List<Long> releasedLockTickets = List.of();
+    private List<Long> weakLockTickets = List.of();
     private CommitRowLocks rowLocks = CommitRowLocks.NONE;
     private List<IndexBuild> indexBuilds = List.of();
     private List<PredicateRead> predicateReads = List.of();
@@ -79,18 +80,29 @@ public final class CommitBuilder {
     }
 
     /** Sets the row locks that the session must still hold, and that end with the transaction. */
-    public void setRowLocks(boolean isOff, long sessionId, List<Long> tickets) {
+    public void setRowLocks(boolean isOff, long sessionId, List<Long> tickets, CommitRowLocks.Yielding yielding) {
         rowLocks = new CommitRowLocks(
                 isOff,
                 tickets.isEmpty() ? CommitRowLocks.NO_SESSION_ID : sessionId,
                 tickets,
                 rowLocks.unreservedLocks(),
-                rowLocks.skippedKeys());
+                rowLocks.skippedKeys(),
+                yielding);
+    }
+
+    /** Sets the locks that end with the transaction, but that it need not hold any more. */
+    public void setWeakLockTickets(List<Long> tickets) {
+        weakLockTickets = tickets;
     }
 
     public void setUnreservedRows(List<List<RowLock>> locksByStep, List<byte[]> skippedKeys) {
         rowLocks = new CommitRowLocks(
-                rowLocks.isOff(), rowLocks.sessionId(), rowLocks.tickets(), locksByStep, skippedKeys);
+                rowLocks.isOff(),
+                rowLocks.sessionId(),
+                rowLocks.tickets(),
+                locksByStep,
+                skippedKeys,
+                rowLocks.yielding());
     }
 
     public void setIndexBuilds(List<IndexBuild> builds) {
@@ -116,9 +128,10 @@ public final class CommitBuilder {
                 ? new CommitGuards(
                         roleRequestKey,
                         lockTickets,
-                        keepsLocks || rowLocks.tickets().isEmpty()
+                        keepsLocks || (rowLocks.tickets().isEmpty() && weakLockTickets.isEmpty())
                                 ? releasedLockTickets
-                                : Stream.concat(releasedLockTickets.stream(), rowLocks.tickets().stream())
+                                : Stream.of(releasedLockTickets, rowLocks.tickets(), weakLockTickets)
+                                        .flatMap(List::stream)
                                         .toList(),
                         clusterVersion >= ClusterVersion.ROW_LOCKS ? rowLocks : CommitRowLocks.NONE)
                 : CommitGuards.NONE;

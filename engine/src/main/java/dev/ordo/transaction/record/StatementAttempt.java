@@ -10,12 +10,14 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.trace.StatementTrace;
 import dev.ordo.statemachine.certification.BufferedTransaction;
+import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.evaluation.Replayer;
 import dev.ordo.statemachine.message.CapturedValues;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.WouldBlockException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.PrimitiveIterator;
 import java.util.stream.IntStream;
@@ -27,10 +29,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StatementAttempt {
     private static final long[] NO_VALUES = {};
+    private static final @Nullable Object[] NO_PARAMETERS = {};
     private static final ModificationReport NO_MODIFICATIONS = new ModificationReport();
 
     /** The value of {@code statement_timestamp()}, or 0 until it is first asked for. */
     public long timestamp;
+
+    // The inputs of a client's statement, once it is planned.
+    public @Nullable Object[] parameters = NO_PARAMETERS;
+    public long transactionTimestamp;
 
     public DeferredConstraints.Modes initialConstraintModes = DeferredConstraints.Modes.INITIAL;
 
@@ -103,6 +110,12 @@ public final class StatementAttempt {
 
     public @Nullable Snapshot findSnapshot() {
         return recording != null ? recording.getSnapshot() : detachedSnapshot;
+    }
+
+    /** Returns its reads so far. The transaction must be recording. */
+    public List<Read> listReads() {
+        List<Read> reads = getRecording().getReads();
+        return reads.subList(readStart, reads.size());
     }
 
     /** Returns the index of its first write in the transaction's writes. */

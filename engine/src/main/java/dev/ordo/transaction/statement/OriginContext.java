@@ -446,6 +446,11 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
 
     @Override
     public @Nullable Object callSiteFunction(String name, Object[] arguments) {
+        LockParticipant locks = participants.find(LockParticipant.class);
+        if (locks != null) {
+            locks.acquireDeferredLocks();
+        }
+
         SiteFunctionEffects known = participants.find(SiteFunctionEffects.class);
         SiteFunctionEffects effects = known != null ? known : participants.add(new SiteFunctionEffects(client));
         effects.beginCall(name, getAttempt());

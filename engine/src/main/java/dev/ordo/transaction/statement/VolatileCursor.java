@@ -126,7 +126,12 @@ final class VolatileCursor implements StatementResult {
         }
 
         @Override
-        public byte[] getKey() {
+        public void excludeEntry(byte[] key) {
+entries.excludeEntry(key);
+}
+
+@Override
+public byte[] getKey() {
             return entries.getKey();
         }
 

@@ -101,7 +101,10 @@ class LockTableTest {
         lockRows(1, 10, 1);
         applyMessage(1, new Message.ReleaseLocks(List.of(10L)));
         CommitGuards guards = new CommitGuards(
-                null, List.of(), List.of(), new CommitRowLocks(false, 1, List.of(10L), List.of(), List.of()));
+                null,
+                List.of(),
+                List.of(),
+                new CommitRowLocks(false, 1, List.of(10L), List.of(), List.of(), CommitRowLocks.Yielding.NEVER));
         assertThat(((Outcome.Failed) applyMessage(1, new Message.Commit(1, 0, null, List.of(), 0, 0, guards))).error())
                 .hasMessageContaining("lost its row locks");
     }

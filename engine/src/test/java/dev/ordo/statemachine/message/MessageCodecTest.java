@@ -66,6 +66,7 @@ class MessageCodecTest {
                 new Message.IdentifiedChange(1, 2, new Message.SetReplay(false)),
                 new Message.SetRequestRetention(60),
                 new Message.AcquireLock(-7, 8, 9, true, false),
+                new Message.AcquireNextLock(6, new Message.AcquireLock(-7, 8, 9, false, true)),
                 new Message.AcquireRowLocks(
                         8,
                         9,

@@ -212,4 +212,25 @@ class EscrowTest {
         assertThat(commitAfterSale("LOAD; UPDATE stock SET sold = 11 WHERE id = 1", LOAD))
                 .isEqualTo("40001");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            overwrite | 14 2027-01-02 | LOAD; UPDATE stock SET sold = 11, updated_at = '2027-01-02' WHERE id = 1
+            overwrite | 14 2027-01-02 | LOAD FOR UPDATE; UPDATE stock SET sold = 11, price = 5, updated_at = '2027-01-02' WHERE id = 1 RETURNING *
+            overwrite | 14 2027-01-03 | LOAD FOR UPDATE; UPDATE stock SET sold = 11 WHERE id = 1
+            overwrite | 13 2027-01-03 | SELECT updated_at FROM stock; INSERT INTO copies VALUES (1)
+            overwrite | 40001         | LOAD; UPDATE stock SET sold = 11 WHERE id = 1 AND updated_at IS NULL
+            overwrite | 40001         | SELECT updated_at + 1 FROM stock; INSERT INTO copies VALUES (1)
+            false     | 40001         | LOAD; UPDATE stock SET sold = 11, updated_at = '2027-01-02' WHERE id = 1
+            """)
+    void overwriteColumnTakesTheLastWrite(String option, String expected, String statements) {
+        client.run("ALTER TABLE stock ADD updated_at date, ALTER updated_at SET (escrow = %s)".formatted(option));
+        cluster.settle();
+
+        assertThat(commitAfterUpdate(
+                        statements,
+                        "UPDATE stock SET sold = sold + 3, updated_at = '2027-01-03' WHERE id = 1",
+                        "SELECT sold || ' ' || updated_at FROM stock WHERE id = 1"))
+                .isEqualTo(expected);
+    }
 }

@@ -46,7 +46,7 @@ class RowLockOverloadTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"FAIL, 750, 300", "WAIT, 750, 300", "FAIL, 1500, 0", "FAIL, 1500, 2000"})
+    @CsvSource({"FAIL, 750, 300", "WAIT, 750, 300", "FAIL, 1500, 0", "FAIL, 1500, 300", "FAIL, 1500, 2000"})
     void overloadRefusesPaymentsOnlyBeforeTheyHoldALock(
             RowLockPolicy policy, int paymentsPerSecond, int gatewayMillis) {
         rowLockPolicy = policy;
@@ -54,16 +54,6 @@ class RowLockOverloadTest {
         cluster.runUntil(() -> outcomes.size() == paymentCount);
         assertThat(outcomes.elementSet()).containsExactly("SELECT 53000", "paid");
         assertThat(outcomes.count("paid")).isGreaterThan(CAPACITY_PER_SECOND * 10 * 85 / 100);
-    }
-
-    /** This onset stalls the sites once, so that some holders reach the deadline of their commit. */
-    @Test
-    void holdersCommitAgainAfterAStallAtTheOnset() {
-        offerPayments(1500, 300, 4);
-        outcomes.clear();
-        offerPayments(1500, 300, 6);
-        assertThat(outcomes.elementSet()).containsExactly("SELECT 53000", "paid");
-        assertThat(outcomes.count("paid")).isGreaterThan(CAPACITY_PER_SECOND * 6 * 85 / 100);
     }
 
     private void offerPayments(int paymentsPerSecond, int gatewayMillis, int durationSeconds) {

@@ -3,57 +3,20 @@ package dev.ordo.transaction.lock;
 import static dev.ordo.testkit.TestClient.catchError;
 import static dev.ordo.testkit.TestClient.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.broadcast.entry.View;
-import dev.ordo.sql.PreparedSql;
-import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
-import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
-import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.client.RowLockPolicy;
-import dev.ordo.transaction.retry.StatementSuspension;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RowLocksAcrossSitesTest {
-    private static final String LOCK_FIRST_SEAT = "SELECT sold FROM seats WHERE id = 1 FOR UPDATE";
-    private static final String LOCK_FREE_SEAT =
-            "SELECT id FROM seats WHERE sold = 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
-
-    private final VirtualCluster cluster = new VirtualCluster(3);
-
-    @BeforeEach
-    void createSeats() {
-        TestClient client = cluster.connect(1);
-        client.execute("CREATE TABLE seats (id int PRIMARY KEY, sold int)");
-        client.execute("INSERT INTO seats SELECT generate_series(1, 60), 0");
-        client.commit();
-        cluster.settle();
-    }
-
-    private TestClient connect(int siteId, RowLockPolicy policy) {
-        TestClient client = cluster.connect(siteId, "site-" + siteId);
-        client.rowLockPolicy = policy;
-        cluster.await(client.getTransaction().awaitReady());
-        return client;
-    }
-
-    /** Sends the lock request of query. Executing query then awaits its answer. */
-    private static void startLocking(TestClient client, String query) {
-        Transaction transaction = client.getTransaction();
-        PreparedSql statement = transaction.prepare(query, List.of(), BlockingMode.BLOCKING);
-        assertThatThrownBy(() -> transaction.executeOrSuspend(statement, new Object[0], false, BlockingMode.BLOCKING))
-                .isInstanceOf(StatementSuspension.class);
-    }
-
+class RowLocksAcrossSitesTest extends ClusterLockFixture {
     @Test
     void simultaneousScansGetDifferentRowsUntilNoneIsLeft() {
         List<TestClient> clients = IntStream.range(0, 63)
@@ -76,9 +39,7 @@ class RowLocksAcrossSitesTest {
                 .toList();
         clients.forEach(client -> startLocking(client, query));
         cluster.settle();
-        assertThat(cluster.listEntries().stream().flatMap(entry -> new DecodedEntry(entry).getMessages().stream()))
-                .filteredOn(Message.AcquireRowLocks.class::isInstance)
-                .hasSize(1);
+        assertThat(countMessages(Message.AcquireRowLocks.class)).isOne();
     }
 
     @Test
@@ -131,4 +92,43 @@ class RowLocksAcrossSitesTest {
             assertThat(catchError(holder::commit)).hasMessageContaining("lost its row locks");
         }
     }
+
+    @Test
+    void scanDoesNotReturnToARowThatWasHeldDuringItsRequest() {
+        String query = "SELECT id FROM seats WHERE id <= 2 ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED";
+        TestClient holder = connect(1, RowLockPolicy.FAIL);
+        TestClient client = connect(1, RowLockPolicy.FAIL);
+        holder.execute(LOCK_FIRST_SEAT);
+        holder.execute("UPDATE seats SET sold = 7 WHERE id = 1");
+        var _ = holder.startCommit();
+
+        assertThat(readRows(client.execute(query))).containsExactly("2");
+        assertThat(countMessages(Message.AcquireRowLocks.class)).isEqualTo(2);
+
+        client.execute("UPDATE seats SET sold = 1 WHERE id = 2");
+        assertThat(client.commit()).isPositive();
+    }
+
+    @Test
+    void scanThatLosesAllCandidatesHasNothingToRelease() {
+        String query = LOCK_FIRST_SEAT + " SKIP LOCKED";
+        TestClient winner = connect(1, RowLockPolicy.FAIL);
+        TestClient loser = connect(1, RowLockPolicy.FAIL);
+        startLocking(winner, query);
+
+        assertThat(readRows(loser.execute(query))).isEmpty();
+        loser.rollback();
+        cluster.settle();
+        assertThat(countMessages(Message.ReleaseLocks.class)).isZero();
+    }
+
+@Test
+void scanSearchesItsWholeRangeAgainIfAGrantedRowNoLongerQualifies() {
+String query = "SELECT id FROM seats WHERE id + 0 >= (SELECT 9 - sold FROM seats WHERE id = 60) AND id + 0 <> (SELECT sold + 2 FROM seats WHERE id = 60) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+TestClient writer = connect(1, RowLockPolicy.FAIL);
+writer.execute("UPDATE seats SET sold = 7 WHERE id = 60");
+var _ = writer.startCommit();
+
+assertThat(readRows(connect(1, RowLockPolicy.FAIL).execute(query))).containsExactly("2");
+}
 }

@@ -29,7 +29,14 @@ public sealed interface AlterTableAction {
     record SetType(String column, TypeName type, @Nullable SourceExpression conversion) implements AlterTableAction {}
 
     /** {@code SET (escrow = value)} or {@code RESET (escrow)}. */
-    record SetEscrow(String column, boolean isEscrow, boolean needsCheck) implements AlterTableAction {}
+    record SetEscrow(String column, Value value) implements AlterTableAction {
+        public enum Value {
+            FALSE,
+            TRUE,
+            UNCHECKED,
+            OVERWRITE
+        }
+    }
 
     /** ADD GENERATED AS IDENTITY. */
     record AddIdentity(String column, ColumnDefinition.Identity identity) implements AlterTableAction {}

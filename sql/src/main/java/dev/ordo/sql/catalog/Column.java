@@ -29,15 +29,27 @@ public record Column(
         @Nullable String missingValue,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Escrow escrow,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasConvertedValues) {
-    /** Whether an escrow column must have a CHECK constraint. */
+    /** The kinds of column whose received values are not certified. */
     public enum Escrow {
+        /** A counter that must have a CHECK constraint. */
         CHECKED,
-        UNCHECKED;
+        UNCHECKED,
+        /** No counter: the last write in the order sets its value. */
+        OVERWRITE;
 
         /** Returns the element of {@code pg_attribute.attoptions}. */
         public String formatOption() {
-            return this == CHECKED ? "escrow=true" : "escrow=unchecked";
+            return switch (this) {
+                case CHECKED -> "escrow=true";
+                case UNCHECKED -> "escrow=unchecked";
+                case OVERWRITE -> "escrow=overwrite";
+            };
         }
+    }
+
+    /** Returns whether a write after a read adds its difference. */
+    public boolean addsDifferences() {
+        return escrow != null && escrow != Escrow.OVERWRITE;
     }
 
     /** Whether a column is an identity column, and of which kind. */

@@ -19,9 +19,13 @@ final class EscrowCommands {
 
     static void setEscrow(DdlContext context, Table table, AlterTableAction.SetEscrow action) {
 
-        Column.Escrow escrow = action.needsCheck() ? Column.Escrow.CHECKED : Column.Escrow.UNCHECKED;
-        context.editor.put(
-                table.withColumn(table.getColumn(action.column()).withEscrow(action.isEscrow() ? escrow : null)));
+        Column.Escrow escrow = switch (action.value()) {
+            case FALSE -> null;
+            case TRUE -> Column.Escrow.CHECKED;
+            case UNCHECKED -> Column.Escrow.UNCHECKED;
+            case OVERWRITE -> Column.Escrow.OVERWRITE;
+        };
+        context.editor.put(table.withColumn(table.getColumn(action.column()).withEscrow(escrow)));
     }
 
     /** Throws unless every escrow column of table is valid. */
@@ -32,10 +36,12 @@ final class EscrowCommands {
             }
             String subject = "escrow column \"%s\" of relation \"%s\"".formatted(column.name(), table.name());
             TypeKind kind = column.type().kind();
-            if (kind != TypeKind.INTEGER && kind != TypeKind.NUMERIC) {
+            if (column.addsDifferences() && kind != TypeKind.INTEGER && kind != TypeKind.NUMERIC) {
                 throw new SqlException(
-                        SqlState.DATATYPE_MISMATCH,
-                        subject + " must be smallint, integer, bigint or numeric, not " + column.type());
+                                SqlState.DATATYPE_MISMATCH,
+                                subject + " must be smallint, integer, bigint or numeric, not " + column.type())
+                        .withHint(
+                                "For a column that each sale only sets, such as updated_at, use SET (escrow = overwrite).");
             }
             Index primaryKey = table.findPrimaryKey();
             if (column.generation() != null
@@ -61,10 +67,17 @@ final class EscrowCommands {
             if (action instanceof AlterTableAction.SetEscrow set
                     && table.columns().stream()
                             .anyMatch(column -> column.name().equals(set.column()) && column.escrow() != null)) {
+                if (set.value() == AlterTableAction.SetEscrow.Value.OVERWRITE) {
+                    context.sendNotice(
+                            "concurrent changes of column \"%s\" no longer conflict: the last commit sets its value"
+                                    .formatted(set.column()));
+                    continue;
+                }
+
                 context.sendNotice(
                         "FOR UPDATE on \"%s\" now takes a shared lock, which permits concurrent changes of escrow columns only"
                                 .formatted(table.name()));
-                if (set.needsCheck()) {
+                if (set.value() == AlterTableAction.SetEscrow.Value.TRUE) {
                     context.sendNotice("the only bounds enforced on escrow column \"%s\" are: %s"
                             .formatted(set.column(), formatBounds(context, table, table.getColumn(set.column()))));
                 }

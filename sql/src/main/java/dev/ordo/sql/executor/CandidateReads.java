@@ -1,5 +1,9 @@
 package dev.ordo.sql.executor;
 
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import dev.ordo.sql.lock.RowLocker;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.nio.ByteBuffer;
@@ -15,7 +19,18 @@ public final class CandidateReads {
 
     private final ListMultimap<Integer, Recorder> recordersByKeySlot = ArrayListMultimap.create();
 
-    public void addRead(int keySlot, Recorder recorder) {
+    private final Map<Integer, RowLocker.KeyRange> boundsByKeySlot = new HashMap<>();
+
+/** As {@link RowLocker.Selection#findBounds}, for the table with keySlot. */
+public void setBounds(int keySlot, RowLocker.@Nullable KeyRange bounds) {
+boundsByKeySlot.compute(keySlot, (_, _) -> bounds);
+}
+
+public RowLocker.@Nullable KeyRange findBounds(int keySlot) {
+return boundsByKeySlot.get(keySlot);
+}
+
+public void addRead(int keySlot, Recorder recorder) {
         recordersByKeySlot.put(keySlot, recorder);
     }
 

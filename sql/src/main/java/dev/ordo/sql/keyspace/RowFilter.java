@@ -8,6 +8,11 @@ public interface RowFilter {
     /** Returns the bytes that the keys of the table's rows begin with. */
     byte[] getTablePrefix();
 
+    /** Returns a prefix of a key that each change which turns a row into a match must write. */
+    default byte[] getWritePrefix() {
+        return getTablePrefix();
+    }
+
     /** Returns whether the scan reads index entries, and then the row of each with {@link KeyValueTransaction#get}. */
     boolean isSecondary();
 

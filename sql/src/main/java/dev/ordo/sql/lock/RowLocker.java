@@ -1,5 +1,8 @@
 package dev.ordo.sql.lock;
 
+import java.util.Arrays;
+import com.google.common.collect.Comparators;
+import org.jspecify.annotations.Nullable;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.List;
 import java.util.function.Predicate;
@@ -24,7 +27,16 @@ public interface RowLocker {
         boolean hasCandidate(KeyValueTransaction state, Predicate<List<RowLock>> condition);
     }
 
-    /** One scan with SKIP LOCKED. */
+    /** The keys from start, inclusive, to end, exclusive. */
+@SuppressWarnings("ArrayRecordComponent")
+record KeyRange(byte[] start, byte[] end) {
+/** Null stands for all keys. */
+public KeyRange intersect(@Nullable KeyRange other) {
+return other == null ? this : new KeyRange(Comparators.max(start, other.start, Arrays::compareUnsigned), Comparators.min(end, other.end, Arrays::compareUnsigned));
+}
+}
+
+/** One scan with SKIP LOCKED. */
     interface Selection {
         int DEFAULT_MAX_DEFERRED_COUNT = 1024;
 
@@ -41,7 +53,12 @@ public interface RowLocker {
             return DEFAULT_MAX_DEFERRED_COUNT;
         }
 
-        /** Runs before {@link #reportExhaustion}, and throws if a skipped row should have been returned. */
+        /** Returns null, or a range of row keys outside of which the scan may omit candidates. {@link #reportExhaustion} must then throw. */
+default @Nullable KeyRange findBounds() {
+return null;
+}
+
+/** Runs before {@link #reportExhaustion}, and throws if a skipped row should have been returned. */
         default void checkSkippedRows(CandidateSearch search) {}
 
         /** Reports that the query needs another row, and has no more candidates. */

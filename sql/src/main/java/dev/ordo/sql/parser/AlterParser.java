@@ -191,17 +191,21 @@ final class AlterParser {
             String value = tokens.accept("=") ? tokens.expectOptionValue().toLowerCase(Locale.ROOT) : "true";
             tokens.expect(")");
             return switch (value) {
-                case "true", "on", "yes", "1" -> new AlterTableAction.SetEscrow(column, true, true);
-                case "unchecked" -> new AlterTableAction.SetEscrow(column, true, false);
-                case "false", "off", "no", "0" -> new AlterTableAction.SetEscrow(column, false, false);
+                case "true", "on", "yes", "1" ->
+                    new AlterTableAction.SetEscrow(column, AlterTableAction.SetEscrow.Value.TRUE);
+                case "overwrite" -> new AlterTableAction.SetEscrow(column, AlterTableAction.SetEscrow.Value.OVERWRITE);
+                case "unchecked" -> new AlterTableAction.SetEscrow(column, AlterTableAction.SetEscrow.Value.UNCHECKED);
+                case "false", "off", "no", "0" ->
+                    new AlterTableAction.SetEscrow(column, AlterTableAction.SetEscrow.Value.FALSE);
                 default ->
                     throw new SqlException(
                             SqlState.INVALID_PARAMETER_VALUE,
-                            "invalid value for option \"escrow\": " + value + "; expected true, false or unchecked");
+                            "invalid value for option \"escrow\": " + value
+                                    + "; expected true, false, unchecked or overwrite");
             };
         }
         if (tokens.accept("reset", "(", "escrow", ")")) {
-            return new AlterTableAction.SetEscrow(column, false, false);
+            return new AlterTableAction.SetEscrow(column, AlterTableAction.SetEscrow.Value.FALSE);
         }
         if (tokens.accept("set", "not", "null")) {
             return new AlterTableAction.SetNotNull(column, true);

@@ -104,7 +104,7 @@ final class ModificationCompiler {
         List<Scalar> values = new ArrayList<>();
         assignments.forEach((columnIndex, expression) -> {
             Scalar prepared = preparedValues.get(values.size());
-            boolean keepsExpression = table.columns().get(columnIndex).escrow() != null
+            boolean keepsExpression = table.columns().get(columnIndex).addsDifferences()
                     && !prepared.equals(expression)
                     && TableScan.countLocalFilters(List.of(expression)) == 1
                     && LogicalPlan.unite(rows.outputs, LogicalPlan.collectSlots(List.of(expression)))

@@ -101,6 +101,9 @@ public record LockRows(Operator input, List<Target> targets, int[] slots, int[] 
             this.frame = frame;
             this.targets = plan.targets.stream().filter(Target::isSkipLocked).toList();
             this.selection = frame.execution.getRowLocker().openSelection();
+if (targets.size() == 1) {
+frame.getCandidateReads().setBounds(targets.getFirst().keySlot, selection.findBounds());
+}
         }
 
         @Override
@@ -134,6 +137,10 @@ public record LockRows(Operator input, List<Target> targets, int[] slots, int[] 
         }
 
         private List<RowLock> createLocks(Frame row) {
+            if (targets.size() == 1) {
+                return List.of(targets.getFirst().createLock(row));
+            }
+
             List<RowLock> locks = new ArrayList<>(targets.size());
             targets.forEach(target -> locks.add(target.createLock(row)));
             return locks;

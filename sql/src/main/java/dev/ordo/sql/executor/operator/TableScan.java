@@ -1,5 +1,6 @@
 package dev.ordo.sql.executor.operator;
 
+import dev.ordo.sql.lock.RowLocker;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.catalog.Column;
@@ -26,6 +27,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -125,9 +127,13 @@ public final class TableScan implements Operator {
                         : findOutermost(root.getInputs().getFirst());
     }
 
-    /** Returns the filter that the scan would pass to {@link KeyValueTransaction#scanFiltered}, or null. */
+    /** Returns the filter that the scan would pass to {@link KeyValueTransaction#scanFiltered}, that of a range of SKIP LOCKED, or null. */
     public @Nullable RowFilter bindFilter(Frame frame) {
-        return hasRowLocalFilter ? new RangeCursor(frame, Collections.emptyIterator()) : null;
+        boolean isCandidateRange = !mode.isRecorded
+                && !mode.isPoint
+                && isSingleRange
+                && condition.conjuncts.stream().allMatch(TableScan::isRowLocal);
+        return hasRowLocalFilter || isCandidateRange ? new RangeCursor(frame, Collections.emptyIterator()) : null;
     }
 
     /** Returns whether expression depends on its slots and the statement's inputs alone. */
@@ -276,6 +282,7 @@ public final class TableScan implements Operator {
         private final Frame frame;
         private final Iterator<byte[]> prefixes;
         private @Nullable KeyValueCursor entries;
+private long entryCount;
 
         RangeCursor(Frame frame, Iterator<byte[]> prefixes) {
             this.frame = frame;
@@ -288,6 +295,7 @@ public final class TableScan implements Operator {
             while (true) {
                 KeyValueCursor current = entries;
                 while (current != null && current.next()) {
+entryCount++;
                     frame.execution.chargeRows(1);
                     if (acceptEntry(current.getKey(), current.getValue(), current, frame)) {
                         return true;
@@ -322,8 +330,10 @@ public final class TableScan implements Operator {
                     StatementTrace trace = isSecondary || output.rowDecoder == null ? null : findTrace(frame);
                     entries = trace == null ? entries : trace.traceScan(entries);
                 } else if (!frame.execution.isReplay()) {
-                    entries = frame.reader.scanUnrecorded(start, end, mode.isReverse);
-                    frame.getCandidateReads()
+                    RowLocker.KeyRange bounds = isSecondary ? null : frame.getCandidateReads().findBounds(output.keySlot);
+RowLocker.KeyRange range = new RowLocker.KeyRange(start, end).intersect(bounds);
+entries = frame.reader.scanUnrecorded(range.start(), range.end(), mode.isReverse);
+frame.getCandidateReads()
                             .addRead(output.keySlot, skippedKeys -> recordRangeExcept(start, end, skippedKeys));
                 } else {
                     // If the first execution ran out of rows, it has recorded which ones replay can omit.
@@ -345,40 +355,25 @@ public final class TableScan implements Operator {
                     : frame.reader.scan(start, end, mode.isReverse);
         }
 
-        /** Records the parts of a range between the entries of the skipped rows. */
-        private void recordRangeExcept(byte[] start, byte[] end, Set<ByteBuffer> skippedKeys) {
-            List<byte[]> skippedEntryKeys = new ArrayList<>();
-            try (KeyValueCursor range = frame.reader.scanUnrecorded(start, end, false)) {
-                for (int rowCount = 0; !skippedKeys.isEmpty() && range.next(); rowCount++) {
-                    if (rowCount == MAX_SPLIT_ROW_COUNT && takeFilteredScan()) {
-                        recordRange(start, end, true);
-                        return;
-                    }
-                    if (skippedKeys.contains(ByteBuffer.wrap(decodeRowKey(range.getKey(), range.getValue())))) {
-                        skippedEntryKeys.add(range.getKey());
-                    }
-                }
-            }
-            byte[] partStart = start;
-            for (byte[] entryKey : skippedEntryKeys) {
-                recordRange(partStart, entryKey, false);
-                partStart = Arrays.copyOf(entryKey, entryKey.length + 1);
-            }
-            recordRange(partStart, end, skippedEntryKeys.isEmpty() && takeFilteredScan());
-        }
+        /** Adds to the read set what a recorded scan of the range would, without the skipped rows unless it is large. It evaluates no filter with side effects. */
+private void recordRangeExcept(byte[] start, byte[] end, Set<ByteBuffer> skippedKeys) {
+boolean isFiltered = (skippedKeys.isEmpty() || entryCount > MAX_SPLIT_ROW_COUNT) && takeFilteredScan();
 
-        /** Adds to the read set what a recorded scan of the whole range would. It evaluates no filter with side effects. */
-        private void recordRange(byte[] start, byte[] end, boolean isFiltered) {
-            try (KeyValueCursor range = scanRecorded(start, end, isFiltered)) {
-                while (range.next()) {
-                    byte[] rowKey = decodeRowKey(range.getKey(), range.getValue());
-                    byte[] rowValue = isSecondary ? frame.reader.get(rowKey) : range.getValue();
-                    if (isFiltered && rowValue != null && acceptsRow(rowKey, rowValue)) {
-                        range.markMatch();
-                    }
-                }
-            }
-        }
+try (KeyValueCursor range = scanRecorded(start, end, isFiltered)) {
+while (range.next()) {
+byte[] rowKey = decodeRowKey(range.getKey(), range.getValue());
+if (!isFiltered && skippedKeys.contains(ByteBuffer.wrap(rowKey))) {
+range.excludeEntry(range.getKey());
+continue;
+}
+
+byte[] rowValue = isSecondary ? frame.reader.get(rowKey) : range.getValue();
+if (isFiltered && rowValue != null && acceptsRow(rowKey, rowValue)) {
+range.markMatch();
+}
+}
+}
+}
 
         @Override
         public Object getDefinition() {
@@ -388,6 +383,13 @@ public final class TableScan implements Operator {
         @Override
         public byte[] getTablePrefix() {
             return tablePrefix;
+        }
+
+        @Override
+        public byte[] getWritePrefix() {
+            return isSecondary && localFilters.length > 0
+                    ? tablePrefix
+                    : Objects.requireNonNullElse(ranges.encodeSinglePrefix(frame), tablePrefix);
         }
 
         @Override

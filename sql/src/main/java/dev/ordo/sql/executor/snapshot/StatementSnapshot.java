@@ -218,7 +218,12 @@ public final class StatementSnapshot extends ForwardingTransaction {
         }
 
         @Override
-        public void markMatch() {
+        public void excludeEntry(byte[] entryKey) {
+current.excludeEntry(entryKey);
+}
+
+@Override
+public void markMatch() {
             // A row that only the originals have is one of the statement's writes, which replay reads anyway.
             if (!hasLookahead && !isCurrentExhausted) {
                 current.markMatch();

@@ -97,6 +97,6 @@ public final class RowChanges {
     }
 
     private static boolean hasEscrowColumn(Table table) {
-        return table.columns().stream().anyMatch(column -> column.escrow() != null);
+        return table.columns().stream().anyMatch(Column::addsDifferences);
     }
 }

@@ -1,0 +1,102 @@
+package dev.ordo.transaction.lock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.transaction.client.RowLockPolicy;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Commits that would add a match to the short batch of a worker, which holds the seats 1 and 2. */
+class ShortBatchTest extends ClusterLockFixture {
+    private static final String LOCK_BATCH =
+            "SELECT id FROM seats WHERE trip = $1 AND sold = 0 ORDER BY id LIMIT 5 FOR UPDATE SKIP LOCKED";
+    private static final String FREE_SEAT = "UPDATE seats SET sold = 0 WHERE id = 3";
+
+    private TestClient startWorker(String index) {
+        TestClient worker = connect(1, RowLockPolicy.FAIL);
+        worker.run("ALTER TABLE seats ADD trip int DEFAULT 1");
+        worker.run("UPDATE seats SET sold = 1 WHERE id > 2");
+        worker.run("CREATE INDEX ON seats " + index);
+        cluster.settle();
+
+        assertThat(TestClient.readRows(worker.execute(LOCK_BATCH, 1))).containsExactly("1", "2");
+        worker.execute("UPDATE seats SET sold = 1 WHERE id IN (1, 2)");
+        return worker;
+    }
+
+    private CompletableFuture<Long> startProducer(RowLockPolicy policy, String statements) {
+        TestClient producer = connect(2, policy);
+        Splitter.on(';')
+                .split(statements
+                        .replace("CLAIM", "SELECT FROM seats WHERE id = 3 FOR UPDATE SKIP LOCKED")
+                        .replace("FREE", FREE_SEAT))
+                .forEach(producer::execute);
+        CompletableFuture<Long> commit = producer.startCommit();
+        cluster.runFor(Duration.ofMillis(500));
+        return commit;
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            WAIT | (id) WHERE sold = 9       | FREE
+            WAIT | (id) WHERE sold = 9       | INSERT INTO seats VALUES (61, 0, 1)
+            WAIT | (trip, id) WHERE sold = 0 | INSERT INTO seats VALUES (61, 0, 1)
+            FAIL | (trip, id) WHERE sold = 0 | CLAIM; FREE
+            FAIL | (trip, id)                | CLAIM; FREE
+            FAIL | (trip, sold, id)          | CLAIM; FREE
+            """)
+    void yieldingCommitFollowsTheWorker(RowLockPolicy policy, String index, String statements) {
+        TestClient worker = startWorker(index);
+        CompletableFuture<Long> commit = startProducer(policy, statements);
+
+        assertThat(worker.commit()).isLessThan(cluster.await(commit));
+        cluster.settle();
+        assertThat(worker.run(LOCK_BATCH, 1)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            WAIT | true  | UPDATE seats SET sold = 2 WHERE id = 3
+            WAIT | true  | INSERT INTO seats VALUES (61, 0, 2), (62, 1, 1)
+            FAIL | false | FREE
+            FAIL | false | CLAIM; INSERT INTO seats VALUES (61, 0, 1)
+            OFF  | false | CLAIM; FREE
+            """)
+    void otherCommitsAreNotDelayed(RowLockPolicy policy, boolean workerCommits, String statements) {
+        TestClient worker = startWorker("(trip, id)");
+
+        assertThat(startProducer(policy, statements)).isCompleted();
+
+        CompletableFuture<Long> commit = worker.startCommit();
+        cluster.settle();
+        assertThat(commit.state()).isEqualTo(workerCommits ? Future.State.SUCCESS : Future.State.FAILED);
+    }
+
+    @Test
+    void commitStopsYieldingBeforeItsDeadlineAndThenAbortsTheWorker() {
+        TestClient worker = startWorker("(trip, id)");
+
+        assertThat(cluster.await(startProducer(RowLockPolicy.WAIT, "FREE"))).isPositive();
+        assertThat(TestClient.catchError(worker::commit).code()).isEqualTo("40001");
+    }
+
+    @Test
+    void restartedSiteKnowsTheBatch() {
+        TestClient worker = startWorker("(trip, id)");
+        cluster.runFor(Duration.ofMillis(100));
+        cluster.getSite(3).restartAt(cluster.getSite(3).store.getPublishedSeqno());
+        CompletableFuture<Long> commit = startProducer(RowLockPolicy.WAIT, "FREE");
+
+        worker.commit();
+        long seqno = cluster.await(commit);
+        cluster.settle();
+        assertThat(cluster.getSite(3).dumpRows(seqno))
+                .isEqualTo(cluster.getSite(1).dumpRows(seqno));
+    }
+}
