@@ -118,14 +118,20 @@ final class OpeningRequests {
         }
 
         boolean payHold(ClientConnection connection) throws SQLException {
-            long[] states = readIntegers(connection.query("SELECT state FROM holds WHERE id = ? AND expires_at > now() FOR UPDATE", id));
-if (states.length == 0) {
-run.checkRowCount("pay_hold", readIntegers(connection.query("SELECT state FROM holds WHERE id = ? AND expires_at <= now()", id)).length, 1);
-return false;
-}
-if (states[0] != HELD) {
-return false;
-}
+            long[] states = readIntegers(
+                    connection.query("SELECT state FROM holds WHERE id = ? AND expires_at > now() FOR UPDATE", id));
+            if (states.length == 0) {
+                run.checkRowCount(
+                        "pay_hold",
+                        readIntegers(connection.query(
+                                        "SELECT state FROM holds WHERE id = ? AND expires_at <= now()", id))
+                                .length,
+                        1);
+                return false;
+            }
+            if (states[0] != HELD) {
+                return false;
+            }
             run.acknowledged.chargedHoldIds.add(id);
             connection.simulateApplicationWork(PAYMENT_TIME);
             connection.update("UPDATE holds SET state = " + PAID + " WHERE id = ?", id);

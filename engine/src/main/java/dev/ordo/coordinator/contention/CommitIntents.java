@@ -61,8 +61,11 @@ public record CommitIntents(
         return false;
     }
 
-    /** Returns whether the client has received rows, which replay must reproduce. */
+    /** Returns whether the client has received rows, which replay must reproduce. A holder of row locks needs no intents to protect them. */
     public static boolean hasExposedRows(Message.Commit commit) {
+        if (commit.guards().rowLocks().holdsLocks()) {
+            return false;
+        }
         List<Step> steps = commit.steps();
         for (int i = 0; i < steps.size(); i++) {
             Invocation invocation = steps.get(i).invocation();

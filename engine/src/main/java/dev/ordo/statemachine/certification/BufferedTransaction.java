@@ -213,8 +213,8 @@ public class BufferedTransaction implements KeyValueTransaction {
     /** Merges the stored rows with the write buffer, and counts the stored rows that it has passed. */
     private final class MergeCursor implements KeyValueCursor {
         private byte[] start;
-private final byte[] end;
-private final boolean reverse;
+        private final byte[] end;
+        private final boolean reverse;
         private final boolean isRecorded;
         private final Cursor storedRows;
 
@@ -309,16 +309,17 @@ private final boolean reverse;
         }
 
         @Override
-public void excludeEntry(byte[] key) {
-if (isRecorded && !reverse && Arrays.equals(key, position) && buffer.find(key) == null) {
-recordRange(start, key, passedStoredRowCount - 1);
-start = Arrays.copyOf(key, key.length + 1);
-passedStoredRowCount = 0;
-}
-}
+        public void excludeEntry(byte[] key) {
+            if (isRecorded && !reverse && Arrays.equals(key, position) && buffer.find(key) == null) {
+                recordRange(start, key, passedStoredRowCount - 1);
+                start = Arrays.copyOf(key, key.length + 1);
+                passedStoredRowCount = 0;
+            }
+        }
 
-@Override
-public void close() { if (isClosed) {
+        @Override
+        public void close() {
+            if (isClosed) {
                 return;
             }
             isClosed = true;

@@ -1,8 +1,8 @@
 package dev.ordo.statemachine.evaluation;
 
-import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.keyspace.RowFilter;
+import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.lock.ShortBatches;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public record ShortBatchEvaluator(SqlEngine sqlEngine, StatementDictionary dictionary, StoreReader state)
         implements ShortBatches.Evaluator {
     /** The budget of one call, in estimated nanoseconds. Planning first charges its maximum, and then refunds most of it. */
-private static final long MAX_COST = PlanningLedger.MAX_STEP_COUNT * PlanningLedger.STEP_COST + 3_000_000;
+    private static final long MAX_COST = PlanningLedger.MAX_STEP_COUNT * PlanningLedger.STEP_COST + 3_000_000;
 
     private static final long ROW_COST = 1000;
     private static final long BYTE_COST = 4;
@@ -40,10 +40,10 @@ private static final long MAX_COST = PlanningLedger.MAX_STEP_COUNT * PlanningLed
 
         BatchQuery inline =
                 new BatchQuery(query.invocation().withInlineDefinition(definition), query.timestamp(), true);
-        return tryEvaluate(budget -> new ShortBatches.Batch(
-                inline,
-                bindFilter(inline, new ReplayContext(query.timestamp(), budget)).getWritePrefix(),
-                expiryMillis));
+        return tryEvaluate(budget -> {
+            RowFilter filter = bindFilter(inline, new ReplayContext(query.timestamp(), budget));
+            return new ShortBatches.Batch(inline, filter.getTablePrefix(), filter.getWritePrefix(), expiryMillis);
+        });
     }
 
     @Override

@@ -31,7 +31,9 @@ final class LockQueue {
         }
     }
 
-    private final int[] holderCountsByMode = new int[LockModes.COUNT];
+    /** Null until it has had two holders at once, which most rows never have. */
+    private int @Nullable [] holderCountsByMode;
+
     private volatile int heldModeMask;
     private int holderCount;
     private @Nullable Entry firstHolder;
@@ -114,6 +116,11 @@ final class LockQueue {
 
     void addHolder(Entry entry) {
         entry.queue = this;
+        if (firstHolder != null && holderCountsByMode == null) {
+            holderCountsByMode = new int[LockModes.COUNT];
+            holderCountsByMode[firstHolder.mode] = 1;
+        }
+
         entry.next = firstHolder;
         if (firstHolder != null) {
             firstHolder.previous = entry;
@@ -136,9 +143,13 @@ final class LockQueue {
 
     private void countHolder(int mode, int difference) {
         holderCount += difference;
-        holderCountsByMode[mode] += difference;
+        if (holderCountsByMode != null) {
+            holderCountsByMode[mode] += difference;
+        }
+
+        int modeCount = holderCountsByMode == null ? holderCount : holderCountsByMode[mode];
         int otherModes = heldModeMask & ~(1 << mode);
-        heldModeMask = holderCountsByMode[mode] > 0 ? otherModes | 1 << mode : otherModes;
+        heldModeMask = modeCount > 0 ? otherModes | 1 << mode : otherModes;
     }
 
     void addWaiter(Entry entry) {

@@ -7,7 +7,6 @@ import com.google.common.collect.ListMultimap;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.storage.StoreWriter;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,30 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class LockQueues {
     private static final int RELEASE_SLOT_COUNT = 1 << 15;
 
-    /** The polynomial hash of a byte buffer collides often on keys of small integers. */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Key(byte[] bytes) implements Comparable<Key> {
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof Key key && Arrays.equals(bytes, key.bytes);
-        }
-
-        @Override
-        public int hashCode() {
-            return (int) Hashes.hashBytes(bytes);
-        }
-
-        @Override
-        public int compareTo(Key other) {
-            return Arrays.compareUnsigned(bytes, other.bytes);
-        }
-    }
-
     final ShortBatches shortBatches = new ShortBatches();
 
     private final StoredLocks storedLocks;
     private final Map<Long, LockRequest> requestsByTicket = new ConcurrentHashMap<>();
-    private final Map<Key, LockQueue> queuesByKey = new ConcurrentHashMap<>();
+    private final LockQueueIndex queueIndex = new LockQueueIndex();
     private final ListMultimap<Long, LockRequest> requestsBySession = ArrayListMultimap.create();
     private final DeadlockDetector deadlocks = new DeadlockDetector(requestsBySession);
 
@@ -67,9 +47,10 @@ final class LockQueues {
     LockQueues(StoreWriter writer) {
         this.storedLocks = new StoredLocks(writer);
         for (LockRequest request : storedLocks.readRequests()) {
-            request.getGrantedEntries().forEach(entry -> openQueue(entry.key).addHolder(entry));
+            request.getGrantedEntries()
+                    .forEach(entry -> queueIndex.openQueue(entry.key).addHolder(entry));
             if (!request.isGranted) {
-                openQueue(request.getAwaitedEntry().key).addWaiter(request.getAwaitedEntry());
+                queueIndex.openQueue(request.getAwaitedEntry().key).addWaiter(request.getAwaitedEntry());
             }
             indexRequest(request);
         }
@@ -88,7 +69,7 @@ final class LockQueues {
     /** Thread-safe. */
     @Nullable
     LockQueue findQueue(byte[] key) {
-        return queuesByKey.get(new Key(key));
+        return queueIndex.findQueue(key);
     }
 
     int getAdvisoryRequestCount() {
@@ -138,7 +119,7 @@ final class LockQueues {
     /** Grants request, which only weak locks may oppose. Then it releases replacedTickets. */
     void addGrantedRequest(long seqno, LockRequest request, List<Long> replacedTickets) {
         for (LockQueue.Entry entry : request.entries) {
-            openQueue(entry.key).addHolder(entry);
+            queueIndex.openQueue(entry.key).addHolder(entry);
         }
         request.grantedCount = request.entries.size();
         addRequest(seqno, request, replacedTickets);
@@ -189,7 +170,7 @@ final class LockQueues {
     private void advanceRequest(LockRequest request) {
         for (; request.grantedCount < request.entries.size(); request.grantedCount++) {
             LockQueue.Entry entry = request.getAwaitedEntry();
-            LockQueue queue = openQueue(entry.key);
+            LockQueue queue = queueIndex.openQueue(entry.key);
             if (mustWait(queue, LockModes.getConflictMask(entry.mode), request.sessionId)) {
                 if (request.advisoryLockId == null) {
                     request.position = queue.getWaiters().isEmpty()
@@ -225,7 +206,7 @@ final class LockQueues {
     private void handleRemoval(LockQueue.Entry entry) {
         LockQueue queue = requireNonNull(entry.queue);
         if (queue.isEmpty()) {
-            queuesByKey.remove(new Key(entry.key));
+            queueIndex.removeQueue(entry.key);
         } else if (!queue.getWaiters().isEmpty()) {
             changedQueues.add(queue);
         }
@@ -263,10 +244,6 @@ final class LockQueues {
             waitListener.handleWaitEnd(request.ticket, LockTable.WaitEnd.GRANTED, seqno);
         }
         resolveDeadlocks(seqno, request);
-    }
-
-    private LockQueue openQueue(byte[] key) {
-        return queuesByKey.computeIfAbsent(new Key(key), _ -> new LockQueue());
     }
 
     private void indexRequest(LockRequest request) {

@@ -1,5 +1,6 @@
 package dev.ordo.statemachine.lock;
 
+import com.google.common.collect.Iterables;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.sql.lock.RowLockMode;
 import java.util.ArrayList;
@@ -78,6 +79,10 @@ final class LockRequest {
             entries.add(intentions.getLast());
         }
         entries.add(new LockQueue.Entry(this, lock.key(), LockModes.getDirectMode(lock.mode())));
+    }
+
+    boolean hasRowOf(byte[] tableKey) {
+        return Iterables.any(intentions, intention -> Arrays.equals(intention.key, tableKey));
     }
 
     private boolean hasIntention(byte[] tableKey, int mode) {

@@ -242,9 +242,23 @@ public final class LockTable {
             return null;
         }
 
-        List<BatchQuery> queries =
-                queues.shortBatches.listAffectedQueries(writes, ownLocks.sessionId(), orderedTimeMillis.getAsLong());
+        List<BatchQuery> queries = queues.shortBatches.listAffectedQueries(
+                writes,
+                ownLocks.sessionId(),
+                batch -> batch.expiryMillis() > orderedTimeMillis.getAsLong()
+                        && (ownLocks.yielding() == CommitRowLocks.Yielding.FOR_ALL_ROWS
+                                || holdsRowOf(ownLocks.tickets(), batch.tableKey())));
         return queries.isEmpty() ? null : batchEvaluator.findNewMatch(queries, commit, writes);
+    }
+
+    private boolean holdsRowOf(List<Long> tickets, byte[] tableKey) {
+        for (long ticket : tickets) {
+            LockRequest request = queues.findRequest(ticket);
+            if (request != null && request.hasRowOf(tableKey)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private long getMaxRowLockBytes(long seqno) {

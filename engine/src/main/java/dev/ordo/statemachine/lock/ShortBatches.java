@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,18 +32,20 @@ public final class ShortBatches {
     private static final int MAX_BATCHES_PER_PREFIX = 64;
 
     /**
+     * The condition of one short batch.
+     *
      * @param writePrefix a transaction that creates a match writes a key that begins with it
      * @param expiryMillis in ordered time
      */
     @SuppressWarnings("ArrayRecordComponent")
-    public record Batch(BatchQuery query, byte[] writePrefix, long expiryMillis) {
+    public record Batch(BatchQuery query, byte[] tableKey, byte[] writePrefix, long expiryMillis) {
         void encode(ByteWriter out) {
             query.encode(out);
-            out.writeSizedBytes(writePrefix).writeVarLong(expiryMillis);
+            out.writeSizedBytes(tableKey).writeSizedBytes(writePrefix).writeVarLong(expiryMillis);
         }
 
         static Batch decode(ByteReader in) {
-            return new Batch(BatchQuery.decode(in), in.readSizedBytes(), in.readVarLong());
+            return new Batch(BatchQuery.decode(in), in.readSizedBytes(), in.readSizedBytes(), in.readVarLong());
         }
     }
 
@@ -81,8 +84,8 @@ public final class ShortBatches {
         }
     }
 
-    /** Returns the queries of other sessions for which writes may create a match, in the same order at all sites. */
-    List<BatchQuery> listAffectedQueries(List<Write> writes, long ownSessionId, long nowMillis) {
+    /** Returns the queries of other sessions' batches that satisfy condition, and for which writes may create a match, in the same order at all sites. */
+    List<BatchQuery> listAffectedQueries(List<Write> writes, long ownSessionId, Predicate<Batch> condition) {
         Set<ByteBuffer> prefixes = new HashSet<>();
         for (int length : prefixLengths.elementSet()) {
             for (Write write : writes) {
@@ -98,7 +101,7 @@ public final class ShortBatches {
         for (ByteBuffer prefix : prefixes) {
             for (LockRequest request : requestsByPrefix.get(prefix)) {
                 Batch batch = requireNonNull(request.shortBatch);
-                if (request.sessionId != ownSessionId && batch.expiryMillis > nowMillis) {
+                if (request.sessionId != ownSessionId && condition.test(batch)) {
                     queriesByTicket.put(request.ticket, batch.query);
                 }
             }

@@ -25,6 +25,7 @@ public record CommitRowLocks(
     /** The order of the constants is part of the message format. */
     public enum Yielding {
         NEVER,
+        /** Only in the tables in which it has locked rows. */
         FOR_UPDATED_ROWS,
         FOR_ALL_ROWS
     }

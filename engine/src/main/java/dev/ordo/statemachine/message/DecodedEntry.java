@@ -45,7 +45,9 @@ public final class DecodedEntry {
         }
         outcomes = new Outcome[batch.messages().size()];
         for (Message message : batch.messages()) {
-            if (message instanceof Message.Commit commit && hasExposedOrClaimedRows(commit)) {
+            if (message instanceof Message.Commit commit
+                    && !commit.guards().rowLocks().holdsLocks()
+                    && hasExposedOrClaimedRows(commit)) {
                 exposingCommits.add(commit);
             }
         }

@@ -22,6 +22,7 @@ import dev.ordo.statemachine.message.Step;
 import dev.ordo.statemachine.message.StepTrace;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.transaction.escrow.EscrowReads;
+import dev.ordo.transaction.lock.SkippedRowGaps;
 import dev.ordo.transaction.readset.BackfillScans;
 import dev.ordo.transaction.record.CapturedStatement;
 import dev.ordo.transaction.record.RecordedStep;
@@ -106,7 +107,11 @@ public final class CommitEncoder {
                 invocation = null;
             }
             invocationBytes += invocation == null ? 0 : invocation.getByteCount();
-            List<Read> stepReads = dropRepeatedReads(reads.subList(readStart, end.readEnd()));
+            List<Read> recordedReads = reads.subList(readStart, end.readEnd());
+            List<Read> stepReads = dropRepeatedReads(
+                    invocation != null && end.hasUnrecordedReads()
+                            ? SkippedRowGaps.closeGaps(recordedReads)
+                            : recordedReads);
             List<Write> stepWrites = transaction.getWrites(writeStart, end.writeEnd());
             Step step = new Step(
                     invocation,

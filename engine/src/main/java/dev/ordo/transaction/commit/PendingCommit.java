@@ -100,12 +100,8 @@ final class PendingCommit {
         this.receipt = commit.getReceipt();
         this.affectsLogins = commit.affectsLogins();
 
-        // The writes in flight of a locked row are bound to abort, and no other site has a turn on it.
-        this.intents = path.isEarlyAbortEnabled()
-                        && !message.guards().rowLocks().holdsLocks()
-                        && CommitIntents.hasExposedRows(message)
-                ? CommitIntents.of(message)
-                : null;
+        this.intents =
+                path.isEarlyAbortEnabled() && CommitIntents.hasExposedRows(message) ? CommitIntents.of(message) : null;
 
         this.deadlineNanos = gate.getAnswerStartNanos() + path.timeouts().getAnswerNanos();
     }

@@ -1,12 +1,10 @@
 package dev.ordo.transaction.lock;
 
-import java.util.Arrays;
 import com.google.common.collect.Lists;
-import java.util.Collections;
-import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.lock.RowLock;
+import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.lock.LockKeys;
 import dev.ordo.statemachine.message.BatchQuery;
@@ -17,7 +15,9 @@ import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.record.StatementAttempt;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,9 +36,9 @@ final class LockDemand {
     final List<ReservingSelection> selections = new ArrayList<>();
 
     /** The number of all scans with SKIP LOCKED. */
-int scanCount;
+    int scanCount;
 
-/** Whether one of {@link #locks} is not reserved. */
+    /** Whether one of {@link #locks} is not reserved. */
     boolean hasMissingLock;
 
     /** Whether NOWAIT applies to a lock on a whole table. */
@@ -53,17 +53,21 @@ int scanCount;
     }
 
     /** Returns the range of grantedLocks if they are exactly the rows that the attempt's only scan needs, and otherwise null. */
-RowLocker.@Nullable KeyRange findSufficientRange(List<RowLock> grantedLocks) {
-if (scanCount != 1 || selections.size() != 1 || !locks.isEmpty() || !selections.getFirst().isSatisfiedBy(grantedLocks.size())) {
-return null;
-}
+    RowLocker.@Nullable KeyRange findSufficientRange(List<RowLock> grantedLocks) {
+        if (scanCount != 1
+                || selections.size() != 1
+                || !locks.isEmpty()
+                || !selections.getFirst().isSatisfiedBy(grantedLocks.size())) {
+            return null;
+        }
 
-List<byte[]> keys = Lists.transform(grantedLocks, RowLock::key);
-byte[] lastKey = Collections.max(keys, Arrays::compareUnsigned);
-return new RowLocker.KeyRange(Collections.min(keys, Arrays::compareUnsigned), Arrays.copyOf(lastKey, lastKey.length + 1));
-}
+        List<byte[]> keys = Lists.transform(grantedLocks, RowLock::key);
+        byte[] lastKey = Collections.max(keys, Arrays::compareUnsigned);
+        return new RowLocker.KeyRange(
+                Collections.min(keys, Arrays::compareUnsigned), Arrays.copyOf(lastKey, lastKey.length + 1));
+    }
 
-boolean isReserved() {
+    boolean isReserved() {
         return !hasMissingLock && selections.isEmpty();
     }
 

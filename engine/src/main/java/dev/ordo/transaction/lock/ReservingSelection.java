@@ -1,7 +1,6 @@
 package dev.ordo.transaction.lock;
 
 import dev.ordo.coordinator.commit.Futures;
-import org.jspecify.annotations.Nullable;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.lock.RowLock;
@@ -10,6 +9,7 @@ import dev.ordo.statemachine.message.RowLockRequest;
 import dev.ordo.transaction.retry.StatementAbort;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scan with SKIP LOCKED whose rows the order chooses. It takes the rows that the statement has reserved, and defers all other free ones.
@@ -26,17 +26,21 @@ final class ReservingSelection implements RowLocker.Selection {
     private final BlockingSelection blocking;
 
     /** Null, or the range of the reserved rows if those should suffice. */
-private final RowLocker.@Nullable KeyRange bounds;
+    private final RowLocker.@Nullable KeyRange bounds;
 
-private final List<List<RowLock>> candidates = new ArrayList<>();
+    private final List<List<RowLock>> candidates = new ArrayList<>();
     private int missingRowCount;
     private long candidateKeyBytes;
     private long takenKeyBytes;
     private boolean isExhausted;
-private boolean hasTakenReservedRow;
+    private boolean hasTakenReservedRow;
 
-    ReservingSelection(StatementLocks statement, RowClaims.Scan scan, BlockingSelection blocking, RowLocker.@Nullable KeyRange bounds) {
-this.bounds = bounds;
+    ReservingSelection(
+            StatementLocks statement,
+            RowClaims.Scan scan,
+            BlockingSelection blocking,
+            RowLocker.@Nullable KeyRange bounds) {
+        this.bounds = bounds;
         this.statement = statement;
         this.scan = scan;
         this.blocking = blocking;
@@ -53,7 +57,7 @@ this.bounds = bounds;
                 return RowLocker.Decision.DEFER;
             }
             locks.forEach(lock -> statement.lockRow(lock, true));
-hasTakenReservedRow = true;
+            hasTakenReservedRow = true;
             return scan.takeRow(locks);
         }
         if (!allowsDeferral) {
@@ -76,18 +80,18 @@ hasTakenReservedRow = true;
     }
 
     @Override
-public RowLocker.@Nullable KeyRange findBounds() {
-return bounds;
-}
+    public RowLocker.@Nullable KeyRange findBounds() {
+        return bounds;
+    }
 
-private void requireAllCandidates() {
-if (bounds != null) {
-throw StatementLocks.createRestart(Futures.DONE);
-}
-}
+    private void requireAllCandidates() {
+        if (bounds != null) {
+            throw StatementLocks.createRestart(Futures.DONE);
+        }
+    }
 
-private void addMissingRow(List<RowLock> locks) {
-requireAllCandidates();
+    private void addMissingRow(List<RowLock> locks) {
+        requireAllCandidates();
         if (locks.stream().allMatch(takenLocks::covers)) {
             return; // A join has repeated the row.
         }
@@ -128,7 +132,7 @@ requireAllCandidates();
     @Override
     public void reportExhaustion() {
         requireAllCandidates();
-isExhausted = true;
+        isExhausted = true;
         blocking.reportExhaustion();
     }
 
@@ -145,11 +149,11 @@ isExhausted = true;
     }
 
     /** Returns whether the query would take no other rows than rowCount granted candidates. */
-boolean isSatisfiedBy(int rowCount) {
-return rowCount == missingRowCount && !isExhausted && !hasTakenReservedRow;
-}
+    boolean isSatisfiedBy(int rowCount) {
+        return rowCount == missingRowCount && !isExhausted && !hasTakenReservedRow;
+    }
 
-int getMissingRowCount() {
+    int getMissingRowCount() {
         return missingRowCount;
     }
 

@@ -70,8 +70,8 @@ final class StatementLocks implements RowLocker {
     private BatchPermits.@Nullable Permit batchPermit;
     private int spareCandidateCount;
 
-/** The range of the rows that the next scan with SKIP LOCKED has just been granted in full, or null. */
-private @Nullable KeyRange grantedRange;
+    /** The range of the rows that the next scan with SKIP LOCKED has just been granted in full, or null. */
+    private @Nullable KeyRange grantedRange;
 
     /** The number of the transaction's writes at the attempt's last locking clause. */
     private int lockedWriteCount;
@@ -147,9 +147,10 @@ private @Nullable KeyRange grantedRange;
         held.hasSkipLockedScan = true;
         RowClaims.Scan scan = claims.openScan();
         KeyRange bounds = attempt.isRestartable() ? grantedRange : null;
-grantedRange = null;
-demand.scanCount++;
-return new ReservingSelection(this, scan, new BlockingSelection(this, scan, session.client.takeFetchDemand()), bounds);
+        grantedRange = null;
+        demand.scanCount++;
+        return new ReservingSelection(
+                this, scan, new BlockingSelection(this, scan, session.client.takeFetchDemand()), bounds);
     }
 
     StatementAttempt getAttempt() {
@@ -406,7 +407,7 @@ return new ReservingSelection(this, scan, new BlockingSelection(this, scan, sess
                         session.manager.scheduler.getNanoTime());
             }
             grantCount++;
-grantedRange = hasExaminedAllRows ? null : demand.findSufficientRange(locks);
+            grantedRange = hasExaminedAllRows ? null : demand.findSufficientRange(locks);
             if (batchPermit != null && granted.hasAllChoices()) {
                 releaseBatchPermit();
             }

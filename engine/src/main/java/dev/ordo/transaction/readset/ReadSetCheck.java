@@ -1,5 +1,6 @@
 package dev.ordo.transaction.readset;
 
+import com.google.common.collect.Iterables;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.certification.Read;
@@ -52,11 +53,21 @@ public final class ReadSetCheck {
                     && Collections.binarySearch(sentReads, read, READ_ORDER) < 0
                     && !catalogReads.isReplaced(read)
                     && (filteredScans == null || !filteredScans.isReplaced(read))
-                    && !isExempt.test(read)) {
+                    && !isExempt.test(read)
+                    && !isInsideRange(read, sentReads)) {
                 throw createError("a read of kind=%s, storageId=%d"
                         .formatted(read.kind(), TableWatches.getStorageId(read.key())));
             }
         }
+    }
+
+    private static boolean isInsideRange(Read part, List<Read> sentReads) {
+        return part.kind() == Read.Kind.RANGE
+                && Iterables.any(
+                        sentReads,
+                        range -> range.kind() == Read.Kind.RANGE
+                                && Arrays.compareUnsigned(range.key(), part.key()) <= 0
+                                && Arrays.compareUnsigned(part.end(), range.end()) <= 0);
     }
 
     /** Most commits send the recorded objects themselves, in their order. Returns the reads for which that does not hold. */

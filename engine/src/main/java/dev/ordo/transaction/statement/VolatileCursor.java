@@ -127,11 +127,11 @@ final class VolatileCursor implements StatementResult {
 
         @Override
         public void excludeEntry(byte[] key) {
-entries.excludeEntry(key);
-}
+            entries.excludeEntry(key);
+        }
 
-@Override
-public byte[] getKey() {
+        @Override
+        public byte[] getKey() {
             return entries.getKey();
         }
 

@@ -122,13 +122,14 @@ class RowLocksAcrossSitesTest extends ClusterLockFixture {
         assertThat(countMessages(Message.ReleaseLocks.class)).isZero();
     }
 
-@Test
-void scanSearchesItsWholeRangeAgainIfAGrantedRowNoLongerQualifies() {
-String query = "SELECT id FROM seats WHERE id + 0 >= (SELECT 9 - sold FROM seats WHERE id = 60) AND id + 0 <> (SELECT sold + 2 FROM seats WHERE id = 60) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
-TestClient writer = connect(1, RowLockPolicy.FAIL);
-writer.execute("UPDATE seats SET sold = 7 WHERE id = 60");
-var _ = writer.startCommit();
+    @Test
+    void scanSearchesItsWholeRangeAgainIfAGrantedRowNoLongerQualifies() {
+        String query =
+                "SELECT id FROM seats WHERE id + 0 >= (SELECT 9 - sold FROM seats WHERE id = 60) AND id + 0 <> (SELECT sold + 2 FROM seats WHERE id = 60) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+        TestClient writer = connect(1, RowLockPolicy.FAIL);
+        writer.execute("UPDATE seats SET sold = 7 WHERE id = 60");
+        var _ = writer.startCommit();
 
-assertThat(readRows(connect(1, RowLockPolicy.FAIL).execute(query))).containsExactly("2");
-}
+        assertThat(readRows(connect(1, RowLockPolicy.FAIL).execute(query))).containsExactly("2");
+    }
 }

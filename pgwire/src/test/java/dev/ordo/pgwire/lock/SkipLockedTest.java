@@ -127,4 +127,22 @@ class SkipLockedTest extends RowLockFixture {
         otherClient.queryRows("UPDATE seats SET sold = 7 WHERE id <= 2; COMMIT");
         assertThat(client.queryRows(LOCK_FIRST_SEAT)).containsExactly("7");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT; C:COMMIT
+            UPDATE seats SET sold = id % 2 WHERE id > 5; C:COMMIT
+            DELETE FROM seats WHERE id = 20; C:COMMIT
+            UPDATE seats SET id = 21 WHERE id = 20; E:40001
+            """)
+    void exhaustedScanCertifiesTheRangeBetweenManySkippedRows(String change, String expectedResponse)
+            throws IOException {
+        otherClient.queryRows("INSERT INTO seats SELECT generate_series(10, 100, 2), 0");
+        otherClient.queryRows("BEGIN; SELECT FROM seats WHERE id > 2 FOR UPDATE");
+        assertThat(client.queryRows("BEGIN; " + LOCK_FREE_SEATS)).containsExactly("2");
+
+        otherClient.queryRows(change + "; COMMIT");
+
+        assertThat(client.query("INSERT INTO waiting_list VALUES (1); COMMIT")).contains(expectedResponse);
+    }
 }

@@ -1,13 +1,13 @@
 package dev.ordo.sql.executor;
 
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import dev.ordo.sql.lock.RowLocker;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.ordo.sql.lock.RowLocker;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The reads with which the scans of SKIP LOCKED have found candidates, and that are not in the read set yet. */
 public final class CandidateReads {
@@ -21,16 +21,16 @@ public final class CandidateReads {
 
     private final Map<Integer, RowLocker.KeyRange> boundsByKeySlot = new HashMap<>();
 
-/** As {@link RowLocker.Selection#findBounds}, for the table with keySlot. */
-public void setBounds(int keySlot, RowLocker.@Nullable KeyRange bounds) {
-boundsByKeySlot.compute(keySlot, (_, _) -> bounds);
-}
+    /** As {@link RowLocker.Selection#findBounds}, for the table with keySlot. */
+    public void setBounds(int keySlot, RowLocker.@Nullable KeyRange bounds) {
+        boundsByKeySlot.compute(keySlot, (_, _) -> bounds);
+    }
 
-public RowLocker.@Nullable KeyRange findBounds(int keySlot) {
-return boundsByKeySlot.get(keySlot);
-}
+    public RowLocker.@Nullable KeyRange findBounds(int keySlot) {
+        return boundsByKeySlot.get(keySlot);
+    }
 
-public void addRead(int keySlot, Recorder recorder) {
+    public void addRead(int keySlot, Recorder recorder) {
         recordersByKeySlot.put(keySlot, recorder);
     }
 

@@ -21,6 +21,6 @@ public interface KeyValueCursor extends AutoCloseable {
     /** Reports that the current entry of {@link KeyValueTransaction#scanFiltered} satisfies the condition. */
     default void markMatch() {}
 
-/** Omits the current entry, which has key, from the recorded range if that is possible. The scan must be ascending. */
-default void excludeEntry(byte[] key) {}
+    /** Omits the current entry, which has key, from the recorded range if that is possible. The scan must be ascending. */
+    default void excludeEntry(byte[] key) {}
 }

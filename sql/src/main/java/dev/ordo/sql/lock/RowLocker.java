@@ -1,11 +1,11 @@
 package dev.ordo.sql.lock;
 
-import java.util.Arrays;
 import com.google.common.collect.Comparators;
-import org.jspecify.annotations.Nullable;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Implements the locking clauses of queries. */
 public interface RowLocker {
@@ -28,15 +28,19 @@ public interface RowLocker {
     }
 
     /** The keys from start, inclusive, to end, exclusive. */
-@SuppressWarnings("ArrayRecordComponent")
-record KeyRange(byte[] start, byte[] end) {
-/** Null stands for all keys. */
-public KeyRange intersect(@Nullable KeyRange other) {
-return other == null ? this : new KeyRange(Comparators.max(start, other.start, Arrays::compareUnsigned), Comparators.min(end, other.end, Arrays::compareUnsigned));
-}
-}
+    @SuppressWarnings("ArrayRecordComponent")
+    record KeyRange(byte[] start, byte[] end) {
+        /** Null stands for all keys. */
+        public KeyRange intersect(@Nullable KeyRange other) {
+            return other == null
+                    ? this
+                    : new KeyRange(
+                            Comparators.max(start, other.start, Arrays::compareUnsigned),
+                            Comparators.min(end, other.end, Arrays::compareUnsigned));
+        }
+    }
 
-/** One scan with SKIP LOCKED. */
+    /** One scan with SKIP LOCKED. */
     interface Selection {
         int DEFAULT_MAX_DEFERRED_COUNT = 1024;
 
@@ -54,11 +58,11 @@ return other == null ? this : new KeyRange(Comparators.max(start, other.start, A
         }
 
         /** Returns null, or a range of row keys outside of which the scan may omit candidates. {@link #reportExhaustion} must then throw. */
-default @Nullable KeyRange findBounds() {
-return null;
-}
+        default @Nullable KeyRange findBounds() {
+            return null;
+        }
 
-/** Runs before {@link #reportExhaustion}, and throws if a skipped row should have been returned. */
+        /** Runs before {@link #reportExhaustion}, and throws if a skipped row should have been returned. */
         default void checkSkippedRows(CandidateSearch search) {}
 
         /** Reports that the query needs another row, and has no more candidates. */

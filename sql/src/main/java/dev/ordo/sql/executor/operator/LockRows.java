@@ -101,9 +101,9 @@ public record LockRows(Operator input, List<Target> targets, int[] slots, int[] 
             this.frame = frame;
             this.targets = plan.targets.stream().filter(Target::isSkipLocked).toList();
             this.selection = frame.execution.getRowLocker().openSelection();
-if (targets.size() == 1) {
-frame.getCandidateReads().setBounds(targets.getFirst().keySlot, selection.findBounds());
-}
+            if (targets.size() == 1) {
+                frame.getCandidateReads().setBounds(targets.getFirst().keySlot, selection.findBounds());
+            }
         }
 
         @Override

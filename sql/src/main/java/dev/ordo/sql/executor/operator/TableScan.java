@@ -1,6 +1,5 @@
 package dev.ordo.sql.executor.operator;
 
-import dev.ordo.sql.lock.RowLocker;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.catalog.Column;
@@ -19,10 +18,10 @@ import dev.ordo.sql.executor.table.KeyRanges;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.RowFilter;
+import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.trace.StatementTrace;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
@@ -282,7 +281,7 @@ public final class TableScan implements Operator {
         private final Frame frame;
         private final Iterator<byte[]> prefixes;
         private @Nullable KeyValueCursor entries;
-private long entryCount;
+        private long entryCount;
 
         RangeCursor(Frame frame, Iterator<byte[]> prefixes) {
             this.frame = frame;
@@ -295,7 +294,7 @@ private long entryCount;
             while (true) {
                 KeyValueCursor current = entries;
                 while (current != null && current.next()) {
-entryCount++;
+                    entryCount++;
                     frame.execution.chargeRows(1);
                     if (acceptEntry(current.getKey(), current.getValue(), current, frame)) {
                         return true;
@@ -330,10 +329,11 @@ entryCount++;
                     StatementTrace trace = isSecondary || output.rowDecoder == null ? null : findTrace(frame);
                     entries = trace == null ? entries : trace.traceScan(entries);
                 } else if (!frame.execution.isReplay()) {
-                    RowLocker.KeyRange bounds = isSecondary ? null : frame.getCandidateReads().findBounds(output.keySlot);
-RowLocker.KeyRange range = new RowLocker.KeyRange(start, end).intersect(bounds);
-entries = frame.reader.scanUnrecorded(range.start(), range.end(), mode.isReverse);
-frame.getCandidateReads()
+                    RowLocker.KeyRange bounds =
+                            isSecondary ? null : frame.getCandidateReads().findBounds(output.keySlot);
+                    RowLocker.KeyRange range = new RowLocker.KeyRange(start, end).intersect(bounds);
+                    entries = frame.reader.scanUnrecorded(range.start(), range.end(), mode.isReverse);
+                    frame.getCandidateReads()
                             .addRead(output.keySlot, skippedKeys -> recordRangeExcept(start, end, skippedKeys));
                 } else {
                     // If the first execution ran out of rows, it has recorded which ones replay can omit.
@@ -356,24 +356,24 @@ frame.getCandidateReads()
         }
 
         /** Adds to the read set what a recorded scan of the range would, without the skipped rows unless it is large. It evaluates no filter with side effects. */
-private void recordRangeExcept(byte[] start, byte[] end, Set<ByteBuffer> skippedKeys) {
-boolean isFiltered = (skippedKeys.isEmpty() || entryCount > MAX_SPLIT_ROW_COUNT) && takeFilteredScan();
+        private void recordRangeExcept(byte[] start, byte[] end, Set<ByteBuffer> skippedKeys) {
+            boolean isFiltered = (skippedKeys.isEmpty() || entryCount > MAX_SPLIT_ROW_COUNT) && takeFilteredScan();
 
-try (KeyValueCursor range = scanRecorded(start, end, isFiltered)) {
-while (range.next()) {
-byte[] rowKey = decodeRowKey(range.getKey(), range.getValue());
-if (!isFiltered && skippedKeys.contains(ByteBuffer.wrap(rowKey))) {
-range.excludeEntry(range.getKey());
-continue;
-}
+            try (KeyValueCursor range = scanRecorded(start, end, isFiltered)) {
+                while (range.next()) {
+                    byte[] rowKey = decodeRowKey(range.getKey(), range.getValue());
+                    if (!isFiltered && skippedKeys.contains(ByteBuffer.wrap(rowKey))) {
+                        range.excludeEntry(range.getKey());
+                        continue;
+                    }
 
-byte[] rowValue = isSecondary ? frame.reader.get(rowKey) : range.getValue();
-if (isFiltered && rowValue != null && acceptsRow(rowKey, rowValue)) {
-range.markMatch();
-}
-}
-}
-}
+                    byte[] rowValue = isSecondary ? frame.reader.get(rowKey) : range.getValue();
+                    if (isFiltered && rowValue != null && acceptsRow(rowKey, rowValue)) {
+                        range.markMatch();
+                    }
+                }
+            }
+        }
 
         @Override
         public Object getDefinition() {

@@ -219,11 +219,11 @@ public final class StatementSnapshot extends ForwardingTransaction {
 
         @Override
         public void excludeEntry(byte[] entryKey) {
-current.excludeEntry(entryKey);
-}
+            current.excludeEntry(entryKey);
+        }
 
-@Override
-public void markMatch() {
+        @Override
+        public void markMatch() {
             // A row that only the originals have is one of the statement's writes, which replay reads anyway.
             if (!hasLookahead && !isCurrentExhausted) {
                 current.markMatch();
