@@ -314,6 +314,9 @@ public final class SiteConfiguration {
                 "-XX:-UseNUMA",
                 "-XX:-ZUncommit",
                 "-XX:ActiveProcessorCount=" + getCpuCount(),
+                // JDK 25.0.3 has turned a new object in an arm of a conditional into null, which points to this pass.
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:-ReduceAllocationMerges",
                 "-XX:+ExitOnOutOfMemoryError",
                 // The shared performance counters are a mapped file, so a stalled disk would stall safepoints.
                 "-XX:+PerfDisableSharedMem",

@@ -141,7 +141,11 @@ public final class IndexLayout {
         KeyWriter value = new KeyWriter();
         boolean isUnique = index.isUnique() && !Call.hasNull(values);
         value.writeVarInt(isUnique ? 0 : locatorLength);
-        (isUnique ? value : key).writeSuffix(rowKey, locatorStart, !isUnique, trace);
+        if (isUnique) {
+            value.writeSuffix(rowKey, locatorStart, false, trace);
+        } else {
+            key.writeSuffix(rowKey, locatorStart, true, trace);
+        }
         checkKeyLength(key.getSize(), index.name());
         return new Entry(
                 key.toByteArray(),
