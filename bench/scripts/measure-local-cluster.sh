@@ -5,6 +5,7 @@
 #   measure-local-cluster.sh update  the same for an update alone, after a longer warm-up and with more thread groups
 #   measure-local-cluster.sh sales   rates, failures and latencies of the workloads that lock or replay
 #   measure-local-cluster.sh peak    latencies and CPU time of nine sites at the peak, and with 4,000 checkouts a second
+#   measure-local-cluster.sh replay  the same, and the CPU time, for checkouts at high rates
 # SITE_COUNT, BASE_PORT, SCALE and RATE_PERCENT override the defaults. Further arguments go to `ordo cluster start`.
 set -euo pipefail
 scenario=${1:?scenario}
@@ -109,6 +110,21 @@ measure_sales() {
   run_workload opening 'all reads|hold_seats|pay_hold|release_holds' 1500 5000 3 20 --workload opening --burst-start 2
 }
 
+measure_replay() {
+  run_quietly run_bench load --scale 0.01
+  run_quietly run_bench load-shop --trains 300 --customers 200000
+  run_workload warm-up none 6000 0 6 4 --workload checkout >/dev/null
+  run_workload "function 20,000/s" 'all updates' 20000 0 7 6 --workload checkout
+  run_workload "function 40,000/s" 'all updates' 40000 0 4 6 --workload checkout
+  run_workload "statements 20,000/s" 'all updates' 20000 0 8 6 --workload checkout --style statements
+  # A loop from the counter to itself makes the control flow depend on its value, so each conflict needs a full replay.
+  sed -n '/^CREATE FUNCTION create_order/,/^END/p' "$(dirname "$0")/../src/main/resources/dev/ordo/bench/shop.sql" |
+    sed -e 's/^CREATE/CREATE OR REPLACE/; s/^DECLARE/DECLARE seat int;/' \
+      -e 's/price INTO STRICT leg_price;/price, sold INTO STRICT leg_price, seat; FOR i IN seat..seat LOOP NULL; END LOOP;/' |
+    PGPASSWORD=$(<"$data_directory/password") psql -q -v ON_ERROR_STOP=1 -h 127.0.0.1 -p $((base_port + 1)) -U ordo
+  run_workload "full replay 20,000/s" 'all updates' 20000 0 10 6 --workload checkout
+}
+
 exit_code=0
 case $scenario in
   cpu)
@@ -134,6 +150,11 @@ case $scenario in
     thread_group_count=0
     start_cluster 9 "$@"
     measure_sales
+    ;;
+  replay)
+    thread_group_count=11
+    start_cluster 3 "$@"
+    measure_replay
     ;;
   *)
     echo "unknown scenario=$scenario" >&2
