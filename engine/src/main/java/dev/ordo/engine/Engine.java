@@ -24,6 +24,7 @@ import dev.ordo.statemachine.RowVerifier;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.cluster.ReplicaTable;
+import dev.ordo.statemachine.evaluation.ParallelReplay;
 import dev.ordo.statemachine.lock.RowLockCertifier;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
@@ -316,6 +317,11 @@ public final class Engine implements AutoCloseable {
     /** Loads the rows that applying entry will read. It is optional, may read the disk, and runs on any thread. */
     public void prefetch(DecodedEntry entry) {
         site.stateMachine.prefetch(entry);
+    }
+
+    /** Returns what lets workers help the apply thread with a backlog. */
+    public ParallelReplay getParallelReplay() {
+        return site.stateMachine.getParallelReplay();
     }
 
     /** Applies the next uniformly delivered entry. */

@@ -22,6 +22,7 @@ import dev.ordo.statemachine.cluster.AttachmentTable;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.cluster.HeapSizeTable;
 import dev.ordo.statemachine.cluster.ReplicaTable;
+import dev.ordo.statemachine.evaluation.ParallelReplay;
 import dev.ordo.statemachine.evaluation.Replayer;
 import dev.ordo.statemachine.evaluation.ShortBatchEvaluator;
 import dev.ordo.statemachine.evaluation.SqlEvaluators;
@@ -67,6 +68,7 @@ public final class StateMachine {
     private final ClusterRecord record;
     private final StatementDictionary dictionary;
     private final SqlEvaluators evaluators;
+    private final ParallelReplay parallelReplay;
     private final LockTable locks;
     private final ChunkTable chunks;
     private final TableWatches watches;
@@ -100,8 +102,9 @@ public final class StateMachine {
                 record::getOrderedTimeMillis,
                 new ShortBatchEvaluator(sqlEngine, dictionary, writer));
         this.sqlEngine = sqlEngine;
-        this.evaluators = new SqlEvaluators(
-                sqlEngine, new Replayer(sqlEngine, dictionary, locks), dictionary, record::getClusterVersion);
+        Replayer replayer = new Replayer(sqlEngine, dictionary, locks);
+        this.parallelReplay = new ParallelReplay(store, replayer, dictionary, locks, conflicts, isOracleEnabled);
+        this.evaluators = new SqlEvaluators(sqlEngine, replayer, parallelReplay, dictionary, record::getClusterVersion);
 
         this.chunks = new ChunkTable(writer);
         this.watches = new TableWatches(writer);
@@ -184,6 +187,10 @@ public final class StateMachine {
 
     public CatalogCertifier getCatalogCertifier() {
         return catalog;
+    }
+
+    public ParallelReplay getParallelReplay() {
+        return parallelReplay;
     }
 
     public RecentConflicts getRecentConflicts() {
@@ -293,6 +300,7 @@ public final class StateMachine {
                             locks.handleRemoval(entry.getSeqno(), site.id(), record.getOrderedTimeMillis());
                         });
         }
+        parallelReplay.endEntry(entry.getSeqno());
         entry.setStateDigest(record.digest);
     }
 

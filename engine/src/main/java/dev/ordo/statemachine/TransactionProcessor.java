@@ -229,15 +229,13 @@ final class TransactionProcessor {
     /** Adds the changed reads of a step to changedReads, and returns the first one or null. */
     private @Nullable Read certifyStep(Message.Commit commit, int stepIndex, ChangedReads changedReads) {
         Step step = commit.steps().get(stepIndex);
-        long snapshotSeqno = commit.snapshotSeqno();
-        List<Read> reads = step.reads();
-        for (int i = 0; i < reads.size(); i++) {
-            boolean hasChanged = (step.trace() != null && step.trace().isCountedRange(i))
-                    ? certifier.hasRowCountChanged(reads.get(i), snapshotSeqno)
-                    : certifier.hasChanged(reads.get(i), snapshotSeqno);
-            if (hasChanged && !changedReads.addRead(stepIndex, reads.get(i))) {
-                return changedReads.findFirstRead(stepIndex);
-            }
+        changedReads.addReads(
+                stepIndex,
+                (read, isCounted) -> isCounted
+                        ? certifier.hasRowCountChanged(read, snapshotSeqno)
+                        : certifier.hasChanged(read, snapshotSeqno));
+        if (changedReads.needsExecution(stepIndex)) {
+            return changedReads.findFirstRead(stepIndex);
         }
         Read mismatch = rows.findMismatch(commit, step, changedReads.findTracedRows(stepIndex));
         if (mismatch != null) {
@@ -248,8 +246,7 @@ final class TransactionProcessor {
 
     private Outcome replay(Message.Commit commit, ChangedReads changedReads) {
 
-        SqlEvaluator.ReplayResult result =
-                evaluators.getEvaluator().replayTransaction(commit, changedReads, writer, isOracleEnabled);
+        SqlEvaluator.ReplayResult result = evaluators.getEvaluator().replayTransaction(commit, changedReads, writer);
         if (result.outcome() instanceof Outcome.Replayed replayed
                 && !CatalogKeys.isVersionKey(replayed.conflictKey())) {
             conflicts.recordReplay(replayed.conflictKey(), replayed.isPartial());

@@ -225,7 +225,7 @@ class ReleaseRoutingTest {
                 .getEvaluator();
         ChangedReads changedReads = new ChangedReads(commit.steps());
         changedReads.requireExecution(0, commit.steps().getFirst().reads().getFirst());
-        assertThatThrownBy(() -> evaluator.replayTransaction(commit, changedReads, failingState, false))
+        assertThatThrownBy(() -> evaluator.replayTransaction(commit, changedReads, failingState))
                 .isSameAs(failure);
     }
 }

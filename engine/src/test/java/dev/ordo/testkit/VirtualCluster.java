@@ -240,6 +240,9 @@ public final class VirtualCluster {
         /** While true, other sites' progress reports do not reach the site, as when only a relay connects them. */
         public boolean dropsPeerMessages;
 
+        /** While true, it replays the decoded entries ahead, in three partitions. */
+        public boolean replaysInParallel;
+
         /** While true, it prefetches at optimistic delivery, and so before it has applied the preceding entries. */
         public boolean prefetchesWhenDecoded;
 
@@ -361,6 +364,11 @@ public final class VirtualCluster {
                 long delayNanos = getAgeNanos(decodedEntries.element().getSeqno()) - 2 * LINK_DELAY_NANOS;
                 if (delayNanos < applyDelayNanos) {
                     break;
+                }
+                if (replaysInParallel
+                        && engine.getParallelReplay()
+                                .isWindowDue(decodedEntries.element().getSeqno())) {
+                    engine.getParallelReplay().startWindow(decodedEntries.iterator(), Runnable::run, 3);
                 }
                 DecodedEntry entry = decodedEntries.remove();
                 applyIdleNanos = Math.max(applyIdleNanos, nowNanos - 1_000_000)

@@ -1,7 +1,9 @@
 package dev.ordo.server;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Queues;
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.log.DeliveryListener;
@@ -19,6 +21,8 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -50,6 +54,10 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     private static final int PREFETCH_TASK_BYTES = 64 << 10;
     private static final int MAX_PREFETCH_TASKS = 4096;
+    private static final int MAX_REPLAY_THREAD_COUNT = 4;
+
+    /** Parallel replay takes more CPU time in all, so it starts only once entries wait this long for the apply thread. */
+    private static final long PARALLEL_REPLAY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
     /** Is told of each publication, on the apply thread. */
     interface PublicationListener {
@@ -78,6 +86,8 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     private final ExecutorService decodeThread;
     private final ExecutorService prefetchThreads;
+    private final ExecutorService replayThreads;
+    private final int replayThreadCount;
     private final ExecutorService applyThread;
     private final SystemScheduler stallMonitor;
     private final BlockingQueue<UniformBatch> applyQueue = new LinkedBlockingQueue<>();
@@ -104,7 +114,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
             PublicationListener publicationListener,
             BiConsumer<String, Boolean> stateTransferStarter,
             LongSupplier donorSeqno,
-            int prefetchThreadCount,
+            int cpuCount,
             SiteThreads threads) {
         this.engine = engine;
         this.store = store;
@@ -114,6 +124,10 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         this.stateTransferStarter = stateTransferStarter;
         this.donorSeqno = donorSeqno;
         decodeThread = threads.createCommitPathThread("decode");
+        replayThreadCount = Math.min(MAX_REPLAY_THREAD_COUNT, (cpuCount - 1) / 2);
+        replayThreads =
+                Executors.newFixedThreadPool(Math.max(1, replayThreadCount), threads.createCommitPathFactory("replay"));
+        int prefetchThreadCount = Math.max(4, cpuCount);
         prefetchThreads = new ThreadPoolExecutor(
                 prefetchThreadCount,
                 prefetchThreadCount,
@@ -278,6 +292,9 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                     engine.awaitAdmission(decoded);
                     progress = new Progress(slot.entry(), System.nanoTime());
                 }
+                if (decoded != null && replayThreadCount > 0) {
+                    startParallelReplay(slot, batch, unpublishedEntries);
+                }
                 if (unpublishedEntries.isEmpty()) {
                     publishDeadlineNanos = System.nanoTime() + PUBLISH_INTERVAL_NANOS;
                 }
@@ -296,6 +313,28 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                 }
             }
         }
+    }
+
+    /** Lets workers replay the decoded entries from slot on, if the apply thread lags because of full replays. */
+    private void startParallelReplay(Slot slot, UniformBatch batch, List<Entry> unpublishedEntries) {
+        if (!engine.getParallelReplay().isWindowDue(slot.entry().seqno())
+                || System.nanoTime() - batch.deliveryNanos() < PARALLEL_REPLAY_DELAY_NANOS) {
+            return;
+        }
+        if (!unpublishedEntries.isEmpty()) {
+            publishEntries(unpublishedEntries, System.nanoTime() - batch.deliveryNanos());
+        }
+        Iterable<Slot> laterSlots = Iterables.concat(Iterables.transform(applyQueue, UniformBatch::slots));
+        engine.getParallelReplay()
+                .startWindow(
+                        Streams.stream(Iterables.concat(List.of(slot), batch.slots(), laterSlots)
+                                        .iterator())
+                                .map(Slot::decoded)
+                                .takeWhile(decoded -> decoded.state() == Future.State.SUCCESS)
+                                .map(CompletableFuture::resultNow)
+                                .iterator(),
+                        replayThreads,
+                        replayThreadCount);
     }
 
     /** The store hands rows to the disk only when it publishes, so a stalled order must not end the publications. */
@@ -398,6 +437,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         decodeThread.execute(() -> decodeEntries(awaitedSlots));
         applyQueue.add(new UniformBatch(new ArrayDeque<>(), 0));
         SiteThreads.stopExecutors(applyThread, decodeThread, prefetchThreads);
+        SiteThreads.stopExecutors(replayThreads);
         stallMonitor.close();
         skip.appliedEntry.sealFile();
     }

@@ -148,7 +148,7 @@ final class Replica implements Node, Follower.Listener {
                 appliedLog::appendEntries,
                 (reason, _) -> transfer.start(reason),
                 () -> Long.MAX_VALUE, // The upstream sends only what it has applied.
-                Math.max(4, configuration.getCpuCount()),
+                configuration.getCpuCount(),
                 threads);
         closer.register(pipeline::close);
 

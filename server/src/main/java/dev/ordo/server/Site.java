@@ -197,7 +197,7 @@ final class Site implements Node, SiteMonitor.Source {
                 },
                 recovery::requireStateTransfer,
                 this::findHighestAppliedSeqno,
-                Math.max(4, configuration.getCpuCount()),
+                configuration.getCpuCount(),
                 threads);
         closer.register(scheduler::close);
         closer.register(pipeline::close);

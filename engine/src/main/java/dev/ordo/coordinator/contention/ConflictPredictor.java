@@ -4,7 +4,6 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.statemachine.StateMachine;
-import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.evaluation.ChangedReads;
 import dev.ordo.statemachine.message.Invocation;
@@ -62,7 +61,11 @@ public final class ConflictPredictor {
             boolean ignoresCatalog = stateMachine.getCatalogCertifier().hasOnlyUnrelatedChanges(commit);
             for (int index = 0; index < steps.size(); index++) {
                 Invocation invocation = steps.get(index).invocation();
-                addChangedReads(commit, index, state, ignoresCatalog, changedReads);
+                changedReads.addReads(
+                        index,
+                        (read, _) -> read.isPointRead()
+                                && !(ignoresCatalog && CatalogKeys.isVersionKey(read.key()))
+                                && !read.isUnchanged(state, commit.snapshotSeqno(), BlockingMode.NON_BLOCKING));
                 isAtRisk |= changedReads.findFirstRead(index) != null
                         && (invocation == null || invocation.resultDigest() != null);
             }
@@ -78,22 +81,6 @@ public final class ConflictPredictor {
             return outcome instanceof Outcome.Conflict conflict && conflict.error() == null ? conflict : null;
         } catch (WouldBlockException _) {
             return null;
-        }
-    }
-
-    private static void addChangedReads(
-            Message.Commit commit,
-            int stepIndex,
-            StoreReader state,
-            boolean ignoresCatalog,
-            ChangedReads changedReads) {
-        for (Read read : commit.steps().get(stepIndex).reads()) {
-            if (read.isPointRead()
-                    && !(ignoresCatalog && CatalogKeys.isVersionKey(read.key()))
-                    && !read.isUnchanged(state, commit.snapshotSeqno(), BlockingMode.NON_BLOCKING)
-                    && !changedReads.addRead(stepIndex, read)) {
-                return;
-            }
         }
     }
 

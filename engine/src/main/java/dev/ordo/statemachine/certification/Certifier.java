@@ -54,16 +54,7 @@ public final class Certifier {
 
     /** Returns whether range holds another number of rows than at snapshotSeqno. */
     public boolean hasRowCountChanged(Read range, long snapshotSeqno) {
-        if (!state.mayHaveChanged(range.key(), range.end(), snapshotSeqno)) {
-            return false;
-        }
-        long rowCount = 0;
-        try (Cursor rows = state.scan(range.key(), range.end(), false, BlockingMode.BLOCKING)) {
-            while (rowCount <= range.rowCount() && rows.next()) {
-                rowCount++;
-            }
-        }
-        return rowCount != range.rowCount();
+        return state.mayHaveChanged(range.key(), range.end(), snapshotSeqno) && !range.hasSameRowCount(state);
     }
 
     /** As {@link #findChangedRead}, for reads in key order. A bulk insert into an empty range costs one seek. */

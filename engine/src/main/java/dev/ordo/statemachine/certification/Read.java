@@ -125,6 +125,17 @@ public record Read(
         };
     }
 
+    /** Returns whether this range has as many rows in state as in the snapshot. */
+    public boolean hasSameRowCount(StoreReader state) {
+        long currentRowCount = 0;
+        try (Cursor rows = state.scan(key, end, false, BlockingMode.BLOCKING)) {
+            while (currentRowCount <= rowCount && rows.next()) {
+                currentRowCount++;
+            }
+        }
+        return currentRowCount == rowCount;
+    }
+
     private boolean isRangeUnchanged(StoreReader state, long snapshotSeqno, BlockingMode mode) {
         long currentRowCount = 0;
         try (Cursor cursor = state.scan(key, end, false, mode)) {

@@ -4,6 +4,7 @@ import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.statemachine.message.StepTrace;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,38 @@ public final class ChangedReads {
             rows.set(row);
         }
         return rows != null;
+    }
+
+    /** Tests a read. With isCounted, only the row count of a range matters. */
+    @FunctionalInterface
+    public interface ReadTest {
+        boolean hasChanged(Read read, boolean isCounted);
+    }
+
+    /** Adds the changed reads of a step, as far as they matter. */
+    public void addReads(int stepIndex, ReadTest test) {
+        Step step = steps.get(stepIndex);
+        StepTrace trace = step.trace();
+        for (int i = 0; i < step.reads().size(); i++) {
+            Read read = step.reads().get(i);
+            if (test.hasChanged(read, trace != null && trace.isCountedRange(i)) && !addRead(stepIndex, read)) {
+                return;
+            }
+        }
+    }
+
+    ChangedReads copy() {
+        ChangedReads copy = new ChangedReads(steps);
+        for (int index = 0; index < firstReads.length; index++) {
+            BitSet rows = tracedRows[index];
+            copy.firstReads[index] = firstReads[index];
+            copy.tracedRows[index] = rows == null ? null : (BitSet) rows.clone();
+        }
+        return copy;
+    }
+
+    boolean hasSameReads(ChangedReads other) {
+        return Arrays.equals(firstReads, other.firstReads) && Arrays.equals(tracedRows, other.tracedRows);
     }
 
     /** Makes a step run in full, because of read. */

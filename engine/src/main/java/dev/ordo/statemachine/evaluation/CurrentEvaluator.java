@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class CurrentEvaluator implements SqlEvaluator {
     private final SqlEngine sqlEngine;
     private final Replayer replayer;
+    private final ParallelReplay parallelReplay;
     private EntryBudget budget = new EntryBudget(1);
 
     /** That of the last commit whose predicates were validated. */
     private @Nullable ReplayContext context;
 
-    CurrentEvaluator(SqlEngine sqlEngine, Replayer replayer) {
+    CurrentEvaluator(SqlEngine sqlEngine, Replayer replayer, ParallelReplay parallelReplay) {
+        this.parallelReplay = parallelReplay;
         this.sqlEngine = sqlEngine;
         this.replayer = replayer;
     }
@@ -37,9 +39,8 @@ final class CurrentEvaluator implements SqlEvaluator {
     }
 
     @Override
-    public ReplayResult replayTransaction(
-            Message.Commit commit, ChangedReads changedReads, StoreReader state, boolean isOracleEnabled) {
-        return replayer.replay(commit, changedReads, state, BlockingMode.BLOCKING, budget, isOracleEnabled);
+    public ReplayResult replayTransaction(Message.Commit commit, ChangedReads changedReads, StoreReader state) {
+        return parallelReplay.replay(commit, changedReads, state, budget);
     }
 
     @Override

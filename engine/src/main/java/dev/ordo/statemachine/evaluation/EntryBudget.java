@@ -15,6 +15,10 @@ public final class EntryBudget {
     private final long share;
     private long reserve = MAX_REPLAY_COST;
     private long replayCost;
+
+    /** The most that any replay has asked for in all. */
+    private long peakCost;
+
     private long maxReplayCost = MAX_REPLAY_COST;
 
     public EntryBudget(int messageCount) {
@@ -38,9 +42,23 @@ public final class EntryBudget {
 
     /** Charges the current replay, or refunds it if cost is negative. It throws if the budget does not cover cost. */
     void chargeCost(long cost) {
+        peakCost = Math.max(peakCost, replayCost + Math.min(cost, 2 * MAX_REPLAY_COST));
         if (cost > maxReplayCost - replayCost) {
             throw ReplayDeniedException.forLimit("maxEstimatedMicros", maxReplayCost / 1000);
         }
         replayCost += cost;
+    }
+
+    /**
+     * Begins and charges a replay like the only one of separate, which has paid for plans that this entry may have paid for already. Returns
+     * false, with nothing charged, unless this budget would have covered even that.
+     */
+    boolean tryRepeatReplay(EntryBudget separate) {
+        beginReplay();
+        if (separate.peakCost > maxReplayCost) {
+            return false;
+        }
+        replayCost = separate.replayCost - planningLedger.repeatCharges(separate.planningLedger);
+        return true;
     }
 }

@@ -57,8 +57,7 @@ final class ReleaseEvaluator implements SqlEvaluator {
     }
 
     @Override
-    public ReplayResult replayTransaction(
-            Message.Commit commit, ChangedReads changedReads, StoreReader state, boolean isOracleEnabled) {
+    public ReplayResult replayTransaction(Message.Commit commit, ChangedReads changedReads, StoreReader state) {
         PortableOutcome outcome = entry.replayTransaction(
                 clusterVersion.getAsInt(),
                 encodeCommit(commit),

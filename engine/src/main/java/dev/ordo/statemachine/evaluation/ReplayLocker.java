@@ -4,7 +4,6 @@ import dev.ordo.sql.lock.RowLock;
 import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.Read;
-import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.lock.RowLockCertifier;
 import dev.ordo.statemachine.message.CommitRowLocks;
 import dev.ordo.statemachine.message.ReplayAbortException;
@@ -25,7 +24,7 @@ import java.util.function.Predicate;
 final class ReplayLocker implements RowLocker {
     private static final String REASON = "SKIP LOCKED would now need a row that the transaction has not claimed";
 
-    private final LockTable table;
+    private final Predicate<RowLock> isLockedByOther;
     private final CommitRowLocks ownLocks;
     private final BufferedTransaction transaction;
     private final Predicate<byte[]> isRowUnchanged;
@@ -37,12 +36,12 @@ final class ReplayLocker implements RowLocker {
     private final Set<byte[]> pendingKeys = new TreeSet<>(Arrays::compareUnsigned);
 
     ReplayLocker(
-            LockTable table,
+            Predicate<RowLock> isLockedByOther,
             CommitRowLocks ownLocks,
             Step step,
             BufferedTransaction transaction,
             Predicate<byte[]> isRowUnchanged) {
-        this.table = table;
+        this.isLockedByOther = isLockedByOther;
         this.ownLocks = ownLocks;
         this.transaction = transaction;
         this.isRowUnchanged = isRowUnchanged;
@@ -58,7 +57,7 @@ final class ReplayLocker implements RowLocker {
     }
 
     private boolean isLocked(RowLock lock) {
-        return table.isLockedByOther(lock, ownLocks.sessionId());
+        return isLockedByOther.test(lock);
     }
 
     @Override

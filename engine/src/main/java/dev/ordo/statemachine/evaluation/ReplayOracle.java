@@ -72,6 +72,14 @@ final class ReplayOracle {
         }
     }
 
+    /** Checks the result of a parallel replay against that of a serial one. */
+    static void verifyResult(SqlEvaluator.ReplayResult actual, SqlEvaluator.ReplayResult expected) {
+        if (actual.outcome().getClass() != expected.outcome().getClass()
+                || !Arrays.equals(encodeWrites(actual.writes()), encodeWrites(expected.writes()))) {
+            throw new AssertionError("a parallel replay gives %s, but a serial one %s".formatted(actual, expected));
+        }
+    }
+
     private static byte[] encodeWrites(List<Write> writes) {
         // A statement that ran before the finalization has no marked moves.
         return new Step(null, List.of(), writes.stream().map(Write::withoutMove).toList()).encode();

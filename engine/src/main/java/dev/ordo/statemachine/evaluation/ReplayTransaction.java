@@ -3,12 +3,12 @@ package dev.ordo.statemachine.evaluation;
 import com.google.common.base.Suppliers;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.RowFilter;
+import dev.ordo.sql.lock.RowLock;
 import dev.ordo.statemachine.catalog.CatalogLog;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.ChangedKeys;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
-import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.ReplayAbortException;
 import dev.ordo.statemachine.message.Step;
@@ -20,6 +20,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The write buffer of a replay. It limits the bytes read and written, and charges for the work of the store. */
@@ -44,16 +45,20 @@ final class ReplayTransaction extends BufferedTransaction {
     private final StoreReader state;
     private @Nullable Step step;
     private @Nullable Set<byte[]> residentKeys;
-    private final LockTable locks;
+    private final Predicate<RowLock> isLockedByOther;
     private int readCount;
     private long readByteCount;
     private long patchedByteCount;
     private boolean isEnded;
 
     ReplayTransaction(
-            StoreReader state, BlockingMode mode, Message.Commit commit, ReplayContext context, LockTable locks) {
+            StoreReader state,
+            BlockingMode mode,
+            Message.Commit commit,
+            ReplayContext context,
+            Predicate<RowLock> isLockedByOther) {
         super(state, mode);
-        this.locks = locks;
+        this.isLockedByOther = isLockedByOther;
         this.commit = commit;
         this.context = context;
         this.state = state;
@@ -63,7 +68,7 @@ final class ReplayTransaction extends BufferedTransaction {
         Step replayed = commit.steps().get(stepIndex);
         step = replayed;
         context.rowLocker = Suppliers.memoize(() -> new ReplayLocker(
-                locks,
+                isLockedByOther,
                 commit.guards().rowLocks(),
                 replayed,
                 this,

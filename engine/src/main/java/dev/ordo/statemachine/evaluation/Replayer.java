@@ -3,6 +3,7 @@ package dev.ordo.statemachine.evaluation;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.lock.RowLock;
 import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
@@ -12,6 +13,7 @@ import dev.ordo.storage.StorageException;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.WouldBlockException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,15 +43,37 @@ public final class Replayer {
             BlockingMode mode,
             EntryBudget budget,
             boolean isOracleEnabled) {
+        long sessionId = commit.guards().rowLocks().sessionId();
+        try {
+            return replay(
+                    commit,
+                    changedReads,
+                    state,
+                    lock -> locks.isLockedByOther(lock, sessionId),
+                    mode,
+                    budget,
+                    isOracleEnabled);
+        } catch (RuntimeException e) {
+            return new SqlEvaluator.ReplayResult(handleExecutorFailure(e), List.of());
+        }
+    }
+
+    /** The same with the given row locks. It throws the failures of the executor. */
+    SqlEvaluator.ReplayResult replay(
+            Message.Commit commit,
+            ChangedReads changedReads,
+            StoreReader state,
+            Predicate<RowLock> isLockedByOther,
+            BlockingMode mode,
+            EntryBudget budget,
+            boolean isOracleEnabled) {
         budget.beginReplay();
         ReplayContext context = new ReplayContext(commit.timestamp(), budget);
-        ReplayTransaction transaction = new ReplayTransaction(state, mode, commit, context, locks);
+        ReplayTransaction transaction = new ReplayTransaction(state, mode, commit, context, isLockedByOther);
         ReplayOracle oracle = isOracleEnabled ? new ReplayOracle(sqlEngine, dictionary, commit, state) : null;
         try {
             return new TransactionReplay(sqlEngine, dictionary, commit, changedReads, transaction, context, oracle)
                     .computeResult();
-        } catch (RuntimeException e) {
-            return new SqlEvaluator.ReplayResult(handleExecutorFailure(e), List.of());
         } finally {
             transaction.endReplay();
         }

@@ -56,8 +56,7 @@ public interface SqlEvaluator {
      *
      * @param changedReads the reads that have changed in state. It has at least one, and gains those that replay affects
      */
-    ReplayResult replayTransaction(
-            Message.Commit commit, ChangedReads changedReads, StoreReader state, boolean isOracleEnabled);
+    ReplayResult replayTransaction(Message.Commit commit, ChangedReads changedReads, StoreReader state);
 
     /** Predicts the outcome of {@link #replayTransaction} before commit is ordered. Thread-safe. */
     Outcome predictReplay(Message.Commit commit, ChangedReads changedReads, StoreReader state, BlockingMode mode);

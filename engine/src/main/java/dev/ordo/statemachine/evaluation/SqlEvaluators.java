@@ -17,8 +17,12 @@ public final class SqlEvaluators {
 
     /** Throws {@link dev.ordo.release.MissingReleaseException} if clusterVersion needs the previous release, and this build lacks it */
     public SqlEvaluators(
-            SqlEngine sqlEngine, Replayer replayer, StatementDictionary dictionary, IntSupplier clusterVersion) {
-        this.currentEvaluator = new CurrentEvaluator(sqlEngine, replayer);
+            SqlEngine sqlEngine,
+            Replayer replayer,
+            ParallelReplay parallelReplay,
+            StatementDictionary dictionary,
+            IntSupplier clusterVersion) {
+        this.currentEvaluator = new CurrentEvaluator(sqlEngine, replayer, parallelReplay);
         if (clusterVersion.getAsInt() < ClusterVersion.CURRENT_SQL) {
             this.releaseEvaluator = new ReleaseEvaluator(
                     PreviousRelease.createEngine(!sqlEngine.getSiteObjects().equals(SiteObjects.NONE)),

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Runs generated routines and statements on a few contended rows at several sites. The replay oracle compares each patched step with its
  * full execution. The committed transactions then run one at a time on a second cluster, which must give the same results and rows.
+ * So must a site that applies the whole backlog with parallel replay.
  */
 class GeneratedRoutinesTest {
     private static final int SITE_COUNT = 3;
@@ -29,7 +30,7 @@ class GeneratedRoutinesTest {
     private record Submitted(
             List<String> texts, List<QueryResult> results, List<String> notices, CompletableFuture<Long> commit) {}
 
-    private final VirtualCluster cluster = new VirtualCluster(SITE_COUNT).disableRowLocks();
+    private final VirtualCluster cluster = new VirtualCluster(SITE_COUNT + 1).disableRowLocks();
     private final VirtualCluster serialCluster = new VirtualCluster(1).disableRowLocks();
     private final TestClient serialClient = serialCluster.connect(1);
 
@@ -49,11 +50,16 @@ class GeneratedRoutinesTest {
             administrator.run(text);
             serialClient.run(text);
         }
+        VirtualCluster.VirtualSite laggingSite = cluster.getSite(SITE_COUNT + 1);
+        laggingSite.replaysInParallel = true;
+        laggingSite.isInboundBlocked = true;
         runClients(generator, random).stream()
                 .filter(transaction -> !transaction.commit().isCompletedExceptionally())
                 .sorted(Comparator.comparingLong(
                         transaction -> transaction.commit().resultNow()))
                 .forEach(this::runSerially);
+        laggingSite.isInboundBlocked = false;
+        cluster.runFor(Duration.ofSeconds(1));
         for (VirtualCluster.VirtualSite site : cluster.getSites()) {
             assertThat(site.dumpTables()).isEqualTo(serialCluster.getSite(1).dumpTables());
             assertThat(site.divergedSeqno).isZero();

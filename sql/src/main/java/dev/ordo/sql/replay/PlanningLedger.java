@@ -1,6 +1,7 @@
 package dev.ordo.sql.replay;
 
 import dev.ordo.sql.type.ValueContext;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +25,14 @@ public final class PlanningLedger {
     /** All that a plan depends on besides its statement. */
     private record Scope(String roleName, List<String> searchPath) {}
 
-    private record Charge(Object variant, Object catalogVersion) {}
+    private record Charge(Scope scope, Object key, Object variant, Object catalogVersion, long cost) {
+        boolean covers(Object otherVariant, Object otherVersion) {
+            return Objects.equals(variant, otherVariant) && Objects.equals(catalogVersion, otherVersion);
+        }
+    }
 
     private final Map<Scope, Map<Object, Charge>> chargesByScope = new HashMap<>();
+    private final List<Charge> history = new ArrayList<>();
     private @Nullable Scope scope;
     private Map<Object, Charge> charges = Map.of();
 
@@ -54,17 +60,36 @@ public final class PlanningLedger {
             ValueContext context,
             Supplier<T> planner,
             ToIntFunction<T> stepCounter) {
-        Map<Object, Charge> scopeCharges = charges;
-        Charge last = scopeCharges.get(key);
-        if (last != null
-                && Objects.equals(last.variant, variant)
-                && Objects.equals(last.catalogVersion, catalogVersion)) {
+        Scope selected = Objects.requireNonNull(scope);
+        Charge last = charges.get(key);
+        if (last != null && last.covers(variant, catalogVersion)) {
             return planner.get();
         }
         context.chargeCost(textLength * CHARACTER_COST + MAX_STEP_COUNT * STEP_COST);
         T plan = planner.get();
-        context.chargeCost((stepCounter.applyAsInt(plan) - MAX_STEP_COUNT) * STEP_COST);
-        scopeCharges.put(key, new Charge(variant, catalogVersion));
+        int stepCount = stepCounter.applyAsInt(plan);
+        context.chargeCost((stepCount - MAX_STEP_COUNT) * STEP_COST);
+        var _ = addCharge(new Charge(
+                selected, key, variant, catalogVersion, textLength * CHARACTER_COST + stepCount * STEP_COST));
         return plan;
+    }
+
+    /** Returns the charge that it replaces, or null. */
+    private @Nullable Charge addCharge(Charge charge) {
+        history.add(charge);
+        selectScope(charge.scope.roleName, charge.scope.searchPath);
+        return charges.put(charge.key, charge);
+    }
+
+    /** Records the charges of separate, which began empty. Returns the cost of those that this ledger would not have made. */
+    public long repeatCharges(PlanningLedger separate) {
+        long savedCost = 0;
+        for (Charge charge : separate.history) {
+            Charge last = addCharge(charge);
+            if (last != null && last.covers(charge.variant, charge.catalogVersion)) {
+                savedCost += charge.cost;
+            }
+        }
+        return savedCost;
     }
 }
