@@ -7,8 +7,8 @@ import java.util.function.Supplier;
 
 /**
  * The CPU time that long tasks share: what keeps an eighth of the cores idle, both of the process's share and of the machine.
- * Queueing delays short statements before all cores are busy. Other processes cannot reduce it below three quarters of the cores less
- * twice what the rest of this process uses, and nothing reduces it below a sixteenth. Thread-safe.
+ * Queueing delays short statements before all cores are busy. Other processes cannot keep this one below two thirds of its
+ * cores, and long tasks always get a sixteenth. Thread-safe.
  */
 final class SpareCpu {
     private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -17,6 +17,7 @@ final class SpareCpu {
 
     private static final double MIN_SHARE = 1.0 / 16;
     private static final double IDLE_SHARE = 1.0 / 8;
+private static final double GUARANTEED_PROCESS_SHARE = 2.0 / 3;
 
     private final int cpuCount;
     private final LongSupplier processCpuClock;
@@ -66,7 +67,7 @@ final class SpareCpu {
         double spareInProcess = cpuCount * (1 - IDLE_SHARE) - otherCoreCount;
         double spareInMachine = (double) (machine.idleNanos() - machineIdleNanos + taskCpuNanos) / elapsedNanos
                 - machine.coreCount() * IDLE_SHARE;
-        double guaranteedCount = Math.max(cpuCount * MIN_SHARE, cpuCount * 0.75 - 2 * otherCoreCount);
+        double guaranteedCount = Math.max(cpuCount * MIN_SHARE, cpuCount * GUARANTEED_PROCESS_SHARE - otherCoreCount);
         coreCount = Math.max(guaranteedCount, Math.min(spareInProcess, spareInMachine));
         accountedCpuNanos = processCpuNanos;
         machineIdleNanos = machine.idleNanos();
