@@ -14,6 +14,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.pkitesting.CertificateBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -113,6 +114,26 @@ class StartupTest {
         assertThat(client.readUntilReady()).containsExactly("E:08P01", "EOF");
     }
 
+    private void addStartupHandler(EmbeddedChannel channel) {
+        ServerState state = new ServerState(
+                TestServer.createConfig(REMOTE_ADDRESS, tlsContext, 1, Duration.ofMinutes(1), new byte[] {1}),
+                new ClientSessionFactory(server.engine.getEngine(), new OutcomeListener() {}),
+                new WorkerPool(1, WorkerPool.DEFAULT_QUEUE_TIMEOUT),
+                server.server.queryLoops,
+                server.server.updateLoops);
+        channel.pipeline().addLast(new StartupHandler(state, channel, new HandshakeThrottle(() -> false)));
+    }
+
+    @Test
+    void tlsHandshakeHasNoTimeoutBesidesThatOfTheLogin() {
+        EmbeddedChannel channel = new EmbeddedChannel();
+        addStartupHandler(channel);
+        channel.writeInbound(
+                Unpooled.wrappedBuffer(client.addPacket(SSL_REQUEST).takeOutput()));
+        assertThat(channel.pipeline().get(SslHandler.class).getHandshakeTimeoutMillis())
+                .isZero();
+    }
+
     @Test
     void remoteClientNeedsTls() {
         EmbeddedChannel channel = new EmbeddedChannel() {
@@ -121,13 +142,7 @@ class StartupTest {
                 return REMOTE_ADDRESS;
             }
         };
-        ServerState state = new ServerState(
-                TestServer.createConfig(REMOTE_ADDRESS, tlsContext, 1, Duration.ofMinutes(1), new byte[] {1}),
-                new ClientSessionFactory(server.engine.getEngine(), new OutcomeListener() {}),
-                new WorkerPool(1, WorkerPool.DEFAULT_QUEUE_TIMEOUT),
-                server.server.queryLoops,
-                server.server.updateLoops);
-        channel.pipeline().addLast(new StartupHandler(state, channel, new HandshakeThrottle(() -> false)));
+        addStartupHandler(channel);
         channel.writeInbound(Unpooled.wrappedBuffer(client.addStartupPacket(WireClient.PROTOCOL_3_0, "ordo", Map.of())
                 .takeOutput()));
         assertThat(channel.<ByteBuf>readOutbound().toString(StandardCharsets.UTF_8))

@@ -17,7 +17,7 @@ final class SpareCpu {
 
     private static final double MIN_SHARE = 1.0 / 16;
     private static final double IDLE_SHARE = 1.0 / 8;
-private static final double GUARANTEED_PROCESS_SHARE = 2.0 / 3;
+    private static final double GUARANTEED_PROCESS_SHARE = 2.0 / 3;
 
     private final int cpuCount;
     private final LongSupplier processCpuClock;

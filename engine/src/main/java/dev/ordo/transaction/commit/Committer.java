@@ -27,6 +27,7 @@ public final class Committer {
     private final CommitPath path;
     private final RandomGenerator random;
     private final CommitEncoder encoder;
+    private final CatalogUse catalogUse = new CatalogUse();
     private final ConflictPredictor predictor;
 
     /** random must be thread-safe. */
@@ -111,7 +112,7 @@ public final class Committer {
         steps = ranges != null ? ranges.validateSteps(steps) : steps;
         readSetCheck.checkSteps(steps, catalogReads);
         if (CatalogUse.isSupported(transaction)) {
-            CatalogUse.addSection(transaction, steps, commit);
+            catalogUse.addSection(transaction, steps, commit);
         }
         return steps;
     }

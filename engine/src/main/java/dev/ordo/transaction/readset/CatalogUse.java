@@ -1,5 +1,7 @@
 package dev.ordo.transaction.readset;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.ordo.sql.bound.Dependency;
@@ -7,6 +9,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogInvalidation;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.CatalogLookups;
+import dev.ordo.sql.catalog.CatalogVersion;
 import dev.ordo.sql.catalog.CertificationKeys;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
@@ -35,7 +38,21 @@ public final class CatalogUse {
     /** A transaction with more keys depends on the whole catalog, or invalidates it. */
     private static final int MAX_KEY_COUNT = 20_000;
 
-    private CatalogUse() {}
+    private static final int MAX_CACHED_SECTION_BYTES = 64 << 10;
+
+    /** All that the section of a transaction without DDL depends on. */
+    private record PlainUse(
+            CatalogVersion version,
+            List<Integer> usedOids,
+            Set<String> schemaNames,
+            Set<Integer> readStorageIds,
+            Set<Integer> writtenStorageIds) {}
+
+    private final Cache<PlainUse, byte[]> sectionsByUse = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(MAX_CACHED_SECTION_BYTES)
+            .<PlainUse, byte[]>weigher((_, section) -> section.length)
+            .build();
 
     /** Returns whether the catalog is certified by object for transaction. */
     public static boolean isSupported(RecordingTransaction transaction) {
@@ -43,23 +60,36 @@ public final class CatalogUse {
     }
 
     /** Adds the section to commit, unless transaction is short and the keys of its steps imply all that it has used. */
-    public static void addSection(RecordingTransaction transaction, List<Step> steps, CommitBuilder commit) {
+    public void addSection(RecordingTransaction transaction, List<Step> steps, CommitBuilder commit) {
         if (isImplied(transaction, steps)) {
             return;
         }
+        if (transaction.hasStructuralWrites()
+                || transaction.hasCatalogLookups()
+                || transaction.dependsOnWholeCatalog()
+                || !transaction.isReplayable()) {
+            commit.setSection(CatalogSection.TAG, encodeSection(transaction, steps));
+            return;
+        }
+        PlainUse use = new PlainUse(
+                transaction.loadCommittedCatalog().getVersion(),
+                List.copyOf(transaction.getUsedObjectOids()),
+                transaction.listSearchedSchemaNames(),
+                collectReadStorageIds(transaction),
+                collectWrittenStorageIds(transaction));
+        commit.setSection(CatalogSection.TAG, sectionsByUse.get(use, _ -> encodeSection(transaction, steps)));
+    }
+
+    private static byte[] encodeSection(RecordingTransaction transaction, List<Step> steps) {
         Set<Long> readKeys = listReadKeys(transaction);
         Set<Long> invalidatedKeys = new HashSet<>();
         if (transaction.hasStructuralWrites()) {
             addChangedObjects(transaction, steps, readKeys, invalidatedKeys);
         }
-        commit.setSection(
-                CatalogSection.TAG,
-                new CatalogSection(
-                                readKeys.size() > MAX_KEY_COUNT ? Set.of(CertificationKeys.ANY_OBJECT) : readKeys,
-                                invalidatedKeys.size() > MAX_KEY_COUNT
-                                        ? Set.of(CertificationKeys.GLOBAL)
-                                        : invalidatedKeys)
-                        .encode());
+        return new CatalogSection(
+                        readKeys.size() > MAX_KEY_COUNT ? Set.of(CertificationKeys.ANY_OBJECT) : readKeys,
+                        invalidatedKeys.size() > MAX_KEY_COUNT ? Set.of(CertificationKeys.GLOBAL) : invalidatedKeys)
+                .encode();
     }
 
     /** Returns whether the catalog has changed since the snapshot of transaction, but in no part that it has used so far. */
@@ -143,14 +173,20 @@ public final class CatalogUse {
         }
         Set<Long> keys = planned.copyKeys();
         // Foreign keys reach tables that no plan names.
-        collectStorageIds(Lists.transform(transaction.getReads(), Read::key))
-                .forEach(storageId -> keys.add(CertificationKeys.ofStorage(storageId)));
-        for (int storageId :
-                collectStorageIds(Lists.transform(transaction.getWrites(0, transaction.getWriteCount()), Write::key))) {
+        collectReadStorageIds(transaction).forEach(storageId -> keys.add(CertificationKeys.ofStorage(storageId)));
+        for (int storageId : collectWrittenStorageIds(transaction)) {
             keys.add(CertificationKeys.ofStorage(storageId));
             keys.add(CertificationKeys.ofWriteRules(storageId));
         }
         return keys;
+    }
+
+    private static Set<Integer> collectReadStorageIds(RecordingTransaction transaction) {
+        return collectStorageIds(Lists.transform(transaction.getReads(), Read::key));
+    }
+
+    private static Set<Integer> collectWrittenStorageIds(RecordingTransaction transaction) {
+        return collectStorageIds(Lists.transform(transaction.getWrites(0, transaction.getWriteCount()), Write::key));
     }
 
     private static Set<Integer> collectStorageIds(List<byte[]> keys) {
