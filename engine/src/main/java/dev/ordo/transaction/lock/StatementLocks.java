@@ -56,7 +56,7 @@ final class StatementLocks implements RowLocker {
     /** The rows that another transaction held at the position of a request. */
     private final RowLockSet refusedLocks = new RowLockSet();
 
-    private final PassedRows passedRows = new PassedRows();
+    private PassedRows passedRows = new PassedRows();
 
     private final long firstSnapshotSeqno;
 
@@ -327,7 +327,10 @@ final class StatementLocks implements RowLocker {
                     startNanos,
                     session.getTimeoutNanos(LockSession.DEFAULT_TIMEOUT));
             if (!batchPermit.grant().isDone()) {
-                throw createRestart(batchPermit.grant());
+                // Its rows take megabytes, and the next attempt finds others.
+demand = new LockDemand();
+passedRows = new PassedRows();
+throw createRestart(batchPermit.grant());
             }
         }
     }
