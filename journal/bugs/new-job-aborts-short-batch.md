@@ -10,7 +10,10 @@ committed twice, and paid 170 of 200 jobs more than once. With LIMIT 10 those we
 Cause: an exhausted scan certifies the rest of its range, so that no customer waits beside a free seat. The batches of a queue that keeps up are always short. The
 data stays serializable, but the abort comes after the side effects.
 
-Options, none of them built:
+Producers with `ordo.row_locks = wait`, and jobs that use `SKIP LOCKED`, now yield to the batch for about a second (`ShortBatchTest`). For other producers the bug stays open:
+[no serializable fix exists](../decisions/sales-opening.md#why-a-short-batch-needs-the-producer-to-yield) that does not delay them.
+
+The options were:
 
 | Option | Cost |
 | --- | --- |

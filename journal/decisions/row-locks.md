@@ -43,6 +43,8 @@ of the thread at 20,000 transactions a second. With the tests' in-memory store a
 
 ## The failures that remain in `opening`
 
+A [later entry](sales-opening.md) treats these failures, and the holders that the onset of an overload refused.
+
 Runs of 20 s on three local sites at 900 updates/s, with a load average of 76 to 166 and steal below 0.8%. The builds also logged each error.
 
 | `ordo.row_locks` | `hold_seats` | `pay_hold` | `release_holds` | Charged without a confirmation |

@@ -38,6 +38,9 @@ final class LockDemand {
     /** The number of all scans with SKIP LOCKED. */
     int scanCount;
 
+    /** Whether one of them reads only the range of its reserved rows. */
+    boolean hasBoundedScan;
+
     /** Whether one of {@link #locks} is not reserved. */
     boolean hasMissingLock;
 

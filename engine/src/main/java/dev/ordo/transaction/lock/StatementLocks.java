@@ -146,9 +146,14 @@ final class StatementLocks implements RowLocker {
         }
         held.hasSkipLockedScan = true;
         RowClaims.Scan scan = claims.openScan();
+        if (demand.hasBoundedScan) {
+            throw createRestart(Futures.DONE); // This scan might reuse what an operator has buffered of that one.
+        }
+
         KeyRange bounds = attempt.isRestartable() ? grantedRange : null;
         grantedRange = null;
         demand.scanCount++;
+        demand.hasBoundedScan = bounds != null;
         return new ReservingSelection(
                 this, scan, new BlockingSelection(this, scan, session.client.takeFetchDemand()), bounds);
     }
@@ -328,9 +333,9 @@ final class StatementLocks implements RowLocker {
                     session.getTimeoutNanos(LockSession.DEFAULT_TIMEOUT));
             if (!batchPermit.grant().isDone()) {
                 // Its rows take megabytes, and the next attempt finds others.
-demand = new LockDemand();
-passedRows = new PassedRows();
-throw createRestart(batchPermit.grant());
+                demand = new LockDemand();
+                passedRows = new PassedRows();
+                throw createRestart(batchPermit.grant());
             }
         }
     }

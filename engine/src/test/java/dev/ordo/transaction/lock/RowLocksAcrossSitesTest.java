@@ -1,11 +1,11 @@
 package dev.ordo.transaction.lock;
 
-import dev.ordo.coordinator.commit.Futures;
 import static dev.ordo.testkit.TestClient.catchError;
 import static dev.ordo.testkit.TestClient.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.broadcast.entry.View;
+import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
@@ -134,17 +134,18 @@ class RowLocksAcrossSitesTest extends ClusterLockFixture {
         assertThat(readRows(connect(1, RowLockPolicy.FAIL).execute(query))).containsExactly("2");
     }
 
-@Test
-void scanThatKeepsLosingItsCandidatesHonorsTheLockTimeout() {
-TestClient client = connect(2, RowLockPolicy.FAIL);
-client.lockTimeoutNanos = Duration.ofSeconds(1).toNanos();
-for (int index = 0; index < 100; index++) {
-TestClient writer = connect(1, RowLockPolicy.FAIL);
-writer.execute("UPDATE seats SET sold = sold");
-cluster.schedule(Duration.ofMillis(20L * index).toNanos(), () -> Futures.whenDone(writer.startCommit(), _ -> {}));
-}
-cluster.runFor(Duration.ofMillis(100));
+    @Test
+    void scanThatKeepsLosingItsCandidatesHonorsTheLockTimeout() {
+        TestClient client = connect(2, RowLockPolicy.FAIL);
+        client.lockTimeoutNanos = Duration.ofSeconds(1).toNanos();
+        for (int index = 0; index < 100; index++) {
+            TestClient writer = connect(1, RowLockPolicy.FAIL);
+            writer.execute("UPDATE seats SET sold = sold");
+            cluster.schedule(
+                    Duration.ofMillis(20L * index).toNanos(), () -> Futures.whenDone(writer.startCommit(), _ -> {}));
+        }
+        cluster.runFor(Duration.ofMillis(100));
 
-assertThat(catchError(() -> client.execute(LOCK_FREE_SEAT)).code()).isEqualTo("55P03");
-}
+        assertThat(catchError(() -> client.execute(LOCK_FREE_SEAT)).code()).isEqualTo("55P03");
+    }
 }
