@@ -45,11 +45,12 @@ class ArchitectureTest {
         "transport, ''",
         "release, sql",
         "release.api, ''",
-        "statemachine, sql storage broadcast release changestream.capture changestream.log",
+        "bulk, sql storage",
+        "statemachine, sql storage bulk broadcast release changestream.capture changestream.log",
         "memory, sql storage statemachine",
-        "coordinator, sql storage broadcast statemachine",
-        "transaction, sql storage broadcast release statemachine changestream.capture changestream.recording memory coordinator",
-        "engine, sql storage broadcast statemachine changestream memory coordinator transaction",
+        "coordinator, sql storage bulk broadcast statemachine",
+        "transaction, sql storage bulk broadcast release statemachine changestream.capture changestream.recording memory coordinator",
+        "engine, sql storage bulk broadcast statemachine changestream memory coordinator transaction",
         "session, sql storage broadcast statemachine changestream memory coordinator transaction engine",
         "replica, sql storage broadcast statemachine coordinator engine transport server.config",
         "archive, sql storage broadcast statemachine engine log recovery replica server.config",
@@ -72,9 +73,9 @@ class ArchitectureTest {
     /** The packages of one layer, joined by a plus sign, do not use each other. The component's own package is the top layer. */
     @ParameterizedTest
     @CsvSource({
-        "transaction, activity+retry client+participant snapshot record readset+sequence+request escrow+lock statement+commit",
+        "transaction, activity+retry client+participant snapshot record readset+sequence+request+build escrow+lock statement+commit",
         "session, output+settings copy portal tracking context block command",
-        "statemachine, keyspace+version certification message cluster+catalog lock+request chunk+evaluation",
+        "statemachine, keyspace+version certification message cluster+catalog lock+request chunk+evaluation+build",
         "broadcast, wire entry+timing site message link+log election+payload rejoin+repair order membership timestamp",
         "recovery, api files+evidence backup+transfer startup+verification+bulkimport",
         "sql.planner, optimizer",

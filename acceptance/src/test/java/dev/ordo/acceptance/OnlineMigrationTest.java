@@ -68,7 +68,8 @@ class OnlineMigrationTest {
         return execute(connection, """
                 SELECT indexname::text FROM pg_indexes WHERE tablename = ?
                 UNION SELECT conname FROM pg_constraint WHERE conrelid = to_regclass(?)
-                UNION SELECT 'change' FROM ordo_schema_changes WHERE table_name = to_regclass(?)""", table, table, table);
+                UNION SELECT 'change' FROM ordo_schema_changes WHERE table_name = to_regclass(?)
+                UNION SELECT 'change' FROM ordo_builds WHERE table_name = ?""", table, table, table, table);
     }
 
     private static void changeRandomRow(Connection connection, Random random) throws SQLException {

@@ -1,6 +1,7 @@
 package dev.ordo.coordinator;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** The clocks and the timer of an {@link Engine}. All methods are thread-safe. */
 public interface Scheduler {
@@ -40,5 +41,10 @@ public interface Scheduler {
     /** Blocks a worker until future is complete. A scheduler in virtual time runs its tasks meanwhile. */
     default void awaitCompletion(CompletableFuture<?> future) {
         future.join();
+    }
+
+    /** Runs task, which may take long, on executor. A scheduler in virtual time runs it as one of its own tasks. */
+    default void runInBackground(Runnable task, Executor executor) {
+        executor.execute(task);
     }
 }

@@ -135,6 +135,7 @@ public final class Engine implements AutoCloseable {
                     site.submitter.close();
                     site.seqnoWaiters.close();
                     site.locks.close();
+                    site.stateMachine.getBuilds().close();
                 },
                 0);
     }
@@ -417,6 +418,7 @@ public final class Engine implements AutoCloseable {
     private void handlePublishedMessage(DecodedEntry entry, Message message, Outcome outcome, long nowNanos) {
         int originSiteId = entry.getOriginId();
         site.intents.handleMessage(message, outcome, originSiteId, nowNanos);
+        site.builds.handleMessage(message, originSiteId, nowNanos);
         if (message instanceof Message.Commit) {
             countOutcome(outcome);
         } else if (message instanceof Message.Lease lease) {
@@ -477,6 +479,8 @@ public final class Engine implements AutoCloseable {
         site.intents.tick(nowNanos);
         site.locks.tick(nowNanos);
         site.schemaChanges.tick(nowNanos);
+        site.buildRunner.tick();
+        site.builds.tick(nowNanos);
         site.indexRebuilder.tick(nowNanos);
         site.requestBackfill.tick();
         site.hotRows.tick(nowNanos);

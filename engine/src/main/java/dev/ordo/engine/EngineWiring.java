@@ -7,6 +7,8 @@ import dev.ordo.coordinator.RowIds;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.admission.AdmissionControl;
+import dev.ordo.coordinator.build.BuildCoordinator;
+import dev.ordo.coordinator.build.BuildRunner;
 import dev.ordo.coordinator.commit.CatalogIdBlocks;
 import dev.ordo.coordinator.commit.SequenceBlocks;
 import dev.ordo.coordinator.commit.Submitter;
@@ -88,6 +90,8 @@ final class EngineWiring {
     final LockManager locks;
     final SchemaChangeQueue schemaChangeQueue;
     final SequenceBlocks sequences;
+    final BuildRunner buildRunner;
+    final BuildCoordinator builds;
     final SeqnoWaiters seqnoWaiters;
 
     final SchemaChangeExpiry schemaChanges;
@@ -148,6 +152,8 @@ final class EngineWiring {
         intents = new RowIntents(config.siteId(), scheduler, submitter);
         schemaChangeQueue = new SchemaChangeQueue(scheduler, submitter, intents);
         sequences = new SequenceBlocks(scheduler, submitter);
+        buildRunner = new BuildRunner(stateMachine.getBuilds(), scheduler, submitter);
+        builds = new BuildCoordinator(config.siteId(), store, stateMachine.getBuilds(), cluster, scheduler, submitter);
         replicas = new ReplicaRuns(config.siteId(), store, attachments, submitter, scheduler.getNanoTime());
         seqnoWaiters = new SeqnoWaiters(store, scheduler);
 
@@ -171,6 +177,7 @@ final class EngineWiring {
                 random,
                 rowIds,
                 new CatalogIdBlocks(siteId, scheduler, submitter),
+                builds,
                 new SiteSequences(database, sequences, submitter, scheduler),
                 locks,
                 memory,

@@ -12,6 +12,7 @@ import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.statemachine.build.BuildTable;
 import dev.ordo.statemachine.catalog.CatalogCertifier;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.RecentConflicts;
@@ -72,6 +73,7 @@ public final class StateMachine {
     private final LockTable locks;
     private final ChunkTable chunks;
     private final TableWatches watches;
+    private final BuildTable builds;
     private final CatalogCertifier catalog;
     private final ChangeCapture changes;
     private final HeapShortageDetector heapShortages;
@@ -108,6 +110,7 @@ public final class StateMachine {
 
         this.chunks = new ChunkTable(writer);
         this.watches = new TableWatches(writer);
+        this.builds = new BuildTable(store, sqlEngine);
         this.catalog = new CatalogCertifier(writer, catalogStore);
         this.changes = new ChangeCapture(writer, record, catalogStore);
         this.heapShortages = new HeapShortageDetector(writer, chunks, changes);
@@ -125,6 +128,7 @@ public final class StateMachine {
                 chunks,
                 watches,
                 catalog,
+                builds,
                 changes,
                 evaluators,
                 conflicts,
@@ -161,6 +165,7 @@ public final class StateMachine {
         for (char kind : new char[] {
             SystemKeys.ATTACHMENT,
             SystemKeys.CHUNK,
+            SystemKeys.BUILD,
             SystemKeys.ADVISORY_LOCK,
             SystemKeys.ROW_LOCKS,
             SystemKeys.ROW_LOCK_WAIT,
@@ -195,6 +200,10 @@ public final class StateMachine {
 
     public RecentConflicts getRecentConflicts() {
         return conflicts;
+    }
+
+    public BuildTable getBuilds() {
+        return builds;
     }
 
     public LockTable getLocks() {
@@ -270,10 +279,14 @@ public final class StateMachine {
 
     /** Applies the next entry, and stores the outcomes in it. Readers see nothing of it before {@link #publish}. */
     public void apply(DecodedEntry entry) {
+        if (builds.needsPublication(entry)) {
+            publish();
+        }
         Configuration previousConfiguration = getOrderState().getConfiguration();
         getOrderState().apply(entry.getEntry());
         writer.beginEntry(entry.getSeqno());
         watches.beginEntry(entry.getSeqno());
+        builds.beginEntry(entry.getSeqno());
         catalog.beginEntry(entry.getSeqno());
         changes.beginEntry(entry.getSeqno());
         hasUnpublishedEntries = true;
@@ -334,6 +347,7 @@ public final class StateMachine {
 
     private void forgetSessions(int lostSiteId) {
         chunks.discardSite(lostSiteId);
+        builds.discardSite(lostSiteId);
         locks.releaseSites(getOrderState().getSeqno(), siteId -> siteId == lostSiteId);
     }
 
@@ -404,6 +418,9 @@ public final class StateMachine {
             case Message.ReserveCatalogIds reserve -> {
                 return catalog.reserveIds(reserve);
             }
+            case Message.UpdateBuild update -> {
+                return new Outcome.Answer(builds.updateBuild(originSiteId, update, record.getOrderedTimeMillis()));
+            }
             case Message.SkipSequenceValues skip -> sequences.skipValues(skip);
             case Message.ReturnSequenceValues unused -> sequences.returnValues(unused);
             case Message.ChangeLock change -> {
@@ -457,6 +474,7 @@ public final class StateMachine {
             case Message.SetRequestRetention setting -> record.requestRetentionSeconds = setting.seconds();
             case Message.Commit _,
                     Message.Barrier _,
+                    Message.ReportBuild _,
                     Message.RequestTurn _,
                     Message.RequestProgress _,
                     Message.RecallSequenceValues _,
@@ -500,6 +518,7 @@ public final class StateMachine {
         locks.expireAbsentSites(getOrderState().getSeqno(), record.getOrderedTimeMillis());
         chunks.releaseIdleGroups(record.getOrderedTimeMillis());
         watches.expireWatches(record.getOrderedTimeMillis());
+        builds.expireBuilds(record.getOrderedTimeMillis());
         if (lease.isStarting()) {
             AttachmentTable.detachAll(writer, originSiteId);
         }

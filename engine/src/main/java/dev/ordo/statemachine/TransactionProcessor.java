@@ -4,6 +4,7 @@ import dev.ordo.changestream.capture.ChangeCapture;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.build.BuildTable;
 import dev.ordo.statemachine.catalog.CatalogCertifier;
 import dev.ordo.statemachine.certification.Certifier;
 import dev.ordo.statemachine.certification.Read;
@@ -19,6 +20,7 @@ import dev.ordo.statemachine.evaluation.SqlEvaluators;
 import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.lock.RowLockCertifier;
+import dev.ordo.statemachine.message.BuildSection;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.message.Step;
@@ -42,6 +44,7 @@ final class TransactionProcessor {
     private final RowLockCertifier rowLocks;
     private final ChunkTable chunks;
     private final TableWatches watches;
+    private final BuildTable builds;
     private final CatalogCertifier catalog;
     private final ChangeCapture changes;
     private final Certifier certifier;
@@ -66,6 +69,7 @@ final class TransactionProcessor {
             ChunkTable chunks,
             TableWatches watches,
             CatalogCertifier catalog,
+            BuildTable builds,
             ChangeCapture changes,
             SqlEvaluators evaluators,
             RecentConflicts conflicts,
@@ -78,6 +82,7 @@ final class TransactionProcessor {
         this.rowLocks = rowLocks;
         this.chunks = chunks;
         this.watches = watches;
+        this.builds = builds;
         this.catalog = catalog;
         this.changes = changes;
         this.certifier = new Certifier(writer);
@@ -110,6 +115,11 @@ final class TransactionProcessor {
                 commit.indexBuilds().isEmpty() && commit.predicateReads().isEmpty()
                         ? null
                         : examineChangedRows(originSiteId, commit);
+        BuildSection buildSection = BuildSection.findIn(commit);
+        if (buildSection != null && refusal == null && failure == null) {
+            failure = findCatalogConflict(commit);
+            failure = failure != null ? failure : builds.completeBuilds(buildSection, commit, rowLocks);
+        }
         Outcome outcome;
         if (refusal != null) {
             outcome = new Outcome.Failed(refusal);
@@ -122,6 +132,9 @@ final class TransactionProcessor {
         }
         if (commit.chunkCount() > 0) {
             chunks.discardGroup(originSiteId, commit.chunkGroupId());
+        }
+        if (buildSection != null) {
+            builds.endBuilds(buildSection);
         }
         boolean isCommitted = outcome.isCommitted();
         if (isCommitted) {
@@ -145,9 +158,9 @@ final class TransactionProcessor {
 
     /** Returns null, or the outcome of commit if a changed row matches its predicates or violates its new constraints. */
     private @Nullable Outcome examineChangedRows(int originSiteId, Message.Commit commit) {
-        if (!Read.isCatalogUnchanged(writer, commit.snapshotSeqno(), BlockingMode.BLOCKING)
-                && !catalog.hasOnlyUnrelatedChanges(commit)) {
-            return new Outcome.Conflict(CatalogKeys.getVersionKey(), Outcome.Conflict.NOT_REPLAYABLE);
+        Outcome catalogConflict = findCatalogConflict(commit);
+        if (catalogConflict != null) {
+            return catalogConflict;
         }
         SqlEvaluator evaluator = evaluators.getEvaluator();
         Outcome conflict = evaluator.validatePredicates(commit, writer);
@@ -169,6 +182,13 @@ final class TransactionProcessor {
                 .findFirst()
                 .map(TransactionProcessor::createUnreplayableConflict)
                 .orElse(failure);
+    }
+
+    private @Nullable Outcome findCatalogConflict(Message.Commit commit) {
+        return Read.isCatalogUnchanged(writer, snapshotSeqno, BlockingMode.BLOCKING)
+                        || catalog.hasOnlyUnrelatedChanges(commit)
+                ? null
+                : new Outcome.Conflict(CatalogKeys.getVersionKey(), Outcome.Conflict.NOT_REPLAYABLE);
     }
 
     private Stream<Step> streamSteps(int originSiteId, Message.Commit commit) {
@@ -312,7 +332,9 @@ final class TransactionProcessor {
                 return createUnreplayableConflict(changedRead);
             }
         }
+        builds.ingestOutputs(watches);
         staged.steps.forEach(step -> watches.recordWrites(step.writes()));
+        staged.steps.forEach(step -> builds.recordWrites(step.writes()));
         changes.captureStaged(staged.capture);
         staged.writes.applyWrites();
         hasWrites = staged.steps.stream().anyMatch(step -> !step.writes().isEmpty());
@@ -330,7 +352,11 @@ final class TransactionProcessor {
                         .filter(Predicate.not(indexCatchUp::isOutdated))
                         .toList();
         hasWrites |= !writes.isEmpty();
+        if (!writes.isEmpty()) {
+            builds.ingestOutputs(watches);
+        }
         watches.recordWrites(writes);
+        builds.recordWrites(writes);
         chunks.recordWrites(writes);
         boolean certifiesObjects = record.getClusterVersion() >= ClusterVersion.CATALOG_CERTIFICATION;
         for (int i = 0; i < writes.size(); i++) {

@@ -10,6 +10,7 @@ import dev.ordo.statemachine.request.ChainLink;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.build.BuildParticipant;
 import dev.ordo.transaction.commit.CommitClient;
 import dev.ordo.transaction.commit.Committer;
 import dev.ordo.transaction.participant.CommitBuilder;
@@ -151,6 +152,7 @@ final class CommitPreparation {
             if (state.context.hasDeferredChecks()) {
                 checkDeferredConstraints(current, mode);
             }
+            finishBuilds(current, mode);
             NameLookups lookups = state.context.participants.find(NameLookups.class);
             if (lookups != null && state.needsOrder()) {
                 state.executor.runAttempt(current, mode, () -> {
@@ -164,6 +166,22 @@ final class CommitPreparation {
             failure = LocalDatabase.createSnapshotExpiredError(e);
         }
         isExecutionFinished = true;
+    }
+
+    private void finishBuilds(RecordingTransaction current, BlockingMode mode) {
+        BuildParticipant known = current.participants.find(BuildParticipant.class);
+        if ((current.findSpill() == null && (known == null || !known.isUsed()))
+                || !state.needsOrder()
+                || state.isFence()) {
+            return;
+        }
+        requireWorker(mode);
+        state.executor.runAttempt(current, mode, () -> {
+            requireNonNull(state.context.findTableBuilds()).finishExecution();
+            return true;
+        });
+        current.endStep(null, "it completes a build");
+        state.gate.resetWait();
     }
 
     private void checkDeferredConstraints(RecordingTransaction current, BlockingMode mode) {

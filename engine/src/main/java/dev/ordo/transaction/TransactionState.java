@@ -10,6 +10,7 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.client.TransactionOptions;
 import dev.ordo.transaction.lock.LockParticipant;
 import dev.ordo.transaction.lock.RowLockParticipant;
@@ -226,6 +227,12 @@ final class TransactionState {
         gate.recordIdentity();
         if ((isUpdate || hasWrites()) && nowNanos - lastAdvanceNanos >= ADVANCE_INTERVAL_NANOS) {
             advanceSnapshot(current, mode);
+        }
+        if (mode == BlockingMode.NON_BLOCKING && current.findSpill() != null) {
+            throw WouldBlockException.INSTANCE;
+        }
+        if (isUpdate) {
+            current.expectWrites();
         }
         hasAdmittedUpdate |= isUpdate;
         if (mayBeUpdate()) {

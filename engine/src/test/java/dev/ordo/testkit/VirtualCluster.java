@@ -7,9 +7,11 @@ import dev.ordo.broadcast.entry.Rejoin;
 import dev.ordo.broadcast.entry.View;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.Timeouts;
 import dev.ordo.engine.Engine;
 import dev.ordo.engine.EngineConfig;
 import dev.ordo.release.FrozenLog;
+import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.executor.table.TableLayout;
@@ -37,6 +39,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -64,6 +67,7 @@ public final class VirtualCluster {
     private final List<OrderedEntry> order = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private long nowNanos;
+    private final SpillSpace spillSpace;
     private long eventCount;
     private volatile Thread eventThread;
     private long orderedByteCount;
@@ -78,6 +82,12 @@ public final class VirtualCluster {
 
     /** An earlier clusterVersion lasts, because the cluster then has a further site that never starts. */
     public VirtualCluster(int siteCount, int clusterVersion) {
+        this(siteCount, clusterVersion, null);
+    }
+
+    /** Unless spillSpace is null, large transactions spill. */
+    public VirtualCluster(int siteCount, int clusterVersion, SpillSpace spillSpace) {
+        this.spillSpace = spillSpace;
         Configuration configuration = new Configuration(
                 1,
                 IntStream.rangeClosed(1, siteCount + (clusterVersion < ClusterVersion.SUPPORTED ? 1 : 0))
@@ -331,7 +341,20 @@ public final class VirtualCluster {
         private void startEngine() {
             runId = eventCount;
             engine = new Engine(
-                    EngineConfig.createDefault(id).withOracle(), store, this, this, random.split(), List.of());
+                    new EngineConfig(
+                            id,
+                            1_000_000,
+                            true,
+                            true,
+                            EngineConfig.DEFAULT_INITIAL_WINDOW_BYTES,
+                            EngineConfig.DEFAULT_HOLD_DELAY_NANOS,
+                            Timeouts.DEFAULT,
+                            spillSpace),
+                    store,
+                    this,
+                    this,
+                    random.split(),
+                    List.of());
             decodedEntries.clear();
             decodedSeqno = store.getPublishedSeqno();
             engine.start();
@@ -454,6 +477,11 @@ public final class VirtualCluster {
         @Override
         public long getNanoTime() {
             return nowNanos;
+        }
+
+        @Override
+        public void runInBackground(Runnable task, Executor executor) {
+            schedule(task, 0);
         }
 
         @Override

@@ -21,6 +21,7 @@ import dev.ordo.storage.Snapshot;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** The production {@link Engine} in one run of a site, on an in-memory store. */
@@ -156,6 +157,11 @@ final class EngineReplica implements Application.Replica, Cluster, Scheduler {
     }
 
     /** The only thread cannot wait, so the client repeats its statement instead. */
+    @Override
+    public void runInBackground(Runnable task, Executor executor) {
+        schedule(task, 0);
+    }
+
     @Override
     public void awaitCompletion(CompletableFuture<?> future) {
         throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the statement would wait for the order");

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** One run of a non-voting replica: the production {@link Engine}, behind a model of its link to a changing upstream. */
 final class ReplicaProcess implements SqlServer, Cluster, Scheduler {
@@ -142,6 +143,11 @@ final class ReplicaProcess implements SqlServer, Cluster, Scheduler {
     }
 
     /** The only thread cannot wait, so the client repeats its statement instead. */
+    @Override
+    public void runInBackground(Runnable task, Executor executor) {
+        schedule(task, 0);
+    }
+
     @Override
     public void awaitCompletion(CompletableFuture<?> future) {
         throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the statement would wait for the order");

@@ -133,6 +133,11 @@ public interface ExecutionContext extends FunctionContext {
         return catalog;
     }
 
+    /** Returns null if DDL has to read and write all rows in its transaction. */
+    default @Nullable TableBuilds findTableBuilds() {
+        return null;
+    }
+
     default IdAllocator getIdAllocator() {
         return IdAllocator.SEQUENTIAL;
     }

@@ -111,7 +111,7 @@ final class RecordEncoder implements TransactionHistory.Visitor {
                 write,
                 previous != null
                         ? entry.selectOldValue(previous.value())
-                        : entry.readOldValue(transaction.getSnapshot(), write.key()));
+                        : entry.readOldValue(transaction.getStoredRows(), write.key()));
         if (change != null) {
             prepareChange(entry.published(), tables);
             out.addRecord(change);

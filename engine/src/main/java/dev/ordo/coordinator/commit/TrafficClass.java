@@ -18,6 +18,8 @@ public enum TrafficClass {
             case Message.Lease _, Message.Barrier _, Message.Attach _, Message.Detach _, Message.ChangeSlot _ ->
                 CONTROL;
             case Message.Chunk _, Message.DiscardChunks _ -> BULK;
+            case Message.UpdateBuild update -> update.chunk().length > 0 || update.chunkIndex() > 0 ? BULK : CONTROL;
+            case Message.ReportBuild _ -> CONTROL;
             case Message.Commit commit when commit.chunkCount() > 0 || byteCount >= MIN_BULK_BYTES -> BULK;
             case Message.IdentifiedChange identified -> classifyMessage(identified.change(), byteCount);
             default -> TRANSACTION;

@@ -75,7 +75,8 @@ public record SiteRelations(
                     STATISTICS, List.of(new ResultColumn("name", Types.TEXT), new ResultColumn("value", Types.INT8))),
             SlotAdministration.RELATION,
             ReplicaAdministration.RELATION,
-            ClientRelation.SIGNATURE);
+            ClientRelation.SIGNATURE,
+            BuildRelation.SIGNATURE);
 
     List<@Nullable Object[]> readRows(String name, SiteCall call) {
         call.context().getAttempt().hasReadSlots |= name.equals(SlotAdministration.RELATION_NAME);
@@ -91,6 +92,7 @@ public record SiteRelations(
                         clientSites,
                         database.loadLatestCatalog(BlockingMode.BLOCKING)
                                 .getRole(call.context().getRoleName()));
+            case BuildRelation.NAME -> BuildRelation.readRows(database.stateMachine.getBuilds());
             case SITES -> readSites();
             case HOT_ROWS -> readHotRows(call.context());
             case STATISTICS -> readStatistics();

@@ -5,11 +5,13 @@ import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,7 +186,22 @@ public class BufferedTransaction implements KeyValueTransaction {
         return buffer.getWriteCount();
     }
 
-    /** Returns the total size of the written keys and values. */
+    /** Moves the writes so far to a file of store, in each table or index whose id satisfies isSpilled. The lists of writes then omit them. */
+    public final void spillWrites(Store store, IntPredicate isSpilled) {
+        buffer.spill(store, isSpilled);
+    }
+
+    /** Returns null unless it has spilled. Its owner closes the result. */
+    public final @Nullable SpilledWrites findSpilledWrites() {
+        return buffer.spilled;
+    }
+
+    /** Returns the number of writes that are not spilled. */
+    public final int getResidentWriteCount() {
+        return buffer.getResidentCount();
+    }
+
+    /** Returns the total size of the keys and values of those writes. */
     public final long getWriteByteCount() {
         return buffer.getByteCount();
     }
@@ -283,8 +300,8 @@ public class BufferedTransaction implements KeyValueTransaction {
                 return null;
             }
             byte[] key = position != null
-                    ? buffer.findNextKey(position, false, reverse)
-                    : buffer.findNextKey(reverse ? end : start, !reverse, reverse);
+                    ? buffer.findNextKey(start, position, false, reverse)
+                    : buffer.findNextKey(start, reverse ? end : start, !reverse, reverse);
             boolean isInRange =
                     key != null && Arrays.compareUnsigned(key, start) >= 0 && Arrays.compareUnsigned(key, end) < 0;
             return isInRange ? key : null;

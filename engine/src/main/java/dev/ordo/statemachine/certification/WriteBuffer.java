@@ -1,10 +1,16 @@
 package dev.ordo.statemachine.certification;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.ordo.storage.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The uncommitted writes of a transaction: a log that can be truncated, with an ordered index over it. */
@@ -27,14 +33,24 @@ final class WriteBuffer {
     private final TreeMap<byte[], Entry> latestByKey = new TreeMap<>(Arrays::compareUnsigned);
     private final ArrayList<Entry> rangeDeletions = new ArrayList<>();
     private long byteCount;
+
+    /** Null, or the writes that are missing from the log. Each precedes all writes of its key in the log. */
+    @Nullable
+    SpilledWrites spilled;
+
+    private int writeCount;
     private int visibleWriteCount = Integer.MAX_VALUE;
 
-    /** Hides all but the first writeCount writes from {@link #find}. */
-    void setVisibleWriteCount(int writeCount) {
-        visibleWriteCount = writeCount;
+    /** Hides all but the first visibleCount writes from {@link #find}. */
+    void setVisibleWriteCount(int visibleCount) {
+        visibleWriteCount = visibleCount;
     }
 
     int getWriteCount() {
+        return writeCount;
+    }
+
+    int getResidentCount() {
         return log.size();
     }
 
@@ -43,7 +59,7 @@ final class WriteBuffer {
     }
 
     void append(Write write) {
-        Entry entry = new Entry(write, log.size());
+        Entry entry = new Entry(write, writeCount++);
         log.add(entry);
         byteCount += write.getByteCount();
         if (write.end() != null) {
@@ -55,27 +71,69 @@ final class WriteBuffer {
 
     /** Marks the deletion that precedes the last write as {@link Write#isMove}. */
     void markMove() {
-        Entry deletion = log.get(log.size() - 2);
-        deletion.write = new Write(deletion.write.key(), null, null, true);
+        Entry deletion = log.get(getLogIndex(writeCount - 2));
+        if (deletion.index == writeCount - 2) {
+            deletion.write = new Write(deletion.write.key(), null, null, true);
+        }
     }
 
     /** Returns the last write of a single key that the write with writeIndex replaces, or null. */
     @Nullable
     Write findPrevious(int writeIndex) {
-        Entry previous = log.get(writeIndex).previous;
+        Entry previous = log.get(getLogIndex(writeIndex)).previous;
         return previous == null ? null : previous.write;
     }
 
-    /** Undoes all writes but the first writeCount. */
-    void truncate(int writeCount) {
-        if (writeCount == 0) {
+    /** Returns the number of entries of the log whose index is below writeIndex. */
+    private int getLogIndex(int writeIndex) {
+        int found = spilled == null
+                ? writeIndex
+                : Collections.binarySearch(Lists.transform(log, entry -> entry.index), writeIndex);
+        return found < 0 ? -found - 1 : found;
+    }
+
+    /** Moves the writes of single keys to a file of store, in each table or index whose id satisfies isSpilled. */
+    void spill(Store store, IntPredicate isSpilled) {
+        Predicate<Entry> isMoved = entry -> entry.write.end() == null
+                && entry.write.getStorageId() >= 0
+                && isSpilled.test(entry.write.getStorageId());
+        spilled = spilled != null ? spilled : new SpilledWrites(store);
+        spilled.addSegment(
+                Iterables.transform(Iterables.filter(latestByKey.values(), isMoved::test), WriteBuffer::listVersions),
+                writeCount);
+        log.removeIf(isMoved);
+        latestByKey.clear();
+        byteCount = 0;
+        for (Entry entry : log) {
+            byteCount += entry.write.getByteCount();
+            if (entry.write.end() == null) {
+                latestByKey.put(entry.write.key(), entry);
+            }
+        }
+    }
+
+    private static List<SpilledWrites.Version> listVersions(Entry latest) {
+        List<SpilledWrites.Version> versions = new ArrayList<>(1);
+        for (Entry entry = latest; entry != null; entry = entry.previous) {
+            versions.add(new SpilledWrites.Version(entry.write, entry.index));
+        }
+        return versions;
+    }
+
+    /** Undoes all writes but the first keptCount. */
+    void truncate(int keptCount) {
+        writeCount = Math.min(writeCount, keptCount);
+        if (spilled != null) {
+            spilled.truncate(keptCount);
+        }
+        if (keptCount == 0) {
             log.clear();
             log.trimToSize();
             latestByKey.clear();
             rangeDeletions.clear();
             byteCount = 0;
         }
-        while (log.size() > writeCount) {
+        while (!log.isEmpty() && log.getLast().index >= keptCount) {
             Entry entry = log.removeLast();
             byteCount -= entry.write.getByteCount();
             if (entry.write.end() != null) {
@@ -91,13 +149,16 @@ final class WriteBuffer {
     /** Returns the last visible write that covers key, which may be a range deletion, or null. */
     @Nullable
     Write find(byte[] key) {
-        if (log.isEmpty()) {
+        if (writeCount == 0) {
             return null;
         }
         Entry latest = latestByKey.get(key);
         while (latest != null && latest.index >= visibleWriteCount) {
             latest = latest.previous;
         }
+        SpilledWrites.Version version =
+                latest == null && spilled != null ? spilled.findVersion(key, visibleWriteCount) : null;
+        latest = version == null ? latest : new Entry(version.write(), version.index());
         for (int i = rangeDeletions.size() - 1; i >= 0; i--) {
             Entry deletion = rangeDeletions.get(i);
             if (latest != null && latest.index > deletion.index) {
@@ -112,8 +173,18 @@ final class WriteBuffer {
         return latest == null ? null : latest.write;
     }
 
-    /** Returns the first written key after key in the given direction, or key itself if isInclusive. */
-    byte @Nullable [] findNextKey(byte[] key, boolean isInclusive, boolean reverse) {
+    /** Returns the first written key after key in the given direction, or key itself if isInclusive, for a scan of the table or index of rangeStart. */
+    byte @Nullable [] findNextKey(byte[] rangeStart, byte[] key, boolean isInclusive, boolean reverse) {
+        byte[] residentKey = findResidentKey(key, isInclusive, reverse);
+        if (spilled == null) {
+            return residentKey;
+        }
+        return isInclusive && spilled.findVersion(key, writeCount) != null
+                ? key
+                : spilled.findNextKey(rangeStart, key, reverse, residentKey);
+    }
+
+    private byte @Nullable [] findResidentKey(byte[] key, boolean isInclusive, boolean reverse) {
         if (reverse) {
             return isInclusive ? latestByKey.floorKey(key) : latestByKey.lowerKey(key);
         }
@@ -121,9 +192,10 @@ final class WriteBuffer {
     }
 
     List<Write> getWrites(int fromIndex, int toIndex) {
-        Write[] writes = new Write[toIndex - fromIndex];
+        int start = getLogIndex(fromIndex);
+        Write[] writes = new Write[getLogIndex(toIndex) - start];
         for (int i = 0; i < writes.length; i++) {
-            writes[i] = log.get(fromIndex + i).write;
+            writes[i] = log.get(start + i).write;
         }
         return Arrays.asList(writes);
     }

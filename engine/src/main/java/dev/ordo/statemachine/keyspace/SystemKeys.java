@@ -27,6 +27,7 @@ public final class SystemKeys {
     public static final char TABLE_WATCH = 'W';
     public static final char CHANGE_LOG = 'X';
     public static final char COMMIT_CHAIN = 'Z';
+    public static final char BUILD = 'Y';
 
     public static final byte[] REQUEST_BACKFILL = begin('Q').toByteArray();
     public static final byte[] ABSENT_LOCK_HOLDERS = begin(ROW_LOCKS).toByteArray();

@@ -72,6 +72,13 @@ final class LockQueues {
         return queueIndex.findQueue(key);
     }
 
+    List<byte[]> listKeys() {
+        return getRequests().stream()
+                .flatMap(request -> request.getGrantedEntries().stream())
+                .map(entry -> entry.key)
+                .toList();
+    }
+
     int getAdvisoryRequestCount() {
         return advisoryRequestCount.get();
     }

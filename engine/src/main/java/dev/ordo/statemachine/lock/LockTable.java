@@ -131,6 +131,10 @@ public final class LockTable {
         return queues.getRowLockBytes() > 0;
     }
 
+    List<byte[]> listLockedKeys() {
+        return queues.listKeys();
+    }
+
     /** Returns an upper bound on the seqno of the last release of key, since this site's start, that conflicts with a request. Thread-safe. */
     public long getReleaseSeqno(byte[] key, boolean isShared) {
         return Math.max(queues.getReleaseSeqno(key, false), isShared ? 0 : queues.getReleaseSeqno(key, true));

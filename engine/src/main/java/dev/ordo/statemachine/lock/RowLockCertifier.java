@@ -12,9 +12,14 @@ import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Keys;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +93,29 @@ public final class RowLockCertifier {
 
         byte[] matchKey = locks.findNewMatch(commit, writes);
         return matchKey == null ? null : new Outcome.Conflict(matchKey, YIELD_REASON);
+    }
+
+    /** As the other overload, for writes in one table that are too many to list. They lie in [start, end), and writeFinder finds each. */
+    public Outcome.@Nullable Conflict findForbiddenWrite(
+            Message.Commit commit, byte[] start, byte[] end, Function<byte[], @Nullable Write> writeFinder) {
+        if (!locks.hasRowLocks()) {
+            return null;
+        }
+        long sessionId = commit.guards().rowLocks().sessionId();
+        if (locks.isLockedByOther(new RowLock(end, RowLockMode.UPDATE), sessionId)) {
+            return createConflict(start); // No row has the key end, so the whole table is locked.
+        }
+        Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        locks.listLockedKeys().stream()
+                .filter(key -> !Keys.isBelow(key, start) && Keys.isBelow(key, end))
+                .forEach(keys::add);
+        for (byte[] key : keys) {
+            Write write = writeFinder.apply(key);
+            if (write != null && isForbidden(write, sessionId)) {
+                return createConflict(key);
+            }
+        }
+        return null;
     }
 
     private boolean isForbidden(Write write, long sessionId) {

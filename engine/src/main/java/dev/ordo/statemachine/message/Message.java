@@ -166,6 +166,17 @@ public sealed interface Message {
     /** Reserves idCount oids or storage ids for the new objects of the origin. */
     record ReserveCatalogIds(IdAllocator.Kind kind, int idCount) implements Message {}
 
+    /**
+     * Creates, extends or renews a build, and sets its phase. The answer is false if it has ended, or lacks an earlier chunk.
+     *
+     * @param chunkIndex the number of earlier chunks, or 0 in a renewal
+     * @param chunk empty, or the next part of its definition. The first is its header
+     */
+    record UpdateBuild(long buildId, BuildPhase phase, int chunkIndex, byte[] chunk) implements Message {}
+
+    /** Has no effect on the state. The origin has completed phase of a build, unless failure describes why not. */
+    record ReportBuild(long buildId, BuildPhase phase, String failure) implements Message {}
+
     /** Records the heap size of the origin. */
     record DeclareHeap(long heapBytes) implements Message {}
 

@@ -65,6 +65,8 @@ public final class MessageCodec {
     private static final int BAR_GENERATED_REQUEST = 80;
     private static final int IDENTIFIED_CHANGE = 81;
     private static final int RESERVE_CATALOG_IDS = 115;
+    private static final int UPDATE_BUILD = 116;
+    private static final int REPORT_BUILD = 117;
 
     private static final int ACQUIRE_ROW_LOCKS = 70;
     private static final int ACQUIRE_NEXT_LOCK = 71;
@@ -135,6 +137,17 @@ public final class MessageCodec {
                 out.writeByte(RESERVE_CATALOG_IDS)
                         .writeString(reserve.kind().name())
                         .writeVarInt(reserve.idCount());
+            case Message.UpdateBuild update ->
+                out.writeByte(UPDATE_BUILD)
+                        .writeLong(update.buildId())
+                        .writeString(update.phase().name())
+                        .writeVarInt(update.chunkIndex())
+                        .writeSizedBytes(update.chunk());
+            case Message.ReportBuild report ->
+                out.writeByte(REPORT_BUILD)
+                        .writeLong(report.buildId())
+                        .writeString(report.phase().name())
+                        .writeString(report.failure());
             case Message.WatchTable watch -> out.writeByte(WATCH_TABLE).writeVarInt(watch.storageId());
             case Message.FinalizeUpgrade upgrade ->
                 out.writeByte(FINALIZE_UPGRADE).writeVarInt(upgrade.clusterVersion());
@@ -222,6 +235,11 @@ public final class MessageCodec {
             case REQUEST_PROGRESS -> new Message.RequestProgress();
             case RESERVE_CATALOG_IDS ->
                 new Message.ReserveCatalogIds(IdAllocator.Kind.valueOf(in.readString()), in.readVarInt());
+            case UPDATE_BUILD ->
+                new Message.UpdateBuild(
+                        in.readLong(), BuildPhase.valueOf(in.readString()), in.readVarInt(), in.readSizedBytes());
+            case REPORT_BUILD ->
+                new Message.ReportBuild(in.readLong(), BuildPhase.valueOf(in.readString()), in.readString());
             case WATCH_TABLE -> new Message.WatchTable(in.readVarInt());
             case FINALIZE_UPGRADE -> new Message.FinalizeUpgrade(in.readVarInt());
             case DECLARE_HEAP -> new Message.DeclareHeap(in.readVarLong());

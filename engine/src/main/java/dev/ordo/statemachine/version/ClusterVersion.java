@@ -69,6 +69,8 @@ public final class ClusterVersion {
 
     /** A step may carry its trace. */
     public static final int PARTIAL_REPLAY = 5;
+    /** Each site computes indexes, validations and rewrites from its own rows. */
+    public static final int BUILDS = 5;
 
     private ClusterVersion() {}
 }

@@ -21,6 +21,7 @@ import dev.ordo.statemachine.message.StatementDefinition;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.statemachine.message.StepTrace;
 import dev.ordo.statemachine.version.ClusterVersion;
+import dev.ordo.transaction.build.BuildParticipant;
 import dev.ordo.transaction.escrow.EscrowReads;
 import dev.ordo.transaction.lock.SkippedRowGaps;
 import dev.ordo.transaction.readset.BackfillScans;
@@ -166,7 +167,10 @@ public final class CommitEncoder {
         }
         List<Write> writes = new ArrayList<>(ChangeRecorder.of(transaction).listWrites());
         int firstNewStorageId = transaction.loadCommittedCatalog().getVersion().nextStorageId();
-        writes.removeIf(write -> write.end() != null && write.getStorageId() >= firstNewStorageId);
+        BuildParticipant builds = transaction.participants.find(BuildParticipant.class);
+        writes.removeIf(write -> write.end() != null
+                && write.getStorageId() >= firstNewStorageId
+                && (builds == null || !builds.isOutput(write.key())));
         return writes;
     }
 

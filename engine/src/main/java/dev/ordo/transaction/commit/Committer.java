@@ -54,7 +54,7 @@ public final class Committer {
 
     /** Returns whether {@link #commit} must run on a worker. */
     public boolean mayBlock(RecordingTransaction transaction) {
-        return transaction.isLarge() || ChangeRecorder.mayBlock(transaction);
+        return transaction.isLarge() || transaction.findSpill() != null || ChangeRecorder.mayBlock(transaction);
     }
 
     /** Throws 53100 while the disks are nearly full. */

@@ -147,12 +147,12 @@ public final class HeapLimit {
             RecordingTransaction transaction, long streamByteCount, HeapSizeTable.Heap heap) {
         long byteCount = streamByteCount
                 + transaction.getWriteByteCount()
-                + transaction.getWriteCount() * HeapSizeTable.KEY_OVERHEAD_BYTES;
+                + transaction.getResidentWriteCount() * HeapSizeTable.KEY_OVERHEAD_BYTES;
         SqlException refusal = heap.findRefusal("writeSetBytes", byteCount, HEAP_DIVISOR, "Split the transaction");
         if (refusal == null) {
             refusal = findPeakRefusal(
                     byteCount + transaction.footprint.estimatePaddingBytes(heap.byteCount()),
-                    transaction.getWriteCount(),
+                    transaction.getResidentWriteCount(),
                     heap);
         }
         if (refusal != null) {

@@ -77,7 +77,7 @@ final class LockSession {
             WorkerWaits.runWait(() -> {
                 while (!wait.answer.isDone()) {
                     client.checkInterrupted();
-                    Futures.awaitOrPoll(wait.answer, manager.scheduler).join();
+                    manager.scheduler.awaitCompletion(Futures.awaitOrPoll(wait.answer, manager.scheduler));
                 }
             });
             return Futures.getResult(wait.answer);

@@ -79,7 +79,7 @@ public final class BackfillScans implements TransactionParticipant {
     }
 
     public void addLastRead(int tableOid, int memberOid) {
-        if (transaction.isRecording()) {
+        if (transaction.isRecording() && transaction.findSpill() == null) {
             List<Read> reads = transaction.getReads();
             Table table = transaction.loadCurrentCatalog().getTable(tableOid);
             // An empty table is not in use, and its watch would cost a commit latency.
@@ -223,7 +223,9 @@ public final class BackfillScans implements TransactionParticipant {
     /** Call it only at COMMIT. The first result stays, since only those tables are watched. */
     private List<Table> listExemptTables() {
         if (exemptTables == null) {
-            exemptTables = isEmpty() ? List.of() : selectExemptTables(createPlanning(transaction, 0));
+            exemptTables = isEmpty() || transaction.findSpill() != null
+                    ? List.of()
+                    : selectExemptTables(createPlanning(transaction, 0));
         }
         return exemptTables;
     }

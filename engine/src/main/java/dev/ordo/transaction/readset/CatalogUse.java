@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import dev.ordo.sql.bound.Dependency;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogInvalidation;
@@ -26,6 +27,7 @@ import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.participant.CommitBuilder;
 import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.record.TransactionSpill;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -182,11 +184,20 @@ public final class CatalogUse {
     }
 
     private static Set<Integer> collectReadStorageIds(RecordingTransaction transaction) {
-        return collectStorageIds(Lists.transform(transaction.getReads(), Read::key));
+        Set<Integer> storageIds = collectStorageIds(Lists.transform(transaction.getReads(), Read::key));
+        TransactionSpill spill = transaction.findSpill();
+        return spill == null
+                ? storageIds
+                : Sets.union(storageIds, spill.listReadStorageIds()).immutableCopy();
     }
 
     private static Set<Integer> collectWrittenStorageIds(RecordingTransaction transaction) {
-        return collectStorageIds(Lists.transform(transaction.getWrites(0, transaction.getWriteCount()), Write::key));
+        Set<Integer> storageIds =
+                collectStorageIds(Lists.transform(transaction.getWrites(0, transaction.getWriteCount()), Write::key));
+        TransactionSpill spill = transaction.findSpill();
+        return spill == null
+                ? storageIds
+                : Sets.union(storageIds, spill.listWrittenStorageIds()).immutableCopy();
     }
 
     private static Set<Integer> collectStorageIds(List<byte[]> keys) {

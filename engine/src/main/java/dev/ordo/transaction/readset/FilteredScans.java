@@ -109,7 +109,10 @@ public final class FilteredScans implements TransactionParticipant {
 
     private boolean needsPredicate(ScanStep step) {
         long rowCount = step.scan().range().rowCount();
-        if (!transaction.isRecording() || (rowCount < MIN_ROW_COUNT && !transaction.hasStructuralWrites())) {
+        if (!transaction.isRecording()
+                || (rowCount < MIN_ROW_COUNT && !transaction.hasStructuralWrites())
+                || (transaction.findSpill() != null
+                        && (rowCount < MIN_ROW_COUNT || step.scan().isSecondary()))) {
             return false;
         }
         if (!transaction.isReplayable()) {
@@ -201,9 +204,11 @@ public final class FilteredScans implements TransactionParticipant {
                 }
                 return true;
             }
+            int readCount = transaction.readSet.getReadCount();
             entries.close();
             if (statementNumber == statementCount
                     && transaction.isRecording()
+                    && (transaction.findSpill() == null || transaction.readSet.getReadCount() > readCount)
                     && transaction.getReads().getLast().rowCount() > matchCount) {
                 completeScan(transaction.getReads());
             }

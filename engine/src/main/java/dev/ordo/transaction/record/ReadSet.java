@@ -29,6 +29,7 @@ public final class ReadSet {
     private static final int MAX_READ_ONLY_BYTES = TransactionFootprint.RESERVATION_BYTES / 2;
 
     private final ArrayList<Read> reads = new ArrayList<>(4);
+    private final RecordingTransaction transaction;
     private final TransactionFootprint footprint;
 
     /** Whether the transaction can never write. It then records only the reads that need no memory of the shared pool. */
@@ -45,7 +46,8 @@ public final class ReadSet {
     /** Why the read set was given up, or null. */
     private @Nullable SqlException overflow;
 
-    ReadSet(TransactionFootprint footprint, boolean isAlwaysReadOnly) {
+    ReadSet(RecordingTransaction transaction, TransactionFootprint footprint, boolean isAlwaysReadOnly) {
+        this.transaction = transaction;
         this.footprint = footprint;
         this.isAlwaysReadOnly = isAlwaysReadOnly;
     }
@@ -104,7 +106,7 @@ public final class ReadSet {
 
     /** It never throws. */
     public void addRead(Read read) {
-        if (overflow != null) {
+        if (overflow != null || trySpillRead(read)) {
             return;
         }
         if (reads.size() >= MAX_READ_COUNT) {
@@ -117,6 +119,16 @@ public final class ReadSet {
         } else {
             reads.add(read);
             countRead(read, 1);
+        }
+    }
+
+    private boolean trySpillRead(Read read) {
+        TransactionSpill spill = transaction.isLarge() ? transaction.openSpill() : transaction.findSpill();
+        try {
+            return spill != null && spill.tryAddRead(read, reads.size());
+        } catch (SqlException e) {
+            abandonReads(e);
+            return true;
         }
     }
 

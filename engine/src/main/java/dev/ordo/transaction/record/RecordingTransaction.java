@@ -2,6 +2,7 @@ package dev.ordo.transaction.record;
 
 import dev.ordo.memory.MemoryOwner;
 import dev.ordo.memory.SiteMemory;
+import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.CatalogLookups;
@@ -34,6 +35,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * re-execution replaces it by another.
  */
 public class RecordingTransaction extends BufferedTransaction {
-    /** Every site applies a transaction in one step. These limits keep that step within a lease duration. */
+    /** Every site applies the writes that are not spilled in one step. These limits keep that step within a lease duration. */
     public static final int MAX_WRITE_COUNT = 1_500_000;
 
     public static final long MAX_WRITE_BYTES = 256 << 20;
@@ -89,6 +91,8 @@ public class RecordingTransaction extends BufferedTransaction {
     private @Nullable String nonReplayableReason;
 
     private Snapshot snapshot;
+    private StoreReader committedState;
+    private UnaryOperator<StoreReader> stateView = UnaryOperator.identity();
     private long snapshotSeqno;
     private boolean isSnapshotPinned;
     private boolean isSnapshotReleased;
@@ -109,6 +113,8 @@ public class RecordingTransaction extends BufferedTransaction {
     private String searchRoleName = "";
     private Set<String> earlierSchemaNames = Set.of();
 
+    private @Nullable TransactionSpill spill;
+    private boolean isUpdate;
     private boolean isDiscarded;
     private boolean hasReadRows;
     private boolean hasFoundRows;
@@ -139,8 +145,9 @@ public class RecordingTransaction extends BufferedTransaction {
         this.database = database;
         this.initialClusterVersion = database.getClusterVersion();
         this.footprint = new TransactionFootprint(memory, owner, this);
-        this.readSet = new ReadSet(footprint, isAlwaysReadOnly);
+        this.readSet = new ReadSet(this, footprint, isAlwaysReadOnly);
         this.snapshot = snapshot;
+        this.committedState = reader;
         this.snapshotSeqno = snapshot.getSeqno();
         this.isWriteForbidden = isAlwaysReadOnly;
     }
@@ -219,7 +226,19 @@ public class RecordingTransaction extends BufferedTransaction {
             grantSnapshot.close();
         }
         grantSnapshot = state;
-        setState(state == null ? snapshot : new ComparingReader(snapshot, state));
+        committedState = state == null ? snapshot : new ComparingReader(snapshot, state);
+        setStateView(stateView);
+    }
+
+    /** Makes it read the committed state through view, which adds the outputs of its builds. */
+    public void setStateView(UnaryOperator<StoreReader> view) {
+        stateView = view;
+        setState(view.apply(committedState));
+    }
+
+    /** Returns the snapshot with the outputs of its builds, but without its writes. */
+    public StoreReader getStoredRows() {
+        return stateView.apply(snapshot);
     }
 
     public void releaseSnapshot() {
@@ -347,8 +366,44 @@ public class RecordingTransaction extends BufferedTransaction {
         isWriteForbidden = isForbidden;
     }
 
+    /** Notes that a statement has begun that may write. */
+    public void expectWrites() {
+        isUpdate = true;
+    }
+
+    /** Returns null if it cannot spill. */
+    protected @Nullable SpillSpace findSpillSpace() {
+        return null;
+    }
+
+    /** Returns null unless it is a large update that may spill. */
+    @Nullable
+    TransactionSpill openSpill() {
+        SpillSpace space =
+                spill == null && (isUpdate || getWriteCount() > 0) && initialClusterVersion >= ClusterVersion.BUILDS
+                        ? findSpillSpace()
+                        : null;
+        spill = space == null ? spill : new TransactionSpill(this, space);
+        return spill;
+    }
+
+    /** Returns null unless some of its reads or writes are on the disk. */
+    public @Nullable TransactionSpill findSpill() {
+        return spill != null && spill.hasSpilled() ? spill : null;
+    }
+
+    void beginSpilling() {
+        disableReplay(LARGE_REASON);
+        pinSnapshot();
+    }
+
+    /** Returns whether a slot may retain changes at its commit. If not, a new slot now conflicts with it. */
+    protected boolean mayHaveSlot() {
+        return true;
+    }
+
     public boolean isLarge() {
-        return readSet.getCertifiedCount() + getWriteCount() > LARGE_ELEMENT_COUNT
+        return readSet.getCertifiedCount() + getResidentWriteCount() > LARGE_ELEMENT_COUNT
                 || readSet.getByteCount() + getWriteByteCount() > LARGE_BYTE_COUNT;
     }
 
@@ -536,6 +591,10 @@ public class RecordingTransaction extends BufferedTransaction {
             }
         }
         participants.complete(result);
+        if (spill != null) {
+            spill.deleteFiles();
+            spill = null;
+        }
     }
 
     void beginAttempt(BlockingMode mode) {
@@ -682,7 +741,11 @@ public class RecordingTransaction extends BufferedTransaction {
     protected void checkWrite(Write write) {
         checkWriteAllowed();
         readSet.checkComplete();
-        if (getWriteCount() >= MAX_WRITE_COUNT) {
+        TransactionSpill openedSpill = spill != null || isLarge() ? openSpill() : null;
+        if (openedSpill != null && write.getStorageId() >= 0) {
+            openedSpill.makeRoom();
+        }
+        if (getResidentWriteCount() >= MAX_WRITE_COUNT) {
             throw ReadSet.createLimitError("its writes exceed maxWriteCount=" + MAX_WRITE_COUNT);
         }
         if (getWriteByteCount() + write.getByteCount() > MAX_WRITE_BYTES) {

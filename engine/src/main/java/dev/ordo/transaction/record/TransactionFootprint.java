@@ -104,7 +104,7 @@ public final class TransactionFootprint {
                 + (long) VALUE_COPY_COUNT * largestValueBytes
                 + readSetBytes
                 + transaction.getWriteByteCount()
-                + (long) transaction.getWriteCount() * WRITE_OVERHEAD_BYTES;
+                + (long) transaction.getResidentWriteCount() * WRITE_OVERHEAD_BYTES;
     }
 
     private void reserveBytes(int addedBytes) {

@@ -30,6 +30,7 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.transaction.activity.HeapEstimates;
+import dev.ordo.transaction.build.BuildParticipant;
 import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.client.SystemClient;
 import dev.ordo.transaction.escrow.EscrowReads;
@@ -501,6 +502,19 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
     }
 
     @Override
+    public @Nullable BuildParticipant findTableBuilds() {
+        RecordingTransaction recording = getAttempt().findRecording();
+        if (recording == null || recording.initialClusterVersion < ClusterVersion.BUILDS) {
+            return null;
+        }
+        BuildParticipant known = recording.participants.find(BuildParticipant.class);
+        return known != null
+                ? known
+                : recording.participants.add(
+                        new BuildParticipant(recording, environment.builds(), client, environment.random()));
+    }
+
+    @Override
     public IdAllocator getIdAllocator() {
         return getClusterVersion() < ClusterVersion.CATALOG_CERTIFICATION
                 ? IdAllocator.SEQUENTIAL
@@ -519,7 +533,8 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
     @Override
     public void reportMemberScan(int tableOid, int memberOid) {
         RecordingTransaction recording = getAttempt().findRecording();
-        if (recording != null) {
+        BuildParticipant builds = recording == null ? null : recording.participants.find(BuildParticipant.class);
+        if (recording != null && (builds == null || !builds.hasBuiltFrom(tableOid))) {
             BackfillScans.of(recording, this).addLastRead(tableOid, memberOid);
         }
     }

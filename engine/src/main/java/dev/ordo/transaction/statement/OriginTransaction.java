@@ -1,19 +1,24 @@
 package dev.ordo.transaction.statement;
 
+import dev.ordo.changestream.recording.ChangeRecorder;
 import dev.ordo.release.ImportedFilter;
+import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreReader;
+import dev.ordo.transaction.build.BuildParticipant;
 import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.readset.FilteredScans;
 import dev.ordo.transaction.record.RecordingTransaction;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the SQL engine's special reads to the participants that implement them. */
 final class OriginTransaction extends RecordingTransaction {
 
     private final boolean isAlwaysReadOnly;
+    private final @Nullable SpillSpace spillSpace;
 
     OriginTransaction(
             StatementEnvironment environment,
@@ -24,6 +29,17 @@ final class OriginTransaction extends RecordingTransaction {
         super(environment.database(), environment.memory(), client, snapshot, reader, isAlwaysReadOnly);
 
         this.isAlwaysReadOnly = isAlwaysReadOnly;
+        this.spillSpace = environment.spillSpace();
+    }
+
+    @Override
+    protected @Nullable SpillSpace findSpillSpace() {
+        return spillSpace;
+    }
+
+    @Override
+    protected boolean mayHaveSlot() {
+        return ChangeRecorder.mayHaveSlot(this);
     }
 
     boolean mayCommitWrites() {
@@ -33,6 +49,10 @@ final class OriginTransaction extends RecordingTransaction {
     @Override
     public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {
         KeyValueCursor entries = scan(start, end, reverse);
+        BuildParticipant builds = participants.find(BuildParticipant.class);
+        if (builds != null && (builds.isOutput(start) || builds.isOutput(filter.getTablePrefix()))) {
+            return entries;
+        }
         // The matches depend on the plan, so only the engine that has made it can use them.
         boolean isEvaluatorsPlan = filter instanceof ImportedFilter || database.findReleaseEngine() == null;
         return mayCommitWrites() && isEvaluatorsPlan && database.getClusterVersion() >= ClusterVersion.TABLE_WATCHES

@@ -2,6 +2,7 @@ package dev.ordo.transaction.statement;
 
 import dev.ordo.coordinator.RowIds;
 import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.build.BuildCoordinator;
 import dev.ordo.coordinator.commit.CatalogIdBlocks;
 import dev.ordo.memory.SiteMemory;
 import dev.ordo.sql.SpillSpace;
@@ -23,6 +24,7 @@ public record StatementEnvironment(
         RandomGenerator random,
         RowIds rowIds,
         CatalogIdBlocks catalogIds,
+        BuildCoordinator builds,
         SiteSequences sequences,
         LockManager locks,
         SiteMemory memory,

@@ -48,6 +48,8 @@ class MessageCodecTest {
                 new Message.SetStreamRetention(1L << 33),
                 new Message.Barrier(),
                 new Message.WatchTable(300),
+                new Message.UpdateBuild(7, BuildPhase.UPLOADING, 3, new byte[] {1}),
+                new Message.ReportBuild(7, BuildPhase.SEALING, "disk full"),
                 new Message.ReserveCatalogIds(IdAllocator.Kind.OID, 256),
                 new Message.SetReplicaMembership(254, true),
                 new Message.EndReplicaRun(200, 1L << 40),

@@ -28,12 +28,14 @@ class WideningMigrationTest extends ServerFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"sold::bigint, C:COMMIT", "sold, C:COMMIT", "id::bigint, E:40001", "sold::smallint, E:40001"})
-    void onlyAPlainCastCommitsBesideAWriter(String conversion, String expectedOutcome) throws IOException {
+    @CsvSource({"sold::bigint, false", "sold, false", "sold + 0, true", "sold::smallint, true"})
+    void onlyAPlainCastAvoidsARewrite(String conversion, boolean rewrites) throws IOException {
+        int storageId = readStorageId();
         client.queryRows("BEGIN; ALTER TABLE seats ALTER sold TYPE bigint USING " + conversion);
         otherClient.queryRows("UPDATE seats SET sold = 5");
 
-        assertThat(client.query("COMMIT")).startsWith(expectedOutcome);
+        assertThat(client.query("COMMIT")).startsWith("C:COMMIT");
+        assertThat(readStorageId() != storageId).isEqualTo(rewrites);
         assertThat(client.queryRows("SELECT sold FROM seats")).containsExactly("5");
     }
 }

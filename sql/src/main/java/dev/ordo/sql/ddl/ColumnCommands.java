@@ -27,10 +27,10 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -208,11 +208,8 @@ final class ColumnCommands {
         // A missing value is stored as text, and that of an object identifier is a name that only a session resolves.
         boolean isObjectId = column.type().scalarType().kind() == TypeKind.OBJECT_ID;
         if (expression != null && (expression.isVolatile() || column.generation() != null || isObjectId)) {
-            new TableStorage(context).rewrite(table, newTable, row -> {
-                @Nullable Object[] newRow = Arrays.copyOf(row, columnCount);
-                newRow[columnCount - 1] = expression.evaluate(newRow);
-                return newRow;
-            });
+            new TableStorage(context)
+                    .rewrite(newTable, newTable, Map.of(columnCount - 1, Objects.requireNonNull(source)), null);
             return false;
         }
         Object value = expression == null ? null : expression.evaluate(new Object[columnCount]);

@@ -1,7 +1,6 @@
 package dev.ordo.sql.ddl;
 
 import dev.ordo.sql.DdlSupport.ExpressionKind;
-import dev.ordo.sql.DdlSupport.RowExpression;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SequenceOption;
@@ -21,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** ALTER COLUMN TYPE. It rewrites the table unless the new type stores every old value identically. */
 final class ColumnTypeChange {
@@ -41,7 +39,7 @@ final class ColumnTypeChange {
 
     /** Applies the changes of one statement in one pass, so that every conversion reads the old row. */
     static void applyAll(DdlContext context, Table table, List<ColumnTypeChange> changes) {
-        Map<Integer, RowExpression> conversions = new TreeMap<>();
+        Map<Integer, StoredTree> conversions = new TreeMap<>();
         Table newTable = table;
         for (ColumnTypeChange change : changes) {
             change.checkDependents();
@@ -58,12 +56,7 @@ final class ColumnTypeChange {
         if (changes.stream().anyMatch(ColumnTypeChange::needsRewrite)) {
             ConversionCheck check = new ConversionCheck(context, table, newTable);
             changes.forEach(change -> check.addColumn(change.column, change.action.conversion()));
-            new TableStorage(context).rewrite(table, newTable, row -> {
-                @Nullable Object[] newRow = row.clone();
-                conversions.forEach((columnIndex, conversion) -> newRow[columnIndex] = conversion.evaluate(row));
-                check.compareRows(row, newRow);
-                return newRow;
-            });
+            new TableStorage(context).rewrite(table, newTable, conversions, check.hasComparedColumns() ? check : null);
         } else {
             context.editor.put(newTable);
             revalidateExpressions(context, newTable, expressions::mayHaveOtherResults);
@@ -90,12 +83,11 @@ final class ColumnTypeChange {
         return column.withType(newType).withConvertedValues(column.hasConvertedValues() || convertsGeneratedValues);
     }
 
-    private RowExpression bindConversion() {
+    private StoredTree bindConversion() {
         Expression source = action.conversion() != null
                 ? action.conversion().expression()
                 : Expression.ColumnReference.of(column.name());
-        return context.support.compileExpression(
-                context.getCatalog(), table, context.analyze(table, source, ExpressionKind.CHECK, newType));
+        return StoredTree.of(context.analyze(table, source, ExpressionKind.CHECK, newType));
     }
 
     private boolean needsRewrite() {
@@ -182,7 +174,7 @@ final class ColumnTypeChange {
             Table referencing = new SchemaChangeCommands(context).requireNoChange(context.getTable(key.tableOid()));
             new ForeignKeyBuilder(context).checkTypes(key);
             if (valuesChanged && key.isValidated()) {
-                context.support.validateForeignKey(context.getCatalog(), referencing, key);
+                context.validateForeignKey(referencing, key);
             }
         }
     }

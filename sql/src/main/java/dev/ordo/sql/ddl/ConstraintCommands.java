@@ -16,6 +16,7 @@ import dev.ordo.sql.function.ConstantContext;
 import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.Types;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * it, and then completed for the existing rows.
  */
 final class ConstraintCommands {
-    /** ADD PRIMARY KEY rewrites a table of up to this many rows in key order, and indexes a larger one. */
-    static final int MAX_CLUSTERING_ROW_COUNT = 100_000;
-
     private final DdlContext context;
 
     ConstraintCommands(DdlContext context) {
@@ -67,15 +65,13 @@ final class ConstraintCommands {
     void addConstraint(Table table, TableConstraint constraint) {
         TableMember member = defineConstraint(table, constraint);
         if (member instanceof Index index && index.kind() == Index.Kind.PRIMARY_KEY) {
+            if (!index.isReadable() && !index.isDeferrable()) {
+                cluster(context.getTable(table.oid()), index);
+                return;
+            }
             for (int columnId : index.getColumnIds()) {
                 Table current = context.getTable(table.oid());
                 new ColumnCommands(context).setNotNull(current, current.getColumn(columnId), true);
-            }
-            if (!index.isReadable()
-                    && !index.isDeferrable()
-                    && !context.support.withUnrecordedReads().hasMoreRowsThan(table, MAX_CLUSTERING_ROW_COUNT)) {
-                cluster(context.getTable(table.oid()), index);
-                return;
             }
         }
         if (needsCompletion(constraint)) {
@@ -88,10 +84,17 @@ final class ConstraintCommands {
     private void cluster(Table table, Index primaryKey) {
         Table clustered =
                 table.withMember(primaryKey.withStorage(table.storageId()).withState(Index.State.READABLE));
-        if (context.isEmpty(table)) {
+        for (int columnId : primaryKey.getColumnIds()) {
+            clustered = clustered.withColumn(clustered.getColumn(columnId).withNotNull(true));
+        }
+        if (!context.canBuildFrom(table, 0) && context.isEmpty(table)) {
             context.editor.put(clustered);
-        } else {
-            new TableStorage(context).rewrite(table, clustered, row -> row);
+            return;
+        }
+        try {
+            new TableStorage(context).rewrite(table, clustered, Map.of(), null);
+        } catch (SqlException e) {
+            throw RowValidator.translateError(e, table);
         }
     }
 
@@ -229,11 +232,10 @@ final class ConstraintCommands {
         Table extended = table.withMember(member);
         context.editor.put(extended);
         switch (member) {
-            case Index index ->
-                context.support.backfillIndex(context.getCatalog(), extended, index, null, Integer.MAX_VALUE);
+            case Index index -> context.fillIndex(extended, index);
             case CheckConstraint check ->
                 new RowValidator(context, extended).requireCheck(check).checkAllRows();
-            case ForeignKey key -> context.support.validateForeignKey(context.getCatalog(), extended, key);
+            case ForeignKey key -> context.validateForeignKey(extended, key);
         }
         context.execution.reportMemberScan(table.oid(), member.oid());
         context.editor.put(table.withMember(member.markComplete()));

@@ -9,6 +9,7 @@ import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
+import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -59,6 +60,35 @@ final class ConversionCheck {
         SqlType newType = newTable.getColumn(column.name()).type();
         return List.of(newType, newType.withoutModifier(), Types.TEXT, Types.VARCHAR)
                 .contains(target);
+    }
+
+    /** Returns whether {@link #compareRows} has to see each row. */
+    boolean hasComparedColumns() {
+        return !unchangedIndexes.isEmpty();
+    }
+
+    /** Takes the place of {@link #compareRows} if the statement does not see the rows. It judges the columns by their types. */
+    void compareTypes() {
+        for (int index : unchangedIndexes) {
+            Column column = oldTable.columns().get(index);
+            if (!preservesAllValues(column.type(), newTable.columns().get(index).type())) {
+                context.execution.reportSchemaEvent(new SchemaEvent.ConvertedValues(oldTable.oid(), column.name()));
+            }
+        }
+    }
+
+    private static boolean preservesAllValues(SqlType oldType, SqlType newType) {
+        boolean isUnlimited = newType.precision() < 0;
+        return switch (oldType.kind()) {
+            case INTEGER ->
+                newType.kind() == TypeKind.INTEGER
+                        || newType.isSameAs(Types.TEXT)
+                        || (newType.kind() == TypeKind.NUMERIC && (isUnlimited || newType.scale() >= 0));
+            case NUMERIC ->
+                newType.kind() == TypeKind.NUMERIC
+                        && (isUnlimited || (oldType.precision() >= 0 && newType.scale() >= oldType.scale()));
+            default -> oldType.equals(newType);
+        };
     }
 
     void compareRows(@Nullable Object[] oldRow, @Nullable Object[] newRow) {

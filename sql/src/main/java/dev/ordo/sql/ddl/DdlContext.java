@@ -4,6 +4,7 @@ import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.DdlSupport.ExpressionKind;
 import dev.ordo.sql.DdlSupport.RowExpression;
 import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.TableBuilds;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.QualifiedName;
@@ -14,14 +15,20 @@ import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogEditor;
+import dev.ordo.sql.catalog.EnumDefinition;
+import dev.ordo.sql.catalog.ForeignKey;
+import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.ObjectHeader;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableBuild;
+import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
@@ -38,6 +45,12 @@ final class DdlContext {
     final CatalogEditor editor;
     final AccessControl access;
     final List<String> searchPath;
+
+    /** The transaction itself indexes or checks a table of up to this many rows, which saves two commit latencies. */
+    static final int MAX_TRANSACTIONAL_ROW_COUNT = 1000;
+
+    /** Whether a build that the sites cannot compute throws {@link ReplayDeniedException}. */
+    boolean requiresBuilds;
 
     DdlContext(Catalog current, KeyValueTransaction transaction, ExecutionContext execution, DdlSupport support) {
         Catalog catalog = execution.trackLookups(current);
@@ -96,6 +109,45 @@ final class DdlContext {
 
     boolean isEmpty(Table table) {
         return !support.hasMoreRowsThan(table, 0);
+    }
+
+    /** Returns whether the sites can compute a pass over table, because it stems from more than rowCount committed rows. */
+    boolean canBuildFrom(Table table, int rowCount) {
+        TableBuilds builds = execution.findTableBuilds();
+        return builds != null && builds.hasMoreCommittedRowsThan(table, rowCount);
+    }
+
+    /** Has each site compute build. Returns false if the transaction must do the work instead. */
+    boolean tryRunBuild(TableBuild build) {
+        if (!canBuildFrom(build.source(), build.copiesRows() ? 0 : MAX_TRANSACTIONAL_ROW_COUNT)) {
+            return false;
+        }
+        if (build.listTrees().stream()
+                .flatMap(tree -> tree.getDependencies().stream())
+                .anyMatch(dependency -> getCatalog().findObject(dependency.oid()) instanceof Routine)) {
+            // A body may name any of these, so all count as looked up.
+            List.of(Routine.class, EnumDefinition.class, Schema.class).forEach(getCatalog()::getObjects);
+        }
+        boolean isBuilt = build.target().indexes().stream().allMatch(index -> index.exclusion() == null)
+                && Objects.requireNonNull(execution.findTableBuilds()).tryRunBuild(build, getCatalog(), execution);
+        if (!isBuilt && requiresBuilds) {
+            throw ReplayDeniedException.forConstruct("this build");
+        }
+        return isBuilt;
+    }
+
+    /** Writes the entries of index, which is one of table, for all rows. */
+    void fillIndex(Table table, Index index) {
+        if (!tryRunBuild(TableBuild.ofMembers(table, List.of(index), List.of()))) {
+            support.backfillIndex(support.loadCatalog(), table, index, null, Integer.MAX_VALUE);
+        }
+    }
+
+    /** Checks key on all rows of table. */
+    void validateForeignKey(Table table, ForeignKey key) {
+        if (!tryRunBuild(TableBuild.ofMembers(table, List.of(key), List.of()))) {
+            support.validateForeignKey(getCatalog(), table, key);
+        }
     }
 
     /** Returns the schema in which the role creates an object called {@code name}. */

@@ -29,6 +29,14 @@ public final class DdlExecutor {
             ExecutionContext context,
             DdlSupport support) {
         DdlContext ddlContext = new DdlContext(catalog, transaction, context, support);
+        if (statement instanceof DdlStatement.StartSchemaChange start) {
+            reportStart(statement, text, ddlContext);
+            String tag = new SchemaChangeCommands(new DdlContext(catalog, transaction, context, support))
+                    .tryRunWithBuilds(start);
+            if (tag != null) {
+                return tag;
+            }
+        }
         reportStart(statement, text, ddlContext);
         return execute(statement, ddlContext);
     }

@@ -31,6 +31,7 @@ import dev.ordo.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -219,7 +220,7 @@ final class DropCommands {
         context.editor.put(remainder);
         if (table.findMember(memberOid) instanceof Index index) {
             if (table.isClustered(index)) {
-                new TableStorage(context).rewrite(table, remainder, row -> row);
+                new TableStorage(context).rewrite(table, remainder, Map.of(), null);
             } else {
                 context.support.deleteStorage(index.storageId());
             }

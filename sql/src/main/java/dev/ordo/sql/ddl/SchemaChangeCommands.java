@@ -4,7 +4,6 @@ import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.QualifiedName;
-import dev.ordo.sql.ast.TableConstraint;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.CheckConstraint;
@@ -17,6 +16,7 @@ import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
+import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Identifiers;
@@ -30,7 +30,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The transactions of an online schema change, which {@link SchemaChangeDriver} issues.
+ * The transactions of an online schema change, which {@link SchemaChangeDriver} issues. They remain for the
+ * expressions that a {@link dev.ordo.sql.catalog.TableBuild} cannot evaluate, and for the changes that an upgrade leaves.
  *
  * <p>START stores the new index or constraint, so that writers maintain it. Every transaction reads
  * the catalog version, so no writer with an older catalog commits afterwards. Each STEP then covers
@@ -38,9 +39,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class SchemaChangeCommands {
     static final String IN_PROGRESS_PREFIX = "schema change ";
-    /** A table of up to this many rows is indexed or checked in a single transaction. */
-    private static final int MAX_TRANSACTIONAL_ROW_COUNT = 1000;
-
     private final DdlContext context;
 
     SchemaChangeCommands(DdlContext context) {
@@ -68,6 +66,34 @@ final class SchemaChangeCommands {
                 || (action instanceof AlterTableAction.SetNotNull set && set.notNull());
     }
 
+    /** Runs the statement of start with builds at all sites, and returns its tag. Returns null, without an effect, if it needs or allows none. */
+    @Nullable
+    String tryRunWithBuilds(DdlStatement.StartSchemaChange start) {
+        QualifiedName name = findOnlineTarget(start.statement());
+
+        // The first attempt may have conflicted because it had to undo the build of an earlier action.
+        boolean isRepeatedList = start.isForcedOnline()
+                && start.statement() instanceof DdlStatement.AlterTable alter
+                && alter.actions().size() > 1;
+        if (name == null
+                || isRepeatedList
+                || !(context.getCatalog().findRelation(name, context.searchPath) instanceof Table table)
+                || !context.canBuildFrom(table, DdlContext.MAX_TRANSACTIONAL_ROW_COUNT)) {
+            return null;
+        }
+        context.access.checkOwner(table);
+        new TableCommands(context)
+                .lockRelation(table, true); // Of two concurrent builds on one table, only one could commit.
+        int savepoint = context.transaction.createSavepoint();
+        context.requiresBuilds = true;
+        try {
+            return DdlExecutor.execute(start.statement(), context);
+        } catch (ReplayDeniedException _) {
+            context.transaction.rollbackToSavepoint(savepoint);
+            return null;
+        }
+    }
+
     /** Returns the tag of the statement if it has completed, otherwise that of the pending change. */
     String start(DdlStatement.StartSchemaChange start) {
         DdlStatement statement = start.statement();
@@ -76,9 +102,10 @@ final class SchemaChangeCommands {
             return DdlExecutor.execute(statement, context);
         }
         Table table = context.getTableForChange(name);
-        int maxRowCount =
-                addsPrimaryKey(statement) ? ConstraintCommands.MAX_CLUSTERING_ROW_COUNT : MAX_TRANSACTIONAL_ROW_COUNT;
-        if (!start.isForcedOnline() && !context.support.withUnrecordedReads().hasMoreRowsThan(table, maxRowCount)) {
+        if (!start.isForcedOnline()
+                && !context.support
+                        .withUnrecordedReads()
+                        .hasMoreRowsThan(table, DdlContext.MAX_TRANSACTIONAL_ROW_COUNT)) {
             return DdlExecutor.execute(statement, context);
         }
         SchemaChange change = statement instanceof DdlStatement.CreateIndex create
@@ -120,13 +147,6 @@ final class SchemaChangeCommands {
     private static SqlException createSettingError(String setting) {
         return new SqlException(
                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the keys of the index depend on the session's " + setting);
-    }
-
-    private static boolean addsPrimaryKey(DdlStatement statement) {
-        return statement instanceof DdlStatement.AlterTable alter
-                && alter.actions().stream()
-                        .anyMatch(action -> action instanceof AlterTableAction.AddConstraint(TableConstraint.Key key)
-                                && key.isPrimary());
     }
 
     private SchemaChange startIndex(Table table, DdlStatement.CreateIndex statement) {

@@ -14,6 +14,7 @@ import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableBuild;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -21,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +110,12 @@ final class TableCommands {
                         statement.columnNames()));
         if (!statement.withData()) {
             return DdlExecutor.getCommandTag(statement);
+        }
+        TableBuild copy = TableCopy.findBuild(context, queryCatalog, statement.query(), table);
+        if (copy != null && context.tryRunBuild(copy)) {
+            OptionalLong copiedCount =
+                    Objects.requireNonNull(context.execution.findTableBuilds()).certifyKeyCount();
+            return copiedCount.isPresent() ? "SELECT " + copiedCount.getAsLong() : DdlExecutor.getCommandTag(statement);
         }
         Consumer<@Nullable Object[]> writer = context.support.openRowWriter(context.getCatalog(), table);
         long[] rowCount = {0};
@@ -272,7 +281,7 @@ final class TableCommands {
     }
 
     /** Excludes only other such locks. Certification cannot replace them, because they may guard the work of another connection. */
-    private void lockRelation(Relation relation, boolean waits) {
+    void lockRelation(Relation relation, boolean waits) {
         TransactionLocks locks = context.execution.getTransactionLocks();
         Object[] key = {TransactionLocks.RELATION_LOCK_CLASS, (long) relation.oid()};
         if (!locks.acquire(key, false, waits)) {

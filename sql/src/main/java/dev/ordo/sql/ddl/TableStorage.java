@@ -1,16 +1,25 @@
 package dev.ordo.sql.ddl;
 
+import com.google.common.collect.Maps;
+import dev.ordo.sql.DdlSupport.RowExpression;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CheckConstraint;
+import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableBuild;
+import dev.ordo.sql.catalog.TableMember;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces or deletes all stored rows and index entries of a table. */
@@ -47,21 +56,81 @@ final class TableStorage {
     }
 
     /**
-     * Stores {@code newDefinition}, and copies the rows of {@code table} through {@code rowMapper}
-     * into new storage for it. The copy enforces every constraint but foreign keys.
+     * Stores newDefinition, and copies the rows of table into new storage for it. The copy enforces every constraint but foreign keys.
+     *
+     * @param conversions as in {@link TableBuild}
+     * @param check null, or what compares the old and the new rows
      */
-    void rewrite(Table table, Table newDefinition, UnaryOperator<@Nullable Object[]> rowMapper) {
-        Catalog oldCatalog = context.getCatalog();
+    void rewrite(
+            Table table, Table newDefinition, Map<Integer, StoredTree> conversions, @Nullable ConversionCheck check) {
         Table newTable = allocateStorage(newDefinition);
+        if (context.canBuildFrom(table, check == null ? 0 : DdlContext.MAX_TRANSACTIONAL_ROW_COUNT)
+                && tryRewriteAtSites(table, keepIndexes(table, newTable, conversions), conversions, check)) {
+            return;
+        }
+        Map<Integer, RowExpression> expressions =
+                new TreeMap<>(Maps.transformValues(conversions, tree -> context.compile(table, tree)));
+        Catalog oldCatalog = context.getCatalog();
         context.editor.put(newTable);
-
         context.execution.reportSchemaEvent(new SchemaEvent.Rewrite(table.storageId(), newTable.storageId()));
-        // Older rows are exempt from a check that is NOT VALID.
-        Table enforced = newTable.withChecks(
-                newTable.checks().stream().filter(check -> check.isValidated()).toList());
-        Consumer<@Nullable Object[]> writer = context.support.openRowWriter(context.getCatalog(), enforced);
-        context.support.scanRows(oldCatalog, table, row -> writer.accept(rowMapper.apply(row)));
+        Consumer<@Nullable Object[]> writer =
+                context.support.openRowWriter(context.getCatalog(), newTable.withChecks(listEnforcedChecks(newTable)));
+        context.support.scanRows(oldCatalog, table, row -> {
+            @Nullable Object[] newRow = row.clone();
+            expressions.forEach((columnIndex, expression) -> newRow[columnIndex] = expression.evaluate(row));
+            if (check != null) {
+                check.compareRows(row, newRow);
+            }
+            writer.accept(newRow);
+        });
         deleteStorage(table);
+    }
+
+    private boolean tryRewriteAtSites(
+            Table table, Table newTable, Map<Integer, StoredTree> conversions, @Nullable ConversionCheck check) {
+        List<TableMember> members = new ArrayList<>(conversions.isEmpty() ? List.of() : listEnforcedChecks(newTable));
+        newTable.indexes().stream()
+                .filter(index -> !table.hasStorage(index.storageId()))
+                .forEach(members::add);
+        if (!context.tryRunBuild(TableBuild.ofCopy(table, newTable, members, conversions, null))) {
+            return false;
+        }
+        context.editor.put(newTable);
+        if (check != null) {
+            check.compareTypes();
+        }
+        listStorageIds(table)
+                .filter(storageId -> !newTable.hasStorage(storageId))
+                .forEach(context.support::deleteStorage);
+        return true;
+    }
+
+    /** Older rows are exempt from a check that is NOT VALID. */
+    private static List<CheckConstraint> listEnforcedChecks(Table table) {
+        return table.checks().stream().filter(CheckConstraint::isValidated).toList();
+    }
+
+    /** Returns newTable with those indexes of table whose entries conversions leave as they are. */
+    private static Table keepIndexes(Table table, Table newTable, Map<Integer, StoredTree> conversions) {
+        Predicate<Index> isUnaffected = index -> index.getExpressions().isEmpty()
+                && index.getColumnIds().stream().map(table::getColumnIndex).noneMatch(conversions::containsKey);
+        Index clustered = table.findClusteredIndex();
+        // USING without a new type is the way to rebuild the indexes.
+        boolean isRepair = conversions.entrySet().stream().allMatch(conversion -> {
+            Column column = table.columns().get(conversion.getKey());
+            return column.type()
+                            .equals(newTable.columns().get(conversion.getKey()).type())
+                    && !conversion.getValue().equals(column.defaultValue())
+                    && !conversion.getValue().equals(column.generation());
+        });
+        if (isRepair || (clustered != null && !isUnaffected.test(clustered))) {
+            return newTable;
+        }
+        Table result = newTable;
+        for (Index index : table.indexes()) {
+            result = !table.isClustered(index) && isUnaffected.test(index) ? result.withMember(index) : result;
+        }
+        return result;
     }
 
     /** Builds each index of {@code table} again that has an expression for which {@code isOutdated} is true. */
@@ -77,8 +146,7 @@ final class TableStorage {
                 Table newTable =
                         context.support.loadCatalog().getTable(table.oid()).withMember(rebuilt);
                 context.editor.put(newTable);
-                context.support.backfillIndex(
-                        context.support.loadCatalog(), newTable, rebuilt, null, Integer.MAX_VALUE);
+                context.fillIndex(newTable, rebuilt);
                 context.support.deleteStorage(index.storageId());
             }
         }
@@ -98,11 +166,12 @@ final class TableStorage {
     }
 
     void deleteStorage(Table table) {
-        context.support.deleteStorage(table.storageId());
-        for (Index index : table.indexes()) {
-            if (!table.isClustered(index)) {
-                context.support.deleteStorage(index.storageId());
-            }
-        }
+        listStorageIds(table).forEach(context.support::deleteStorage);
+    }
+
+    private static Stream<Integer> listStorageIds(Table table) {
+        return Stream.concat(
+                        Stream.of(table.storageId()), table.indexes().stream().map(Index::storageId))
+                .distinct();
     }
 }

@@ -14,6 +14,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableBuild;
 import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.ddl.StagedLoads;
 import dev.ordo.sql.error.SqlException;
@@ -23,6 +24,7 @@ import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.executor.expression.StatefulFunctions;
 import dev.ordo.sql.executor.table.EntryConstraint;
 import dev.ordo.sql.executor.table.ForeignKeyLink;
+import dev.ordo.sql.executor.table.RowBuilder;
 import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.keyspace.RowFilter;
@@ -31,6 +33,7 @@ import dev.ordo.sql.legacy.DefinitionMigration;
 import dev.ordo.sql.legacy.TextDefinitionReader;
 import dev.ordo.sql.planner.Environment;
 import dev.ordo.sql.planner.StatementPlanner;
+import dev.ordo.sql.planner.TableCompiler;
 import dev.ordo.sql.system.SystemFunctions;
 import dev.ordo.sql.system.SystemRelations;
 import dev.ordo.sql.type.SqlType;
@@ -168,6 +171,24 @@ public final class SqlEngine {
     public StagedLoads getStagedLoads(KeyValueTransaction transaction, ExecutionContext context) {
         Execution execution = createExecution(transaction, context);
         return new StagedLoads(execution.getCatalog(), transaction, execution, new DdlServices(this, execution));
+    }
+
+    /** Compiles an encoded {@link TableBuild}, whose objects are in the catalog of transaction. */
+    public RowBuilder openRowBuilder(byte[] encodedBuild, KeyValueTransaction transaction, ExecutionContext context) {
+        Execution execution = createExecution(transaction, context);
+        Catalog catalog = execution.getCatalog();
+        TableBuild build = TableBuild.decode(encodedBuild, catalog);
+        Environment environment = plans.createEnvironment(catalog, execution);
+        return new RowBuilder(
+                build,
+                TableCompiler.compileWriter(environment, build.target(), false),
+                tree -> TableCompiler.compileExpression(
+                                environment,
+                                build.source(),
+                                tree.decodeExpression(catalog, build.source()),
+                                execution.getAccessControl())
+                        .value(),
+                execution);
     }
 
     /** Returns whether a call of name has a meaning without any routine: that of a built-in function, a special form or a cast. */

@@ -4,6 +4,7 @@ import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.SpillSpace;
+import dev.ordo.sql.TableBuilds;
 import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
@@ -639,6 +640,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public Catalog trackLookups(Catalog current) {
         return context.trackLookups(current);
+    }
+
+    @Override
+    public @Nullable TableBuilds findTableBuilds() {
+        return context.findTableBuilds();
     }
 
     @Override

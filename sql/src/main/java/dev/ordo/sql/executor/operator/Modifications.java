@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * RETURNING. The planner ensures that the input does not see these changes.
  */
 public final class Modifications {
+    private static final long RESERVED_KEY_COUNT = 1 << 16;
+    private static final int KEY_OVERHEAD_BYTES = 128;
+
     private Modifications() {}
 
     /** Raises 27000 if a function or trigger has changed the row at key since it had the value stored. */
@@ -227,11 +230,17 @@ public final class Modifications {
                 triggers.queueAfterRow(null, row.slots, firstEventIndex, frame.execution);
             }
             if (writtenKeys != null) {
-                writtenKeys.add(ByteBuffer.wrap(key));
+                addWrittenKey(key, writtenKeys, frame);
             }
             target.storeRow(frame, row.slots);
             frame.slots[xmaxSlot] = 0L;
             return true;
+        }
+
+        private static void addWrittenKey(byte[] key, Set<ByteBuffer> writtenKeys, Frame frame) {
+            if (writtenKeys.add(ByteBuffer.wrap(key)) && writtenKeys.size() % RESERVED_KEY_COUNT == 0) {
+                frame.execution.reserveMemory(RESERVED_KEY_COUNT * (KEY_OVERHEAD_BYTES + key.length));
+            }
         }
 
         private boolean updateConflictingRow(
@@ -270,7 +279,7 @@ public final class Modifications {
             if (newKey == null) {
                 return false;
             }
-            writtenKeys.add(ByteBuffer.wrap(newKey));
+            addWrittenKey(newKey, writtenKeys, frame);
             frame.slots[xmaxSlot] = 1L;
             return true;
         }

@@ -221,7 +221,7 @@ public record DmlPlan(
         KeyValueTransaction reader = transaction;
         if (effect == Effect.INTERLEAVED_WRITE) {
             StatementSnapshot snapshot = new StatementSnapshot(transaction);
-            execution.setTransaction(snapshot.getWriter());
+            execution.setTransaction(snapshot.getWriter(byteCount -> execution.reserveMemory(2 * byteCount)));
             reader = snapshot;
         }
         Frame frame = new Frame(execution, reader, parameters, new Object[slotCount]);

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +31,12 @@ public final class StatementSnapshot extends ForwardingTransaction {
     private record DeletedRange(byte[] start, byte[] end) {}
 
     private static final int ENTRY_BYTES = 80;
+    private static final int REPORT_STEP_BYTES = 8 << 20;
 
     private final List<DeletedRange> deletedRanges = new ArrayList<>();
     private long originalBytes;
+    private long reportedBytes;
+    private LongConsumer growthListener = _ -> {};
 
     private final NavigableMap<byte[], Original> originals = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -43,8 +47,9 @@ public final class StatementSnapshot extends ForwardingTransaction {
         super(transaction);
     }
 
-    /** Returns the current state of the transaction. */
-    public KeyValueTransaction getWriter() {
+    /** Returns the current state of the transaction. growthListener gets the growth of the previous values, in large steps. */
+    public KeyValueTransaction getWriter(LongConsumer growthListener) {
+        this.growthListener = growthListener;
         return new ForwardingTransaction(delegate) {
             @Override
             public byte @Nullable [] getForUndo(byte[] key) {
@@ -100,6 +105,10 @@ public final class StatementSnapshot extends ForwardingTransaction {
 
     /** Keeps the current value of key for this view, unless it already has one. */
     public void keepOriginal(byte[] key) {
+        if (originalBytes >= reportedBytes + REPORT_STEP_BYTES) {
+            growthListener.accept(originalBytes - reportedBytes);
+            reportedBytes = originalBytes;
+        }
         originals.computeIfAbsent(key, _ -> {
             byte[] value = delegate.getForUndo(key);
             originalBytes += (long) ENTRY_BYTES + key.length + (value == null ? 0 : value.length);

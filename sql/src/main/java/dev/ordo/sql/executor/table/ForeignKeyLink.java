@@ -151,6 +151,24 @@ public final class ForeignKeyLink {
         }
     }
 
+    /** Returns the key that the parent's index must have for a row of the child table, or null if the row refers to none. */
+    byte @Nullable [] findParentKey(@Nullable Object[] row, Execution execution) {
+        @Nullable Object[] values = findReference(row, execution);
+        return values == null ? null : encodeParentKey(values);
+    }
+
+    /** Returns the error for a result of {@link #findParentKey} that is absent, or null if it is that of another foreign key. */
+    @Nullable
+    SqlException findMissingKeyError(byte[] parentKey, Execution execution) {
+        if (Arrays.mismatch(parentKey, parentPrefix) != parentPrefix.length) {
+            return null;
+        }
+        @Nullable Object[] values = new Object[valueIndexes.length];
+        new TableLayout.KeyDecoder(parentPrefix.length, parentIndex.keys().toArray(new Index.Key[0]), valueIndexes)
+                .decode(parentKey, values);
+        return createMissingParent(values, execution);
+    }
+
     /** Runs a deferred check, unless the constraint is still deferred and isCommit is false. */
     public void checkDeferred(DeferredConstraints.Check check, boolean isCommit, Execution execution) {
         if ((isCommit || !isDeferred(execution))

@@ -1,0 +1,46 @@
+package dev.ordo.statemachine.build;
+
+import dev.ordo.bulk.KeyRange;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The first chunk of a build. The others are the concatenated {@link BuildStage}s, or else the {@link UploadedWrites}.
+ *
+ * @param uploadSnapshotSeqno the snapshot of the transaction whose reads and writes follow, or 0 if stages follow
+ * @param inputRanges the committed keys whose changes affect the output
+ * @param replacedRanges the keys among which the output replaces committed ones
+ */
+public record BuildHeader(
+        String tableName,
+        String description,
+        long uploadSnapshotSeqno,
+        List<KeyRange> inputRanges,
+        List<KeyRange> replacedRanges) {
+    public boolean isUpload() {
+        return uploadSnapshotSeqno != 0;
+    }
+
+    public byte[] encode() {
+        ByteWriter out =
+                new ByteWriter().writeString(tableName).writeString(description).writeVarLong(uploadSnapshotSeqno);
+        for (List<KeyRange> ranges : List.of(inputRanges, replacedRanges)) {
+            out.writeVarInt(ranges.size());
+            ranges.forEach(range -> out.writeSizedBytes(range.start()).writeSizedBytes(range.end()));
+        }
+        return out.toByteArray();
+    }
+
+    static BuildHeader decode(byte[] chunk) {
+        ByteReader in = new ByteReader(chunk);
+        return new BuildHeader(in.readString(), in.readString(), in.readVarLong(), decodeRanges(in), decodeRanges(in));
+    }
+
+    private static List<KeyRange> decodeRanges(ByteReader in) {
+        return Stream.generate(() -> new KeyRange(in.readSizedBytes(), in.readSizedBytes()))
+                .limit(in.readVarInt())
+                .toList();
+    }
+}

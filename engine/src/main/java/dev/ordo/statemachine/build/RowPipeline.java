@@ -1,0 +1,173 @@
+package dev.ordo.statemachine.build;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.bulk.BuildEntry;
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.sql.error.ReplayDeniedException;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.table.RowBuilder;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.statemachine.certification.BufferedTransaction;
+import dev.ordo.statemachine.certification.Write;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Cursor;
+import dev.ordo.storage.MemoryStore;
+import dev.ordo.storage.StoreReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Takes rows through the stages of a build. Used by one thread. */
+final class RowPipeline {
+    /** The seqno of the entries that stem from the transaction's own rows. */
+    private static final long OWN_ROW_SEQNO = 1;
+
+    /** What the pipelines of one build share. */
+    static final class Definition {
+        private final SqlEngine sqlEngine;
+        private final List<BuildStage> stages;
+        private final List<Write> catalogRows = new ArrayList<>();
+        private final List<NavigableMap<byte[], Write>> ownWritesByStage = new ArrayList<>();
+
+        /** Takes from state the objects that the transaction has not changed. It cannot commit if those that it uses have changed. */
+        Definition(SqlEngine sqlEngine, List<BuildStage> stages, StoreReader state) {
+            this.sqlEngine = sqlEngine;
+            this.stages = stages;
+            try (Cursor rows = state.scan(
+                    CatalogKeys.getVersionKey(),
+                    CatalogKeys.encodeObjectKey(Integer.MAX_VALUE),
+                    false,
+                    BlockingMode.BLOCKING)) {
+                while (rows.next()) {
+                    catalogRows.add(new Write(rows.getKey(), rows.getValue(), null));
+                }
+            }
+            for (BuildStage stage : stages) {
+                NavigableMap<byte[], Write> writesByKey = new TreeMap<>(Arrays::compareUnsigned);
+                stage.ownWrites().stream()
+                        .filter(write -> write.getStorageId() >= 0)
+                        .forEach(write -> writesByKey.put(write.key(), write));
+                ownWritesByStage.add(writesByKey);
+            }
+        }
+
+        /** Returns whether the last stage finds parentKey, if state has the committed rows. */
+        boolean hasParent(byte[] parentKey, StoreReader state) {
+            Write own = ownWritesByStage.getLast().get(parentKey);
+            return own != null ? own.value() != null : state.get(parentKey, BlockingMode.BLOCKING) != null;
+        }
+
+        /** Returns a keyspace that has only the catalog of stage. */
+        private KeyValueTransaction createKeyspace(BuildStage stage) {
+            BufferedTransaction keyspace =
+                    new BufferedTransaction(new MemoryStore().acquireSnapshot(), BlockingMode.BLOCKING);
+            catalogRows.forEach(keyspace::append);
+            for (Write write : stage.ownWrites()) {
+                if (CatalogKeys.isVersionKey(write.key())) {
+                    keyspace.put(
+                            write.key(),
+                            CatalogStore.mergeVersions(
+                                    requireNonNull(keyspace.get(write.key())), requireNonNull(write.value())));
+                } else if (write.getStorageId() < 0) {
+                    keyspace.append(write);
+                }
+            }
+            return keyspace;
+        }
+    }
+
+    private final Definition definition;
+    private final List<BuildContext> contexts = new ArrayList<>();
+    private final List<RowBuilder> builders = new ArrayList<>();
+
+    RowPipeline(Definition definition) {
+        this.definition = definition;
+        try {
+            for (BuildStage stage : definition.stages) {
+                KeyValueTransaction keyspace = definition.createKeyspace(stage);
+                contexts.add(new BuildContext(
+                        stage, definition.sqlEngine.getCatalogStore().load(keyspace)));
+                builders.add(definition.sqlEngine.openRowBuilder(stage.encodedBuild(), keyspace, contexts.getLast()));
+            }
+        } catch (RuntimeException e) {
+            throw createRowError(e);
+        }
+    }
+
+    RowBuilder getLastBuilder() {
+        return builders.getLast();
+    }
+
+    /** Returns the entries of a committed row. Throws only {@link SqlException}. */
+    List<BuildEntry> listEntries(byte[] key, byte[] value, long seqno) {
+        return listEntries(0, key, value, seqno);
+    }
+
+    /** Passes the entries of the transaction's own rows to output. */
+    void buildOwnRows(Consumer<BuildEntry> output) {
+        for (int stageIndex = 0; stageIndex < builders.size(); stageIndex++) {
+            for (Write write : definition.ownWritesByStage.get(stageIndex).values()) {
+                if (write.value() != null
+                        && write.getStorageId()
+                                == definition.stages.get(stageIndex).sourceStorageId()) {
+                    listEntries(stageIndex, write.key(), write.value(), 0).forEach(output);
+                }
+            }
+        }
+    }
+
+    /** seqno is 0 for a row that the transaction has written just before the stage with stageIndex. */
+    private List<BuildEntry> listEntries(int stageIndex, byte[] key, byte[] value, long seqno) {
+        List<BuildEntry> entries = new ArrayList<>(2);
+        try {
+            if (seqno == 0) {
+                runStage(stageIndex, key, value, OWN_ROW_SEQNO, entries);
+            } else {
+                runUnlessReplaced(stageIndex, key, value, seqno, entries);
+            }
+        } catch (RuntimeException e) {
+            throw createRowError(e);
+        }
+        return entries;
+    }
+
+    private void runUnlessReplaced(int stageIndex, byte[] key, byte[] value, long seqno, List<BuildEntry> entries) {
+        if (!definition.ownWritesByStage.get(stageIndex).containsKey(key)) {
+            runStage(stageIndex, key, value, seqno, entries);
+        }
+    }
+
+    private void runStage(int stageIndex, byte[] key, byte[] value, long seqno, List<BuildEntry> entries) {
+        contexts.get(stageIndex).beginRow(key);
+        RowBuilder builder = builders.get(stageIndex);
+        if (stageIndex + 1 == builders.size()) {
+            builder.buildRow(
+                    key, value, (entryKey, entryValue) -> entries.add(new BuildEntry(entryKey, entryValue, seqno)));
+        } else {
+            builder.convertRow(
+                    key,
+                    value,
+                    (newKey, newValue) -> runUnlessReplaced(stageIndex + 1, newKey, newValue, seqno, entries));
+        }
+    }
+
+    /** The stages do no I/O, so each of their exceptions occurs at all sites, which it must not stop. */
+    private static SqlException createRowError(RuntimeException cause) {
+        return switch (cause) {
+            case SqlException error -> error;
+            case ReplayDeniedException _ ->
+                new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access: the result for a changed row depends on more than that row",
+                        cause);
+            default -> new SqlException(SqlState.INTERNAL_ERROR, "internal error in a build: " + cause, cause);
+        };
+    }
+}

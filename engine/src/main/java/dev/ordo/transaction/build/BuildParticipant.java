@@ -1,0 +1,367 @@
+package dev.ordo.transaction.build;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import dev.ordo.bulk.KeyRange;
+import dev.ordo.coordinator.admission.CpuPacer;
+import dev.ordo.coordinator.build.BuildCoordinator;
+import dev.ordo.coordinator.build.BuildRunner;
+import dev.ordo.coordinator.build.OwnBuild;
+import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.TableBuilds;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogDependencies;
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.sql.catalog.CertificationKeys;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableBuild;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.error.ReplayDeniedException;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.statemachine.build.BuildHeader;
+import dev.ordo.statemachine.build.BuildStage;
+import dev.ordo.statemachine.build.TableBuilder;
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.message.BuildSection;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.BulkLoad;
+import dev.ordo.storage.Cursor;
+import dev.ordo.storage.StorageException;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.participant.CommitBuilder;
+import dev.ordo.transaction.participant.CommitResult;
+import dev.ordo.transaction.participant.TransactionParticipant;
+import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.record.TransactionSpill;
+import dev.ordo.transaction.snapshot.LocalDatabase;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the passes of a transaction's DDL as builds. Their rows enter neither its read set nor its write set: each site computes the
+ * output for the state at the commit. A later statement that reads an output gets a copy for the transaction's snapshot.
+ */
+public final class BuildParticipant implements TransactionParticipant, TableBuilds {
+    /** The sites hold the transaction's own writes to the inputs of a build in memory. */
+    private static final int MAX_DEFINITION_BYTES = 32 << 20;
+
+    /** A transaction that reads more rows of an output depends on all rows of its input. */
+    private static final int MAX_CERTIFIED_ROW_COUNT = 10_000;
+
+    private final RecordingTransaction transaction;
+    private final BuildCoordinator coordinator;
+    private final ClientContext client;
+    private final RandomGenerator random;
+    private final List<TransactionBuild> builds = new CopyOnWriteArrayList<>();
+
+    /** The tables and indexes on all of whose rows a result depends, without a recorded read. */
+    private final Set<Integer> observedStorageIds = new TreeSet<>();
+
+    private final Set<Integer> tableOids = new HashSet<>();
+
+    public BuildParticipant(
+            RecordingTransaction transaction,
+            BuildCoordinator coordinator,
+            ClientContext client,
+            RandomGenerator random) {
+        this.transaction = transaction;
+        this.coordinator = coordinator;
+        this.client = client;
+        this.random = random;
+    }
+
+    /** Returns whether the transaction has had a build on the table with tableOid. */
+    public boolean hasBuiltFrom(int tableOid) {
+        return tableOids.contains(tableOid);
+    }
+
+    /** Returns whether key belongs to the output of a build. */
+    public boolean isOutput(byte[] key) {
+        return findProducer(TableWatches.getStorageId(key)) != null;
+    }
+
+    private @Nullable TransactionBuild findProducer(int storageId) {
+        for (TransactionBuild build : builds) {
+            if (build.outputStorageIds.contains(storageId)) {
+                return build;
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public boolean hasMoreCommittedRowsThan(Table table, int rowCount) {
+        TransactionBuild producer = findProducer(table.storageId());
+        Read rows = Read.ofStorage(
+                producer == null
+                        ? table.storageId()
+                        : producer.stages.getFirst().sourceStorageId());
+        try (Cursor cursor = transaction.getSnapshot().scan(rows.key(), rows.end(), false, transaction.getReadMode())) {
+            int foundCount = 0;
+            while (foundCount <= rowCount && cursor.next()) {
+                foundCount++;
+            }
+            return foundCount > rowCount;
+        }
+    }
+
+    @Override
+    public boolean tryRunBuild(TableBuild definition, Catalog catalog, ExecutionContext context) {
+        requireWorker(transaction.getReadMode());
+        transaction.checkWriteAllowed();
+        TransactionBuild producer = findProducer(definition.source().storageId());
+        List<BuildStage> stages = new ArrayList<>(producer == null ? List.of() : producer.stages);
+        Set<Integer> inputStorageIds = new TreeSet<>(definition.listParentStorageIds(catalog));
+        TransactionSpill spill = transaction.findSpill();
+        if (spill != null
+                && spill.listWrittenStorageIds().stream()
+                        .anyMatch(storageId ->
+                                storageId == definition.source().storageId() || inputStorageIds.contains(storageId))) {
+            return false;
+        }
+        stages.add(createStage(definition, inputStorageIds, context));
+        ByteWriter encoding = new ByteWriter();
+        stages.forEach(stage -> stage.encode(encoding));
+        if (encoding.size() > MAX_DEFINITION_BYTES
+                || inputStorageIds.stream().anyMatch(storageId -> findProducer(storageId) != null)) {
+            return false;
+        }
+        inputStorageIds.add(stages.getFirst().sourceStorageId());
+        inputStorageIds.forEach(
+                storageId -> transaction.getCatalogLookups().addKey(CertificationKeys.ofStorage(storageId)));
+        TransactionBuild build = new TransactionBuild(
+                coordinator.openBuild(random.nextLong(), client::checkInterrupted),
+                stages,
+                inputStorageIds,
+                definition.listOutputStorageIds());
+        try {
+            build.handle.sendChunk(new BuildHeader(
+                            definition.source().name(),
+                            definition.describeWork(),
+                            0,
+                            inputStorageIds.stream().map(KeyRange::ofStorage).toList(),
+                            List.of())
+                    .encode());
+            for (int start = 0; start < encoding.size(); start += OwnBuild.CHUNK_BYTES) {
+                build.handle.sendChunk(Arrays.copyOfRange(
+                        encoding.array(), start, Math.min(encoding.size(), start + OwnBuild.CHUNK_BYTES)));
+            }
+            build.handle.runBuild();
+            CatalogDependencies.invalidateAll(
+                    transaction); // This write tells the savepoints before and after the build apart.
+        } catch (RuntimeException e) {
+            build.handle.discard();
+            if (e.getCause() instanceof ReplayDeniedException) {
+                return false;
+            }
+            observedStorageIds.addAll(inputStorageIds); // The transaction may outlive the error.
+            throw e;
+        }
+        build.writeCount = transaction.getWriteCount();
+        builds.add(build);
+        tableOids.add(definition.source().oid());
+        transaction.setStateView(OutputReader::new);
+        return true;
+    }
+
+    private BuildStage createStage(TableBuild definition, Set<Integer> parentStorageIds, ExecutionContext context) {
+        int sourceStorageId = definition.source().storageId();
+        List<Write> ownWrites = transaction.getNetWrites().stream()
+                .filter(write -> write.end() == null)
+                .filter(write -> CatalogKeys.isVersionKey(write.key())
+                        || CatalogKeys.isObjectKey(write.key())
+                        || write.getStorageId() == sourceStorageId
+                        || parentStorageIds.contains(write.getStorageId()))
+                .toList();
+        return new BuildStage(
+                definition.encode(),
+                sourceStorageId,
+                context.getRoleName(),
+                context.getSearchPath(),
+                context.getTimeZone(),
+                context.getIntervalStyle(),
+                context.getDateOrder(),
+                context.getTransactionTimestamp(),
+                context.getStatementTimestamp(),
+                new UUID(random.nextLong(), random.nextLong()),
+                ownWrites);
+    }
+
+    @Override
+    public OptionalLong certifyKeyCount() {
+        OptionalLong keyCount = builds.getLast().handle.findStableKeyCount();
+        builds.getLast().keyCount = keyCount.orElse(-1);
+        return keyCount;
+    }
+
+    /** The committed rows, and the outputs of the builds. */
+    private final class OutputReader implements StoreReader {
+        private final StoreReader committed;
+
+        OutputReader(StoreReader committed) {
+            this.committed = committed;
+        }
+
+        @Override
+        public @Nullable VersionedValue get(byte[] key, BlockingMode mode) {
+            return selectReader(key, mode).get(key, mode);
+        }
+
+        @Override
+        public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, BlockingMode mode) {
+            return selectReader(from, mode).scan(from, to, reverse, mode);
+        }
+
+        private StoreReader selectReader(byte[] key, BlockingMode mode) {
+            TransactionBuild build = findProducer(TableWatches.getStorageId(key));
+            if (build == null) {
+                return committed;
+            }
+            requireWorker(mode);
+            if (build.snapshotOutput == null) {
+                transaction.pinSnapshot();
+                build.snapshotOutput = buildForSnapshot(build);
+            }
+            return build.snapshotOutput;
+        }
+    }
+
+    private BulkLoad buildForSnapshot(TransactionBuild build) {
+        LocalDatabase database = transaction.database;
+        try {
+            return TableBuilder.buildOnce(
+                    database.store,
+                    database.sqlEngine,
+                    build.stages,
+                    transaction.getSnapshot(),
+                    BuildRunner.createWorkers(),
+                    client::checkInterrupted);
+        } catch (SqlException e) {
+            throw e.code().startsWith("2")
+                    ? new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access: a row has satisfied a new constraint only since the snapshot",
+                            e)
+                    : e;
+        }
+    }
+
+    private static void requireWorker(BlockingMode mode) {
+        if (mode == BlockingMode.NON_BLOCKING) {
+            throw WouldBlockException.INSTANCE;
+        }
+    }
+
+    /** Returns whether {@link #finishExecution} has anything to do. */
+    public boolean isUsed() {
+        return !builds.isEmpty() || !observedStorageIds.isEmpty();
+    }
+
+    /** Completes the read set, and waits until the sites are ready for the commit. Call it on a worker, after the last statement. */
+    public void finishExecution() {
+        TransactionSpill spill = transaction.findSpill();
+        if (spill != null) {
+            spill.finishExecution(CpuPacer::paceCurrentTask);
+        }
+        for (TransactionBuild build : builds) {
+            List<Read> reads = takeOutputReads(build);
+            if (reads.stream().mapToLong(read -> 1 + read.rowCount()).sum() <= MAX_CERTIFIED_ROW_COUNT
+                    && (spill == null || Collections.disjoint(spill.listReadStorageIds(), build.outputStorageIds))) {
+                build.certifiedReads = reads;
+            } else {
+                observedStorageIds.add(build.stages.getFirst().sourceStorageId());
+            }
+        }
+        for (int storageId : observedStorageIds) {
+            Read all = Read.ofStorage(storageId);
+            try (KeyValueCursor rows = transaction.scan(all.key(), requireNonNull(all.end()), false)) {
+                while (rows.next()) {
+                    CpuPacer.paceCurrentTask();
+                }
+            }
+        }
+        if (spill != null) {
+            uploadSpill(spill);
+        }
+        builds.forEach(build -> build.handle.prepareCommit());
+    }
+
+    private void uploadSpill(TransactionSpill spill) {
+        TransactionBuild upload = new TransactionBuild(
+                coordinator.openBuild(random.nextLong(), client::checkInterrupted), List.of(), Set.of(), List.of());
+        upload.writeCount = transaction.getWriteCount() + 1;
+        builds.add(upload);
+        if (transaction.getWriteCount() > 0) {
+            CatalogDependencies.invalidateAll(
+                    transaction); // The sites ingest the output before the first write of the commit.
+        }
+        // No other transaction can have written the storage that this one has allocated.
+        int firstNewStorageId = transaction.loadCommittedCatalog().getVersion().nextStorageId();
+        try {
+            new SpillUpload(transaction, upload.handle)
+                    .sendAll(
+                            spill.getReads(),
+                            requireNonNull(transaction.findSpilledWrites()),
+                            storageId -> storageId < firstNewStorageId);
+        } catch (StorageException e) {
+            throw TransactionSpill.createDiskError(e);
+        }
+        upload.handle.runBuild();
+    }
+
+    /** Removes the reads of the output of build from the read set, since no site stores it. */
+    private List<Read> takeOutputReads(TransactionBuild build) {
+        return transaction.readSet.dropReads(
+                0,
+                read -> (read.isPointRead() || read.end() != null)
+                        && build.outputStorageIds.contains(TableWatches.getStorageId(read.key())));
+    }
+
+    @Override
+    public void rollbackWrites(int writeCount) {
+        while (!builds.isEmpty() && builds.getLast().writeCount > writeCount) {
+            TransactionBuild undone = builds.removeLast();
+            takeOutputReads(undone);
+            observedStorageIds.addAll(undone.inputStorageIds); // The client has seen that no row makes it fail.
+            undone.handle.discard();
+            undone.closeSnapshotOutput();
+        }
+    }
+
+    @Override
+    public void prepareCommit(CommitBuilder commit) {
+        if (!builds.isEmpty()) {
+            List<BuildSection.Build> sectionBuilds = Lists.transform(
+                    builds, build -> new BuildSection.Build(build.handle.id, build.keyCount, build.certifiedReads));
+            commit.setSection(BuildSection.TAG, new BuildSection(sectionBuilds).encode());
+        }
+    }
+
+    @Override
+    public void releaseResources() {
+        builds.forEach(build -> build.handle.discard());
+    }
+
+    @Override
+    public void complete(CommitResult result) {
+        builds.forEach(TransactionBuild::closeSnapshotOutput);
+    }
+}

@@ -1,0 +1,108 @@
+package dev.ordo.transaction.build;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import dev.ordo.bulk.KeyRange;
+import dev.ordo.coordinator.admission.CpuPacer;
+import dev.ordo.coordinator.build.OwnBuild;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.statemachine.build.BuildHeader;
+import dev.ordo.statemachine.build.SpilledReads;
+import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.SpilledWrites;
+import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.message.RowChecksum;
+import dev.ordo.statemachine.message.Step;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.transaction.record.RecordingTransaction;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+
+/** Sends the spilled reads and writes of a transaction to all sites, as the chunks of a build. */
+final class SpillUpload {
+    private final RecordingTransaction transaction;
+    private final OwnBuild build;
+    private final List<Read> chunkReads = new ArrayList<>();
+    private final List<Write> chunkWrites = new ArrayList<>();
+
+    /** Whether the reads in the chunks omit some of the rows that the transaction has replaced. */
+    private final boolean hasScannedRows;
+
+    private int chunkBytes;
+
+    SpillUpload(RecordingTransaction transaction, OwnBuild build) {
+        this.transaction = transaction;
+        this.build = build;
+        this.hasScannedRows = transaction.readSet.getRangeRowCount() > 0;
+    }
+
+    /** Sends all writes, and the reads of the tables and indexes that satisfy isCertified. */
+    void sendAll(SpilledReads reads, SpilledWrites writes, IntPredicate isCertified) {
+        Set<Integer> droppedIds = new HashSet<>();
+        transaction.getNetWrites().stream()
+                .filter(write -> write.end() != null)
+                .forEach(write -> droppedIds.add(write.getStorageId()));
+        List<Write> spans = writes.listSpans().stream()
+                .filter(span -> !droppedIds.contains(span.getStorageId()))
+                .toList();
+        String tableNames = transaction.loadCurrentCatalog().getObjects(Table.class).stream()
+                .filter(table -> writes.getStorageIds().contains(table.storageId()))
+                .map(Table::name)
+                .collect(Collectors.joining(", "));
+        build.sendChunk(new BuildHeader(
+                        tableNames,
+                        "large transaction",
+                        transaction.getSnapshotSeqno(),
+                        List.copyOf(Maps.filterKeys(reads.getSpansByStorageId(), isCertified::test)
+                                .values()),
+                        Lists.transform(spans, span -> new KeyRange(span.key(), requireNonNull(span.end()))))
+                .encode());
+        reads.visitReads(read -> {
+            if (isCertified.test(TableWatches.getStorageId(read.key()))) {
+                chunkReads.add(read);
+                addBytes(read.getByteCount());
+            }
+        });
+        sendChunk();
+        for (Write span : spans) {
+            writes.visitNetWrites(span.getStorageId(), write -> {
+                chunkWrites.add(write);
+                addBytes(write.getByteCount());
+            });
+        }
+        sendChunk();
+    }
+
+    private void addBytes(int byteCount) {
+        chunkBytes += byteCount + 2;
+        if (chunkBytes >= OwnBuild.CHUNK_BYTES) {
+            sendChunk();
+        }
+    }
+
+    private void sendChunk() {
+        if (chunkBytes == 0) {
+            return;
+        }
+        Step step = new Step(null, chunkReads, chunkWrites);
+        build.sendChunk(step.withChecksum(RowChecksum.compute(
+                        step,
+                        List.of(),
+                        hasScannedRows,
+                        transaction.getSnapshot(),
+                        transaction.getSnapshotSeqno(),
+                        BlockingMode.BLOCKING))
+                .encode());
+        chunkReads.clear();
+        chunkWrites.clear();
+        chunkBytes = 0;
+        CpuPacer.paceCurrentTask();
+    }
+}

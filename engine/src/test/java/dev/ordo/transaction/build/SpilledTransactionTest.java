@@ -1,0 +1,176 @@
+package dev.ordo.transaction.build;
+
+import static dev.ordo.testkit.TestClient.catchError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.sql.SpillSpace;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.statemachine.keyspace.SystemKeys;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.SlotAction;
+import dev.ordo.statemachine.version.ClusterVersion;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.testkit.StreamCopy;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
+import dev.ordo.transaction.statement.TransactionSavepoint;
+import java.util.Arrays;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Transactions whose reads and writes move to the disk. Here they do so from 10,000 keys on. */
+class SpilledTransactionTest {
+    private static final String INSERT =
+            "INSERT INTO events SELECT n, n % 10, 0 FROM generate_series($1::int, $1::int + 5999) n";
+
+    private static final class HeapSpillSpace implements SpillSpace {
+        @Override
+        public long getThresholdBytes() {
+            return 100_000;
+        }
+
+        @Override
+        public SpillFile createFile() {
+            ByteWriter content = new ByteWriter();
+            return new SpillFile() {
+                @Override
+                public void append(byte[] bytes, int length) {
+                    content.writeBytes(bytes, 0, length);
+                }
+
+                @Override
+                public byte[] read(long position, int length) {
+                    return Arrays.copyOfRange(content.array(), (int) position, (int) position + length);
+                }
+
+                @Override
+                public void close() {}
+            };
+        }
+    }
+
+    private final VirtualCluster cluster = new VirtualCluster(3, ClusterVersion.SUPPORTED, new HeapSpillSpace());
+    private final TestClient client = cluster.connect(1);
+    private final TestClient other = cluster.connect(2);
+
+    @BeforeEach
+    void createTables() {
+        client.execute("CREATE TABLE trains (id int PRIMARY KEY, position int)");
+        client.execute("CREATE TABLE events (id int PRIMARY KEY, train_id int REFERENCES trains, speed int)");
+        client.execute("CREATE TABLE alarms (event_id int PRIMARY KEY REFERENCES events)");
+        client.execute("CREATE INDEX ON events (speed)");
+        client.run("INSERT INTO trains SELECT generate_series(0, 9), 0");
+    }
+
+    @AfterEach
+    void assertSitesAgree() {
+        cluster.settle();
+        long seqno = cluster.getSite(1).store.getPublishedSeqno();
+        cluster.settle();
+        assertThat(cluster.getSite(3).dumpRows(seqno))
+                .isEqualTo(cluster.getSite(1).dumpRows(seqno));
+        assertThat(cluster.getSite(3).countSystemRows(SystemKeys.BUILD)).isZero();
+    }
+
+    @Test
+    void statementsSeeTheSpilledWritesThatAreNotRolledBack() {
+        client.execute(INSERT, 1);
+        client.execute("UPDATE events SET speed = id WHERE id % 2 = 0");
+        TransactionSavepoint savepoint = client.getTransaction().createSavepoint();
+        client.execute("DELETE FROM events");
+        client.getTransaction().rollbackToSavepoint(savepoint);
+        client.execute("DELETE FROM events WHERE speed > 10");
+        other.run("UPDATE trains SET position = 1");
+        uploadTransaction();
+        cluster.getSite(3).restartAt(cluster.getSite(3).store.getPublishedSeqno());
+        assertThat(other.run("SELECT count(*) FROM events")).containsExactly("0");
+        client.commit();
+
+        assertThat(client.run("SELECT count(*), sum(speed) FROM events WHERE speed >= 0"))
+                .containsExactly("3005,30");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO events SELECT -id, 1, 0 FROM events | INSERT INTO events VALUES (-5999, 1, 1)
+            UPDATE events SET speed = 1 WHERE speed = 0     | UPDATE events SET train_id = 2 WHERE id = 5999
+            DELETE FROM events                              | INSERT INTO alarms VALUES (5999)
+            """)
+    void writeAfterTheUploadConflicts(String statement, String concurrentWrite) {
+        client.run(INSERT, 1);
+        client.execute(statement);
+        uploadTransaction();
+        other.run(concurrentWrite);
+
+        assertThat(catchError(client::commit).code()).isEqualTo("40001");
+    }
+
+    @Test
+    void transactionThatBeganAfterTheUploadSeesTheCommitAsAChange() {
+        client.run(INSERT, 1);
+        client.execute("UPDATE events SET speed = speed + 10");
+        uploadTransaction();
+        other.execute("UPDATE events SET speed = speed + 1 WHERE id = 7");
+        client.commit();
+        other.commit();
+
+        assertThat(other.run("SELECT id FROM events WHERE speed = 11")).containsExactly("7");
+    }
+
+    @Test
+    void rowLockExcludesASpilledWrite() {
+        client.run(INSERT, 1);
+        other.execute("SELECT FROM events WHERE id = 7 FOR UPDATE");
+
+        assertThat(catchError(() -> client.run("UPDATE events SET speed = 1")).code())
+                .isEqualTo("40001");
+    }
+
+    @Test
+    void loadsOfDisjointRangesBothCommit() {
+        client.execute(INSERT, 1);
+        uploadTransaction();
+        other.run(INSERT, 10_000);
+        client.commit();
+
+        assertThat(client.run("SELECT count(*) FROM events WHERE speed = 0")).containsExactly("12000");
+    }
+
+    @Test
+    void loadAbortsAnIndexBuildThatWouldMissItsRows() {
+        client.run(INSERT, 1);
+        client.execute("CREATE INDEX ON events (train_id)");
+        other.run(INSERT, 10_000);
+
+        assertThat(catchError(client::commit).code()).isEqualTo("40001");
+    }
+
+    @Test
+    void migrationRewritesAndUpdatesAllRows() {
+        client.run(INSERT, 1);
+        client.execute("ALTER TABLE events ALTER speed TYPE numeric, ADD code int");
+        client.execute("UPDATE events SET code = -id, speed = 0.5");
+        client.run("CREATE UNIQUE INDEX ON events (code)");
+
+        assertThat(client.run("SELECT sum(speed) FROM events WHERE code < 0")).containsExactly("3000.0");
+    }
+
+    @Test
+    void changeStreamGetsAllRowsOfAPublishedTable() {
+        client.run("CREATE PUBLICATION everything FOR ALL TABLES");
+        cluster.apply(new Message.ChangeSlot(SlotAction.CREATE, "slot", 1, 0));
+        StreamCopy copy = new StreamCopy(cluster.getSite(1).store.acquireSnapshot());
+        client.run(INSERT, 1);
+        copy.advanceTo(cluster.getSite(1).store.acquireSnapshot());
+
+        assertThat(copy.getChangeCount()).isEqualTo(6000);
+    }
+
+    private void uploadTransaction() {
+        cluster.await(client.getTransaction().prepareCommit(BlockingMode.BLOCKING));
+        assertThat(other.run("SELECT work FROM ordo_builds")).containsExactly("large transaction");
+    }
+}
