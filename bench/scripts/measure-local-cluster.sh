@@ -111,7 +111,7 @@ measure_sales() {
 }
 
 measure_replay() {
-  run_quietly run_bench load --scale 0.01
+  run_quietly run_bench load --scale 0.02
   run_quietly run_bench load-shop --trains 300 --customers 200000
   run_workload warm-up none 6000 0 6 4 --workload checkout >/dev/null
   run_workload "function 20,000/s" 'all updates' 20000 0 7 6 --workload checkout
