@@ -120,6 +120,10 @@ public final class CommitEncoder {
                     stepWrites,
                     transaction.usesRequestId(steps.size()) && clusterVersion.getAsInt() >= ClusterVersion.CORRECTIONS);
             steps.add(captured == null || invocation == null ? step : attachTrace(step, captured, isReceived, steps));
+            if (captured != null && captured.trace() != null) {
+                captured.trace()
+                        .discardContents(); // The collector would otherwise copy it while the commit is in flight.
+            }
             readStart = end.readEnd();
             writeStart = end.writeEnd();
         }

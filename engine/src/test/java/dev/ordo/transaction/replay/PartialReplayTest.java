@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which conflicts a trace resolves, and which need a full replay. The replay oracle checks the writes of each partial one. */
 class PartialReplayTest {
@@ -153,6 +154,24 @@ class PartialReplayTest {
         assertReplayCounts(1, expectedPartialCount);
         assertThat(String.join(",", client.run("SELECT sold FROM legs WHERE id > 7")))
                 .isEqualTo(expectedCounts);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sold INTO n FROM legs WHERE id = 1 FOR UPDATE SKIP LOCKED",
+                "BEGIN n = n + 0 / (n / 10); EXCEPTION WHEN division_by_zero THEN n = 0; END"
+            })
+    void replaysInFullAfterAUseThatItCannotFollow(String use) {
+        client.run("CREATE FUNCTION sell(OUT n int) LANGUAGE plpgsql AS $$ BEGIN"
+                + " UPDATE customers SET points = points + 1 WHERE id IN (1, 2);"
+                + " UPDATE legs SET sold = sold + 1 WHERE id = 1 RETURNING sold INTO n; " + use + "; END $$");
+        client.run("SELECT sell()");
+        QueryResult result = client.executeHeld("SELECT sell()");
+        otherClient.run("UPDATE legs SET sold = 11 WHERE id = 1");
+        client.commit();
+
+        assertThat(readFinalRows(result)).containsExactly("12");
     }
 
     @Test

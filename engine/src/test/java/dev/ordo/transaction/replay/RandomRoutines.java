@@ -122,6 +122,7 @@ final class RandomRoutines {
             "<query> INTO x, y;",
             "<query> INTO x, y;",
             "x = take(k, n);",
+            "x = take(k, 1); BEGIN y = 6 / (x % 2); EXCEPTION WHEN division_by_zero THEN <block> END;",
             "y = <int>;",
             "SELECT * INTO r FROM hot WHERE <row>;",
             "r.b = <int>;",

@@ -78,6 +78,16 @@ public final class StatementTrace {
         return isUsable;
     }
 
+    /** Frees what it has recorded, after which it has no row to encode. */
+    public void discardContents() {
+        keys.clear();
+        ranges.clear();
+        nodes.clear();
+        resultRows.clear();
+        splicesByArray = null;
+        encodedRow = null;
+    }
+
     /** Returns an estimate of the heap that it takes. */
     public long getByteCount() {
         return byteCount;
