@@ -82,7 +82,7 @@ abstract class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
     /** Sends the released messages. */
     final void sendOutput() {
-        ByteBuf output = writer.takeReleased(OutputProgress.hasPendingOutput(channel));
+        ByteBuf output = writer.takeReleased(channel.alloc());
         if (output != null) {
             channel.writeAndFlush(output, channel.voidPromise());
         }

@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
  * the smallest that leaves headroom. See journal/decisions/client-event-loops.md. Thread-safe.
  */
 final class LoopCountController {
-    /** The time that a loop's report covers, at least. */
-    static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    /** The time that a loop's report covers, at least. A shorter pause of its thread must not count as saturation. */
+    static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final long AVERAGING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 

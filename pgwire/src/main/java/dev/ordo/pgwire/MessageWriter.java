@@ -45,17 +45,15 @@ public final class MessageWriter implements ResponseWriter {
         this.errorCount = errorCount;
     }
 
-    /** Removes the released messages from the buffer. Returns null if there are none. With isQueued, they will wait behind earlier output. */
+    /** Removes the released messages from the buffer. Returns null if there are none. */
     @Nullable
-    ByteBuf takeReleased(boolean isQueued) {
+    ByteBuf takeReleased(ByteBufAllocator allocator) {
         if (releasedLength == 0) {
             return null;
         }
         byte[] bytes = buffer.array();
         int heldLength = buffer.size() - releasedLength;
-        ByteBuf released = (isQueued
-                        ? ByteBufAllocator.DEFAULT.ioBuffer(releasedLength)
-                        : ReusedBuffers.OUTPUT.acquireBuffer(releasedLength))
+        ByteBuf released = allocator.ioBuffer(releasedLength)
                 .writeBytes(bytes, 0, releasedLength);
         if (bytes.length > 4 * FULL_BYTES) {
             buffer = new ByteWriter(INITIAL_CAPACITY);
