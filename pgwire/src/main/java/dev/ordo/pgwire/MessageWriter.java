@@ -53,8 +53,7 @@ public final class MessageWriter implements ResponseWriter {
         }
         byte[] bytes = buffer.array();
         int heldLength = buffer.size() - releasedLength;
-        ByteBuf released = allocator.ioBuffer(releasedLength)
-                .writeBytes(bytes, 0, releasedLength);
+        ByteBuf released = allocator.ioBuffer(releasedLength).writeBytes(bytes, 0, releasedLength);
         if (bytes.length > 4 * FULL_BYTES) {
             buffer = new ByteWriter(INITIAL_CAPACITY);
         }

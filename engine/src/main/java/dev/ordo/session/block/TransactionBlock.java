@@ -117,8 +117,8 @@ public final class TransactionBlock {
 
     private void handleRequestIdChange() {
         if (transaction != null && commitLoop == null) {
+            appliedValues = null; // An exception handler or a move to a worker may undo the setting.
             transaction.setRequestIdInStatement(createOptions().requestId());
-            appliedValues = null; // An exception handler may undo the setting.
         }
     }
 
