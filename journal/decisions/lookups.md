@@ -40,4 +40,4 @@ The roofline is missed by a factor of 1.9 for a narrow row.
 LIMIT
 The virtual disk answered in 0.07 to 0.25 ms. A network disk with 3,000 operations a second cannot carry this load.
 
-The apply thread still waits for the disk when it verifies or replays a range that is not cached. Only point reads are prefetched.
+Only point reads were prefetched for the apply thread. Now the first 256 rows of each range are too; I did not measure that. It still waits for the disk in a longer range, and when a replay reads other rows than its origin did.

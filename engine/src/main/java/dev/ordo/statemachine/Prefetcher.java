@@ -43,6 +43,8 @@ final class Prefetcher {
                         store.prefetch(read.key());
                     } else if (read.candidateKeys() != null) {
                         read.candidateKeys().forEach(store::prefetch);
+                    } else if (read.kind() == Read.Kind.RANGE && read.end() != null) {
+                        store.prefetchRange(read.key(), read.end());
                     }
                 }
             }

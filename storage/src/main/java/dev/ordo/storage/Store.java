@@ -24,6 +24,9 @@ public interface Store extends AutoCloseable {
     /** Loads {@code key}, or its absence, into memory so that the writer's next get is fast. May read the disk. */
     void prefetch(byte[] key);
 
+    /** Loads the first blocks of {@code [from, to)} into memory, so that the writer's next short scan needs no disk. */
+    default void prefetchRange(byte[] from, byte[] to) {}
+
     /**
      * Reports that the local log is durable through {@code seqno}, inclusive. Later entries are visible to readers
      * but never reach the disk, so that the stored state is never ahead of the log. Lower values are ignored.

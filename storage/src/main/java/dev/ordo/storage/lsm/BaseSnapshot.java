@@ -27,6 +27,8 @@ public final class BaseSnapshot {
         }
     }
 
+    private static final int MAX_PREFETCHED_ROW_COUNT = 256;
+
     public final long seqno;
     private final Context context;
     private final TreeSnapshot snapshot;
@@ -82,6 +84,15 @@ public final class BaseSnapshot {
 
     public void prefetch(byte[] key) {
         get(key, Keys.computeHash(key), Long.MAX_VALUE, BlockingMode.BLOCKING, true);
+    }
+
+    public void prefetchRange(byte[] from, byte[] to) {
+        try (BaseCursor cursor = new BaseCursor(this, from, to, false, Long.MAX_VALUE, BlockingMode.BLOCKING)) {
+            boolean hasRow = Keys.isBelow(from, to);
+            for (int count = 0; hasRow && count < MAX_PREFETCHED_ROW_COUNT; count++) {
+                hasRow = cursor.readNextRow() != null;
+            }
+        }
     }
 
     public RangeCache getRangeCache() {

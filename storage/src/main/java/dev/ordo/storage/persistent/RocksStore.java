@@ -150,6 +150,13 @@ public final class RocksStore implements Store {
     }
 
     @Override
+    public void prefetchRange(byte[] from, byte[] to) {
+        try (LayeredSnapshot snapshot = acquireLayeredSnapshot()) {
+            snapshot.layers().base.prefetchRange(from, to);
+        }
+    }
+
+    @Override
     public void advanceDurableLogSeqno(long seqno) {
         writeBehind.flushThread.advanceDurableLogSeqno(seqno);
     }

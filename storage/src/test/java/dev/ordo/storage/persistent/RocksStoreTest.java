@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Longs;
+import dev.ordo.storage.BlockReads;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
@@ -114,6 +115,21 @@ class RocksStoreTest {
             assertThat(store.getWriter().get(key, BlockingMode.NON_BLOCKING).value())
                     .containsExactly(42);
             assertThat(store.getStatistics().rocksGetCount()).isEqualTo(getCount);
+        }
+    }
+
+    @Test
+    void prefetchesOnlyTheFirstBlocksOfARange() {
+        try (RocksStore store = openStore("store", Duration.ofHours(1))) {
+            for (long seqno = 1; seqno <= 5000; seqno++) {
+                writeEntry(store, seqno, new byte[100]);
+            }
+            store.advanceDurableLogSeqno(5000);
+        }
+        try (RocksStore store = openStore("store", Duration.ZERO, Duration.ofHours(1), 0)) {
+            long startBytes = BlockReads.getByteCount();
+            store.prefetchRange(Longs.toByteArray(1), Longs.toByteArray(5000));
+            assertThat(BlockReads.getByteCount() - startBytes).isBetween(20_000L, 50_000L);
         }
     }
 
