@@ -86,3 +86,4 @@ A model that wrote none of these changes reviewed them.
 | The simulation's `SiteProcess` | A checkpoint is stored only once the log is durable up to it | As strict. It models the store's rule |
 | The simulation's `RandomSimulation` | At the end, a member may be a standby whose region has a voter | As strict. Other variants have no standby, and draw the same random numbers |
 | `spec/broadcast.pml`, `ModelCheckTest`, `RaceTest` | Offered votes, and more cases | Stricter |
+| `holdersCommitAgainAfterAStallAtTheOnset` | It became a case of `overloadRefusesPaymentsOnlyBeforeTheyHoldALock` | Stricter. The load is the same, and the first 4 s now count |

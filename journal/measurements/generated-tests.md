@@ -13,7 +13,8 @@ No SQL interface gives a commit's position, so each writing transaction inserts 
 | The change stream of the markers' table | A slot makes sites capture changes, so the paths without a capture do not run |
 
 `SHOW ordo.seqno` was rejected: it is the site's position, and one entry holds many commits.
-The comparison omits `SKIP LOCKED`, sequences and the values read from escrow columns, whose results need not be PostgreSQL's. The shop covers the first two.
+The comparison omits sequences and the values read from escrow columns, which need not be PostgreSQL's. Of `SKIP LOCKED`, it checks only that each
+returned row is a match at the transaction's position. The shop checks that no seat is sold twice.
 
 ## Planted bugs
 

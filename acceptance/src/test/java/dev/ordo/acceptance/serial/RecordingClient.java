@@ -43,6 +43,8 @@ final class RecordingClient {
                 name,
                 "search_path",
                 choices.getSearchPath(),
+                "ordo.row_locks",
+                choices.isChosen(20) ? "wait" : "fail",
                 "lock_timeout",
                 "1s",
                 "ordo.read_mode",

@@ -1,5 +1,6 @@
 package dev.ordo.acceptance.serial;
 
+import dev.ordo.acceptance.serial.features.Statement;
 import java.util.List;
 import java.util.Set;
 
@@ -19,7 +20,15 @@ record Response(List<String> messages, String errorMessage) {
 
     /** The loser of a race on a unique key gets 23505, even if it would now fail earlier for another reason. */
     boolean matchesResponse(Response expected) {
-        return messages.equals(expected.messages) || (getSqlState().equals("23505") && expected.isError());
+        return (listRequiredMessages().equals(expected.listRequiredMessages())
+                        && expected.messages.containsAll(messages))
+                || (getSqlState().equals("23505") && expected.isError());
+    }
+
+    private List<String> listRequiredMessages() {
+        return messages.stream()
+                .filter(message -> !message.startsWith("D:" + Statement.OPTIONAL_ROW))
+                .toList();
     }
 
     boolean isTransientError() {

@@ -82,6 +82,7 @@ final class SerialExecution {
         for (int index = 0; index < requestCount; index++) {
             var statements = new ArrayList<>(transaction.requests.get(index));
             statements.removeAll(List.of(TransactionGenerator.BEGIN, TransactionGenerator.COMMIT));
+            statements.replaceAll(Statement::removeSkipLocked);
             if (index == transaction.requests.size() - 1) {
                 statements.add(CHECK_CONSTRAINTS);
             }

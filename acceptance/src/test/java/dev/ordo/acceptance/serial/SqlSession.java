@@ -110,7 +110,7 @@ final class SqlSession implements AutoCloseable {
             } else if (message.startsWith("N:") && report.get('M').startsWith("value=")) {
                 messages.add("N:" + report.get('M'));
             } else if (message.matches("(?s)D:.*|C:(?!BEGIN|COMMIT|SET CONSTRAINTS).*")) {
-                messages.add(message);
+                messages.add(message.startsWith("C:SELECT") ? "C:SELECT" : message); // The rows give the count.
             }
         }
         if (error != null && error.isResultTypeChanged()) {

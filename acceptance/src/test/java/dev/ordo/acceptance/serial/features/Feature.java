@@ -14,6 +14,7 @@ public interface Feature {
                 new Exclusions(),
                 new Savepoints(),
                 new RowLocks(),
+                new JobQueues(),
                 new Cursors(),
                 new RelatedSchemaChanges(),
                 new UnrelatedSchemaChanges(),

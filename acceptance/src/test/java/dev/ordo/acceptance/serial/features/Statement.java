@@ -6,6 +6,9 @@ import java.util.regex.Pattern;
 
 /** One SQL statement, whose parameters are non-negative integers. Its result must not depend on a plan or a clock. */
 public record Statement(Kind kind, String sql, List<Integer> parameters) {
+    /** The first column of the rows of a query with SKIP LOCKED, which may return any subset of its matches. */
+    public static final String OPTIONAL_ROW = "optional";
+
     private static final Pattern PARAMETER = Pattern.compile("\\$(\\d+)");
 
     /** What a transaction must add to the statement. */
@@ -26,6 +29,11 @@ public record Statement(Kind kind, String sql, List<Integer> parameters) {
         public Statement createStatement(String sql, Integer... parameters) {
             return new Statement(this, sql, Arrays.asList(parameters));
         }
+    }
+
+    /** Returns this statement, changed to return all rows that its SKIP LOCKED may return. */
+    public Statement removeSkipLocked() {
+        return new Statement(kind, sql.replaceAll(" LIMIT \\d+ FOR UPDATE SKIP LOCKED", ""), parameters);
     }
 
     /** Returns the text with literals in place of the parameters. */
