@@ -1,5 +1,6 @@
 package dev.ordo.session;
 
+import java.util.Comparator;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.engine.Engine;
 import dev.ordo.session.context.SessionContext;
@@ -20,10 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks up the users of one site and opens their sessions. Thread-safe. */
 public final class ClientSessionFactory {
-    private final Engine engine;
+    /** Credentials that exist only in this process's memory, and log in as an administrator. */
+public record InternalLogin(String userName, ScramVerifier verifier) {}
+
+private final Engine engine;
     private final OutcomeListener outcomes;
     private final LongAdder statementCount = new LongAdder();
     private final SlowStatementLog slowLog = new SlowStatementLog();
+private volatile @Nullable InternalLogin internalLogin;
 
     public ClientSessionFactory(Engine engine, OutcomeListener outcomes) {
         this.outcomes = outcomes;
@@ -40,7 +45,9 @@ public final class ClientSessionFactory {
             throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "this site has no rows until its state transfer ends")
                     .withHint("Use another site.");
         }
-        Role role = engine.getCatalog().findRole(userName);
+        InternalLogin login = internalLogin;
+if (login != null && login.userName().equals(userName)) { return login.verifier(); }
+Role role = engine.getCatalog().findRole(userName);
         return role == null || !role.canLogin() || role.passwordVerifier() == null
                 ? null
                 : ScramVerifier.parse(role.passwordVerifier());
@@ -72,7 +79,7 @@ public final class ClientSessionFactory {
                     .withHint("The only database is \"%s\".".formatted(Catalog.DATABASE_NAME));
         }
         boolean isCurrent = engine.isCurrent();
-        Role user = engine.getCatalog().getRole(parameters.getOrDefault("user", ""));
+        Role user = getUser(parameters.getOrDefault("user", ""));
         SessionActivity activity = new SessionActivity(
                 new SessionActivity.Identity(
                         processId,
@@ -97,7 +104,15 @@ public final class ClientSessionFactory {
                 && !"stale".equals(StartupOptions.extractSettings(parameters).get("ordo.read_mode"));
     }
 
-    public int getSiteId() {
+    /** Null revokes the login. */
+public void setInternalLogin(@Nullable InternalLogin login) { internalLogin = login; }
+
+private Role getUser(String userName) {
+InternalLogin login = internalLogin;
+Catalog catalog = engine.getCatalog();
+return login != null && login.userName().equals(userName) ? catalog.getObjects(Role.class).stream().filter(Role::isSuperuser).min(Comparator.comparingInt(Role::oid)).orElseThrow() : catalog.getRole(userName); }
+
+public int getSiteId() {
         return engine.getSiteId();
     }
 

@@ -1,5 +1,7 @@
 package dev.ordo.server;
 
+import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.server.config.Setting;
 import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.storage.StorageException;
@@ -21,8 +23,7 @@ final class DiskSpaceTasks implements AutoCloseable {
     private final ScheduledExecutorService executor;
 
     DiskSpaceTasks(
-            DiskSpaceMonitor monitor,
-            File dataDirectory,
+            SiteConfiguration configuration, DiskSpaceMonitor monitor, TimedLogRetention retention, File dataDirectory,
             SegmentedLog log,
             RocksStore store,
             PeerNetwork network,
@@ -46,7 +47,9 @@ final class DiskSpaceTasks implements AutoCloseable {
                                 network.sendMessage(peer.siteId(), PeerNetwork.DISK_SHORTAGE_TOPIC, new byte[1]));
             }
         });
-        repeatTask(() -> {
+        if (configuration.get(Setting.LOG_RETENTION).isEmpty()) {
+repeatTask(() -> retention.update(log.getFirstSeqno(), status.get().lastSeqno(), log.getSizeBytes() - configuration.getMinLogRetentionBytes(), dataDirectory.getUsableSpace(), System.nanoTime())); }
+repeatTask(() -> {
             try {
                 if (monitor.isLow()) {
                     store.compactDeletedRanges();

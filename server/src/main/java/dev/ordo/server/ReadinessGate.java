@@ -63,7 +63,8 @@ final class ReadinessGate {
     private int requiredSampleCount;
     private int leasedSampleCount;
     private int recoverySampleCount;
-    private volatile boolean isOpen;
+private boolean isWarmingUp;
+private volatile boolean isOpen;
     private volatile boolean hasOpened;
     private volatile @Nullable Fault evictionCause;
 
@@ -87,7 +88,9 @@ final class ReadinessGate {
         return evictionCause == Fault.CUT_OFF;
     }
 
-    void recordSample(Sample sample) {
+    void setWarmingUp(boolean isWarmingUp) { this.isWarmingUp = isWarmingUp; }
+
+void recordSample(Sample sample) {
         Fault cause = null;
         recoverySampleCount = Math.max(0, recoverySampleCount - 1);
         for (Fault fault : Fault.values()) {
@@ -131,7 +134,7 @@ final class ReadinessGate {
         boolean lags = sample.appliedSeqno() < previousStableSeqno;
         previousStableSeqno = sample.clusterStableSeqno();
         requiredSampleCount = Math.clamp(requiredSampleCount + (lags ? 1L : -1L), 0, MAX_REQUIRED_SAMPLE_COUNT);
-        if (sample.hasLease() && !sample.hasLocalDiskShortage() && recoverySampleCount == 0 && !isOpen) {
+        if (sample.hasLease() && !sample.hasLocalDiskShortage() && recoverySampleCount == 0 && !isWarmingUp && !isOpen) {
             boolean opens = requiredSampleCount == 0 || ++leasedSampleCount >= MAX_DELAY_SAMPLE_COUNT;
             hasOpened = hasOpened || opens;
             isOpen = opens;

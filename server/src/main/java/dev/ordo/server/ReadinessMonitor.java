@@ -14,7 +14,8 @@ final class ReadinessMonitor implements AutoCloseable {
     private final int siteId;
     private final ReadinessGate gate;
     private final Supplier<ReadinessGate.Sample> sampler;
-    private final PgServer clientListener;
+    private final WarmUp warmUp;
+private final PgServer clientListener;
     private final long intervalNanos;
     private final SystemScheduler scheduler;
 
@@ -22,12 +23,12 @@ final class ReadinessMonitor implements AutoCloseable {
     ReadinessMonitor(
             SiteConfiguration configuration,
             ReadinessGate gate,
-            Supplier<ReadinessGate.Sample> sampler,
-            PgServer clientListener,
+            Supplier<ReadinessGate.Sample> sampler, WarmUp warmUp, PgServer clientListener,
             SiteThreads threads) {
         this.siteId = configuration.getSiteId();
         this.gate = gate;
         this.sampler = sampler;
+this.warmUp = warmUp;
         this.clientListener = clientListener;
         intervalNanos = Math.max(
                 ReadinessGate.SAMPLE_INTERVAL.toNanos(),
@@ -38,7 +39,8 @@ final class ReadinessMonitor implements AutoCloseable {
 
     private void recordSample() {
         ReadinessGate.Fault previousCause = gate.getEvictionCause();
-        gate.recordSample(sampler.get());
+        gate.setWarmingUp(warmUp.isRunning());
+gate.recordSample(sampler.get());
         ReadinessGate.Fault cause = gate.getEvictionCause();
         if (cause != previousCause && cause == null) {
             clientListener.endEviction();

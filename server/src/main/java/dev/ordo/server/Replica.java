@@ -174,20 +174,23 @@ final class Replica implements Node, Follower.Listener {
             follower.startThreads();
         }
         engine.start();
-        try {
+ClientSessionFactory sessions = new ClientSessionFactory(engine, metrics.getClientOutcomes());
+try {
             clientListener = PgServer.start(
                     Site.createClientListenerConfig(configuration),
-                    new ClientSessionFactory(engine, metrics.getClientOutcomes()),
+                    sessions,
                     () -> getState() == SiteState.CATCHING_UP);
             closer.register(clientListener::close);
         } finally {
             closer.register(engine::close);
         }
-        SystemScheduler monitor = new SystemScheduler("monitor", threads);
+        WarmUp warmUp = new WarmUp(configuration, store, engine, sessions, cluster);
+closer.register(warmUp::close);
+SystemScheduler monitor = new SystemScheduler("monitor", threads);
         closer.register(monitor::close);
         sampleMetrics(metrics, monitor);
         closer.register(
-                new ReadinessMonitor(configuration, readiness, this::sampleReadiness, clientListener, threads)::close);
+                new ReadinessMonitor(configuration, readiness, this::sampleReadiness, warmUp, clientListener, threads)::close);
         protection = new ProtectionMonitor(configuration, store, this, metrics, threads);
         closer.register(protection::close);
         protection.start();

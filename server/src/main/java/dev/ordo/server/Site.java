@@ -68,6 +68,7 @@ final class Site implements Node, SiteMonitor.Source {
     private final PeerNetwork network;
     private final SiteMonitor monitor;
     private final DiskSpaceMonitor diskSpace;
+private final TimedLogRetention timedRetention = new TimedLogRetention();
     private final Optional<Archiver> archiver;
     private final SiteCluster cluster;
     private final Recovery recovery;
@@ -121,7 +122,7 @@ final class Site implements Node, SiteMonitor.Source {
                 disk.volatileWatermark,
                 new DroppedEntries(directory.getPath(), configuration.getClusterId(), disk.log, disk.recoveredLog),
                 new QuarantinedLog(new StoreDirectories(directory.getPath())),
-                configuration.get(Setting.LOG_RETENTION),
+                configuration.getMinLogRetentionBytes(),
                 this::getExtraLogBytes,
                 diskSpace,
                 this::getRemovableSeqno,
@@ -227,16 +228,17 @@ final class Site implements Node, SiteMonitor.Source {
         });
         logStore.start();
         closer.register(new DiskSpaceTasks(
-                diskSpace, dataDirectory, disk.log, store, network, protocolThread::getStatus, threads)::close);
+                configuration, diskSpace, timedRetention, dataDirectory, disk.log, store, network, protocolThread::getStatus, threads)::close);
         network.setTopicHandler(PeerNetwork.ENGINE_TOPIC, engine::handlePeerMessage);
         network.setTopicHandler(PeerNetwork.SKIP_TOPIC, skip::handleVote);
         network.start();
         sendSkipVotes(skip, scheduler);
         engine.start();
-        try {
+ClientSessionFactory sessions = new ClientSessionFactory(engine, metrics.getClientOutcomes());
+try {
             clientListener = PgServer.start(
                     createClientListenerConfig(configuration),
-                    new ClientSessionFactory(engine, metrics.getClientOutcomes()),
+                    sessions,
                     this::isCatchingUp);
             closer.register(clientListener::close);
         } finally {
@@ -245,8 +247,10 @@ final class Site implements Node, SiteMonitor.Source {
         }
         closer.register(monitor::close);
         monitor.start();
+WarmUp warmUp = new WarmUp(configuration, store, engine, sessions, cluster);
+closer.register(warmUp::close);
         closer.register(new ReadinessMonitor(
-                configuration, readiness, monitor::sampleReadiness, clientListener, threads)::close);
+                configuration, readiness, monitor::sampleReadiness, warmUp, clientListener, threads)::close);
         closer.register(protection::close);
         protection.start();
     }
@@ -327,7 +331,7 @@ final class Site implements Node, SiteMonitor.Source {
     }
 
     private long getExtraLogBytes() {
-        return recovery.getExtraLogBytes();
+        return Math.max(recovery.getExtraLogBytes(), timedRetention.getExtraBytes());
     }
 
     private long getRemovableSeqno() {

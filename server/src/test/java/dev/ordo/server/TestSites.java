@@ -1,5 +1,7 @@
 package dev.ordo.server;
 
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Resources;
@@ -122,7 +124,13 @@ public final class TestSites implements AutoCloseable {
                 .orElseThrow();
     }
 
-    public SiteServer getServer(int siteId) {
+    /** Adds a line to the site's file, for its next start. */
+public void appendSetting(int siteId, String line) throws IOException {
+SiteConfiguration previous = getConfiguration(siteId);
+Files.writeString(previous.getFile(), line + "\n", StandardOpenOption.APPEND);
+configurations.set(configurations.indexOf(previous), SiteConfiguration.load(previous.getFile())); }
+
+public SiteServer getServer(int siteId) {
         return servers.get(siteId);
     }
 

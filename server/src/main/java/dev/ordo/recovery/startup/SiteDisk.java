@@ -69,7 +69,7 @@ public final class SiteDisk {
         cleanStop = new CleanStopFile(configuration, directory);
         cleanStop.adoptCurrentCopy();
         log = SegmentedLog.open(directory.getLogDirectory(), (int)
-                Math.min(MAX_SEGMENT_BYTES, configuration.get(Setting.LOG_RETENTION) / MIN_RETAINED_SEGMENTS));
+                Math.min(MAX_SEGMENT_BYTES, configuration.getMinLogRetentionBytes() / MIN_RETAINED_SEGMENTS));
         if (isDiskFull) {
             log.adjustSpareFiles(true);
         }

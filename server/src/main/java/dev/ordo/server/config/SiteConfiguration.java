@@ -324,4 +324,7 @@ public final class SiteConfiguration {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow");
     }
+
+/** Returns the size of the log that is always retained. */
+public long getMinLogRetentionBytes() { return get(Setting.LOG_RETENTION).orElse(2L << 30); }
 }
