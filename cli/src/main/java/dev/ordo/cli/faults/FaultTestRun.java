@@ -98,7 +98,7 @@ public final class FaultTestRun {
             railResult = rail.stop();
         }
         ListTable.saveFinalLists(cluster.getNodeEndpoints(), cluster.getNodeIds(), history);
-        HistoryAnalysis analysis = HistoryAnalysis.analyze(history, Duration.ofMillis(1), ReplicaTable::isReplicaId);
+        HistoryAnalysis analysis = HistoryAnalysis.analyze(history, Duration.ofMillis(1), id -> !cluster.getSiteIds().contains(id));
         analysis.print(output);
         analysis.getFailedChecks().forEach(check -> failures.add("history check " + check));
         failures.addAll(ResultChecker.check(cluster.getNodeEndpoints(), List.of(railResult), false, output));

@@ -56,7 +56,7 @@ public enum Scenario {
     STANDBY_TAKEOVER,
     STANDBY_PARTITION,
     STANDBY_CRASH,
-    STANDBY_DIVERGED_DONOR;
+    STANDBY_DIVERGED_DONOR, STALLED_DISK_POWER_LOSS;
 
     /** Returns the scenario that {@link #toString} calls {@code name}. */
     static Scenario parse(String name) {
@@ -83,7 +83,7 @@ public enum Scenario {
     }
 
     boolean needsDiskImages() {
-        return this == FULL_DISK || this == STALLED_DISK || this == SCHEMA_CHANGE_FULL_DISK;
+        return this == FULL_DISK || this == STALLED_DISK || this == STALLED_DISK_POWER_LOSS || this == SCHEMA_CHANGE_FULL_DISK;
     }
 
     /** {@code inFlightCount} is the burst size of {@link #VIEW_CHANGE_CRASH}. */
@@ -123,7 +123,8 @@ public enum Scenario {
             case CORRUPT_LOG -> DiskFaults.corruptLog(faults);
             case TORN_LOG -> DiskFaults.tearLog(faults);
             case CORRUPT_STORE -> DiskFaults.corruptStore(faults);
-            case FULL_DISK -> DiskFaults.fillDisk(faults);
+            case STALLED_DISK_POWER_LOSS -> DiskFaults.losePowerDuringStall(faults);
+case FULL_DISK -> DiskFaults.fillDisk(faults);
             case STALLED_DISK -> DiskFaults.stallDisk(faults);
             case REJOIN_KILL_DONOR -> RejoinFaults.killDonor(faults);
             case REJOIN_ISOLATE_DONOR -> RejoinFaults.isolateDonor(faults);

@@ -1,5 +1,6 @@
 package dev.ordo.cli.faults;
 
+import java.nio.file.StandardCopyOption;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.ordo.cli.cluster.LocalCluster;
@@ -17,12 +18,14 @@ final class SiteDisk {
     final Path dataDirectory;
     private final Path snapshot;
     private final Path image;
+private final Path savedImage;
     private final Path filler;
 
     SiteDisk(LocalCluster cluster, int site) {
         dataDirectory = cluster.getSiteDirectory(site).resolve("data");
         snapshot = dataDirectory.resolveSibling("snapshot");
         image = dataDirectory.resolveSibling("disk.img");
+savedImage = dataDirectory.resolveSibling("saved-disk.img");
         filler = dataDirectory.resolve("filler");
     }
 
@@ -44,7 +47,17 @@ final class SiteDisk {
         }
     }
 
-    void wipe() throws IOException {
+    /** Copies the frozen image. The copy lacks all writes that are blocked. */
+void saveImage() throws IOException, InterruptedException { checkMounted(); runCommand("cp", "--sparse=always", image, savedImage); }
+
+/** Replaces the image by its copy, as a power loss at the time of that copy would leave it. */
+void restoreImage() throws IOException, InterruptedException {
+checkMounted();
+runCommand("umount", dataDirectory);
+Files.move(savedImage, image, StandardCopyOption.REPLACE_EXISTING);
+runCommand("mount", "-o", "loop", image, dataDirectory); }
+
+void wipe() throws IOException {
         MoreFiles.deleteDirectoryContents(dataDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
