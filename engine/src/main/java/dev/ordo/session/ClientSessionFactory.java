@@ -1,6 +1,5 @@
 package dev.ordo.session;
 
-import java.util.Comparator;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.engine.Engine;
 import dev.ordo.session.context.SessionContext;
@@ -15,6 +14,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.transaction.activity.SessionActivity;
 import java.net.InetSocketAddress;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
 /** Looks up the users of one site and opens their sessions. Thread-safe. */
 public final class ClientSessionFactory {
     /** Credentials that exist only in this process's memory, and log in as an administrator. */
-public record InternalLogin(String userName, ScramVerifier verifier) {}
+    public record InternalLogin(String userName, ScramVerifier verifier) {}
 
-private final Engine engine;
+    private final Engine engine;
     private final OutcomeListener outcomes;
     private final LongAdder statementCount = new LongAdder();
     private final SlowStatementLog slowLog = new SlowStatementLog();
-private volatile @Nullable InternalLogin internalLogin;
+    private volatile @Nullable InternalLogin internalLogin;
 
     public ClientSessionFactory(Engine engine, OutcomeListener outcomes) {
         this.outcomes = outcomes;
@@ -46,8 +46,10 @@ private volatile @Nullable InternalLogin internalLogin;
                     .withHint("Use another site.");
         }
         InternalLogin login = internalLogin;
-if (login != null && login.userName().equals(userName)) { return login.verifier(); }
-Role role = engine.getCatalog().findRole(userName);
+        if (login != null && login.userName().equals(userName)) {
+            return login.verifier();
+        }
+        Role role = engine.getCatalog().findRole(userName);
         return role == null || !role.canLogin() || role.passwordVerifier() == null
                 ? null
                 : ScramVerifier.parse(role.passwordVerifier());
@@ -105,14 +107,22 @@ Role role = engine.getCatalog().findRole(userName);
     }
 
     /** Null revokes the login. */
-public void setInternalLogin(@Nullable InternalLogin login) { internalLogin = login; }
+    public void setInternalLogin(@Nullable InternalLogin login) {
+        internalLogin = login;
+    }
 
-private Role getUser(String userName) {
-InternalLogin login = internalLogin;
-Catalog catalog = engine.getCatalog();
-return login != null && login.userName().equals(userName) ? catalog.getObjects(Role.class).stream().filter(Role::isSuperuser).min(Comparator.comparingInt(Role::oid)).orElseThrow() : catalog.getRole(userName); }
+    private Role getUser(String userName) {
+        InternalLogin login = internalLogin;
+        Catalog catalog = engine.getCatalog();
+        return login != null && login.userName().equals(userName)
+                ? catalog.getObjects(Role.class).stream()
+                        .filter(Role::isSuperuser)
+                        .min(Comparator.comparingInt(Role::oid))
+                        .orElseThrow()
+                : catalog.getRole(userName);
+    }
 
-public int getSiteId() {
+    public int getSiteId() {
         return engine.getSiteId();
     }
 

@@ -1,8 +1,8 @@
 package dev.ordo.pgwire;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.session.ClientSessionFactory;
 import dev.ordo.storage.platform.ThreadPriority;
 import io.netty.bootstrap.ServerBootstrap;
@@ -32,9 +32,9 @@ public final class PgServer implements AutoCloseable {
     private static final Duration DRAIN_INTERVAL = Duration.ofMillis(15);
 
     /** Lets a load balancer see that the site is not ready, before the first client reconnects. */
-private static final Duration LOAD_BALANCER_DELAY = Duration.ofMillis(300);
+    private static final Duration LOAD_BALANCER_DELAY = Duration.ofMillis(300);
 
-/** For new connections, and for sessions that mostly read. */
+    /** For new connections, and for sessions that mostly read. */
     final ClientLoopGroup queryLoops;
 
     /** For sessions that mostly update, which thus wait neither for queries nor for a thread that queries keep busy. */
@@ -123,7 +123,9 @@ private static final Duration LOAD_BALANCER_DELAY = Duration.ofMillis(300);
      * Returns when no session is left, or after {@code timeout}.
      */
     public void drain(Duration timeout) {
-if (state.getSessionCount() > 0) { Uninterruptibles.sleepUninterruptibly(Comparators.min(LOAD_BALANCER_DELAY, timeout.dividedBy(10))); }
+        if (state.getSessionCount() > 0) {
+            Uninterruptibles.sleepUninterruptibly(Comparators.min(LOAD_BALANCER_DELAY, timeout.dividedBy(10)));
+        }
         listener.close().awaitUninterruptibly();
         List<SessionHandler> sessions = new ArrayList<>(state.beginDrain());
         Collections.shuffle(sessions);

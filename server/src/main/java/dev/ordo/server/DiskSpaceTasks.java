@@ -1,9 +1,9 @@
 package dev.ordo.server;
 
-import dev.ordo.server.config.SiteConfiguration;
-import dev.ordo.server.config.Setting;
 import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.log.SegmentedLog;
+import dev.ordo.server.config.Setting;
+import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.persistent.RocksStore;
 import java.io.File;
@@ -23,7 +23,10 @@ final class DiskSpaceTasks implements AutoCloseable {
     private final ScheduledExecutorService executor;
 
     DiskSpaceTasks(
-            SiteConfiguration configuration, DiskSpaceMonitor monitor, TimedLogRetention retention, File dataDirectory,
+            SiteConfiguration configuration,
+            DiskSpaceMonitor monitor,
+            TimedLogRetention retention,
+            File dataDirectory,
             SegmentedLog log,
             RocksStore store,
             PeerNetwork network,
@@ -48,8 +51,14 @@ final class DiskSpaceTasks implements AutoCloseable {
             }
         });
         if (configuration.get(Setting.LOG_RETENTION).isEmpty()) {
-repeatTask(() -> retention.update(log.getFirstSeqno(), status.get().lastSeqno(), log.getSizeBytes() - configuration.getMinLogRetentionBytes(), dataDirectory.getUsableSpace(), System.nanoTime())); }
-repeatTask(() -> {
+            repeatTask(() -> retention.update(
+                    log.getFirstSeqno(),
+                    status.get().lastSeqno(),
+                    log.getSizeBytes() - configuration.getMinLogRetentionBytes(),
+                    dataDirectory.getUsableSpace(),
+                    System.nanoTime()));
+        }
+        repeatTask(() -> {
             try {
                 if (monitor.isLow()) {
                     store.compactDeletedRanges();

@@ -63,8 +63,8 @@ final class ReadinessGate {
     private int requiredSampleCount;
     private int leasedSampleCount;
     private int recoverySampleCount;
-private boolean isWarmingUp;
-private volatile boolean isOpen;
+    private boolean isWarmingUp;
+    private volatile boolean isOpen;
     private volatile boolean hasOpened;
     private volatile @Nullable Fault evictionCause;
 
@@ -88,9 +88,11 @@ private volatile boolean isOpen;
         return evictionCause == Fault.CUT_OFF;
     }
 
-    void setWarmingUp(boolean isWarmingUp) { this.isWarmingUp = isWarmingUp; }
+    void setWarmingUp(boolean isWarmingUp) {
+        this.isWarmingUp = isWarmingUp;
+    }
 
-void recordSample(Sample sample) {
+    void recordSample(Sample sample) {
         Fault cause = null;
         recoverySampleCount = Math.max(0, recoverySampleCount - 1);
         for (Fault fault : Fault.values()) {
@@ -134,7 +136,11 @@ void recordSample(Sample sample) {
         boolean lags = sample.appliedSeqno() < previousStableSeqno;
         previousStableSeqno = sample.clusterStableSeqno();
         requiredSampleCount = Math.clamp(requiredSampleCount + (lags ? 1L : -1L), 0, MAX_REQUIRED_SAMPLE_COUNT);
-        if (sample.hasLease() && !sample.hasLocalDiskShortage() && recoverySampleCount == 0 && !isWarmingUp && !isOpen) {
+        if (sample.hasLease()
+                && !sample.hasLocalDiskShortage()
+                && recoverySampleCount == 0
+                && !isWarmingUp
+                && !isOpen) {
             boolean opens = requiredSampleCount == 0 || ++leasedSampleCount >= MAX_DELAY_SAMPLE_COUNT;
             hasOpened = hasOpened || opens;
             isOpen = opens;

@@ -15,7 +15,7 @@ final class ReadinessMonitor implements AutoCloseable {
     private final ReadinessGate gate;
     private final Supplier<ReadinessGate.Sample> sampler;
     private final WarmUp warmUp;
-private final PgServer clientListener;
+    private final PgServer clientListener;
     private final long intervalNanos;
     private final SystemScheduler scheduler;
 
@@ -23,12 +23,14 @@ private final PgServer clientListener;
     ReadinessMonitor(
             SiteConfiguration configuration,
             ReadinessGate gate,
-            Supplier<ReadinessGate.Sample> sampler, WarmUp warmUp, PgServer clientListener,
+            Supplier<ReadinessGate.Sample> sampler,
+            WarmUp warmUp,
+            PgServer clientListener,
             SiteThreads threads) {
         this.siteId = configuration.getSiteId();
         this.gate = gate;
         this.sampler = sampler;
-this.warmUp = warmUp;
+        this.warmUp = warmUp;
         this.clientListener = clientListener;
         intervalNanos = Math.max(
                 ReadinessGate.SAMPLE_INTERVAL.toNanos(),
@@ -40,7 +42,7 @@ this.warmUp = warmUp;
     private void recordSample() {
         ReadinessGate.Fault previousCause = gate.getEvictionCause();
         gate.setWarmingUp(warmUp.isRunning());
-gate.recordSample(sampler.get());
+        gate.recordSample(sampler.get());
         ReadinessGate.Fault cause = gate.getEvictionCause();
         if (cause != previousCause && cause == null) {
             clientListener.endEviction();

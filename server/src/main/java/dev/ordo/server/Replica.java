@@ -174,8 +174,8 @@ final class Replica implements Node, Follower.Listener {
             follower.startThreads();
         }
         engine.start();
-ClientSessionFactory sessions = new ClientSessionFactory(engine, metrics.getClientOutcomes());
-try {
+        ClientSessionFactory sessions = new ClientSessionFactory(engine, metrics.getClientOutcomes());
+        try {
             clientListener = PgServer.start(
                     Site.createClientListenerConfig(configuration),
                     sessions,
@@ -185,12 +185,12 @@ try {
             closer.register(engine::close);
         }
         WarmUp warmUp = new WarmUp(configuration, store, engine, sessions, cluster);
-closer.register(warmUp::close);
-SystemScheduler monitor = new SystemScheduler("monitor", threads);
+        closer.register(warmUp::close);
+        SystemScheduler monitor = new SystemScheduler("monitor", threads);
         closer.register(monitor::close);
         sampleMetrics(metrics, monitor);
-        closer.register(
-                new ReadinessMonitor(configuration, readiness, this::sampleReadiness, warmUp, clientListener, threads)::close);
+        closer.register(new ReadinessMonitor(
+                configuration, readiness, this::sampleReadiness, warmUp, clientListener, threads)::close);
         protection = new ProtectionMonitor(configuration, store, this, metrics, threads);
         closer.register(protection::close);
         protection.start();

@@ -68,7 +68,7 @@ final class Site implements Node, SiteMonitor.Source {
     private final PeerNetwork network;
     private final SiteMonitor monitor;
     private final DiskSpaceMonitor diskSpace;
-private final TimedLogRetention timedRetention = new TimedLogRetention();
+    private final TimedLogRetention timedRetention = new TimedLogRetention();
     private final Optional<Archiver> archiver;
     private final SiteCluster cluster;
     private final Recovery recovery;
@@ -228,18 +228,23 @@ private final TimedLogRetention timedRetention = new TimedLogRetention();
         });
         logStore.start();
         closer.register(new DiskSpaceTasks(
-                configuration, diskSpace, timedRetention, dataDirectory, disk.log, store, network, protocolThread::getStatus, threads)::close);
+                configuration,
+                diskSpace,
+                timedRetention,
+                dataDirectory,
+                disk.log,
+                store,
+                network,
+                protocolThread::getStatus,
+                threads)::close);
         network.setTopicHandler(PeerNetwork.ENGINE_TOPIC, engine::handlePeerMessage);
         network.setTopicHandler(PeerNetwork.SKIP_TOPIC, skip::handleVote);
         network.start();
         sendSkipVotes(skip, scheduler);
         engine.start();
-ClientSessionFactory sessions = new ClientSessionFactory(engine, metrics.getClientOutcomes());
-try {
-            clientListener = PgServer.start(
-                    createClientListenerConfig(configuration),
-                    sessions,
-                    this::isCatchingUp);
+        ClientSessionFactory sessions = new ClientSessionFactory(engine, metrics.getClientOutcomes());
+        try {
+            clientListener = PgServer.start(createClientListenerConfig(configuration), sessions, this::isCatchingUp);
             closer.register(clientListener::close);
         } finally {
             closer.register(engine::close);
@@ -247,8 +252,8 @@ try {
         }
         closer.register(monitor::close);
         monitor.start();
-WarmUp warmUp = new WarmUp(configuration, store, engine, sessions, cluster);
-closer.register(warmUp::close);
+        WarmUp warmUp = new WarmUp(configuration, store, engine, sessions, cluster);
+        closer.register(warmUp::close);
         closer.register(new ReadinessMonitor(
                 configuration, readiness, monitor::sampleReadiness, warmUp, clientListener, threads)::close);
         closer.register(protection::close);

@@ -2,6 +2,7 @@ package dev.ordo.server;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+
 /**
  * Extends the retained log to {@link #PERIOD}, as far as the disk has space. A site that was away for longer copies the rows faster than
  * it would apply the log. One thread calls {@link #update}.

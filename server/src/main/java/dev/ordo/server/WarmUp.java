@@ -1,43 +1,42 @@
 package dev.ordo.server;
 
-import java.util.Comparator;
-import java.sql.DriverManager;
-import java.net.InetAddress;
-import java.util.concurrent.atomic.LongAdder;
-import dev.ordo.server.config.PrivateFiles;
-import java.util.List;
-import org.slf4j.LoggerFactory;
-import dev.ordo.engine.Engine;
-import dev.ordo.sql.parser.Identifiers;
-import java.util.function.BooleanSupplier;
-import dev.ordo.coordinator.Cluster;
-import java.lang.management.ManagementFactory;
-import dev.ordo.sql.auth.ScramVerifier;
-import dev.ordo.server.config.SiteConfiguration;
 import com.google.common.base.Stopwatch;
-import org.slf4j.Logger;
-import java.util.Map;
-import com.google.common.util.concurrent.Uninterruptibles;
-import dev.ordo.sql.executor.table.TableLayout;
-import java.sql.SQLException;
-import dev.ordo.sql.catalog.Catalog;
-import java.net.InetSocketAddress;
-import java.time.Duration;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
-import dev.ordo.session.ClientSessionFactory;
 import com.google.common.net.InetAddresses;
-import java.sql.ResultSet;
-import dev.ordo.server.status.SiteState;
-import dev.ordo.storage.persistent.RocksStore;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.coordinator.Cluster;
+import dev.ordo.engine.Engine;
+import dev.ordo.server.config.PrivateFiles;
 import dev.ordo.server.config.Setting;
+import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.server.status.SiteState;
+import dev.ordo.session.ClientSessionFactory;
+import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.executor.table.TableLayout;
+import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.storage.persistent.RocksStore;
 import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gets the code that serves clients compiled before a started site reports ready. It queries the largest tables through the site's
@@ -53,9 +52,9 @@ final class WarmUp implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration COMPILER_SAMPLE_INTERVAL = Duration.ofSeconds(1);
     /** Before this many statements, an idle compiler only means that they are slow. */
-private static final int MIN_STATEMENT_COUNT = 20_000;
+    private static final int MIN_STATEMENT_COUNT = 20_000;
 
-private static final int MAX_TABLE_COUNT = 8;
+    private static final int MAX_TABLE_COUNT = 8;
     private static final int SAMPLED_ROW_COUNT = 100;
     private static final int QUERIES_PER_UPDATE = 4;
     private static final int ROUNDS_PER_CONNECTION = 2;
@@ -73,14 +72,23 @@ private static final int MAX_TABLE_COUNT = 8;
     private volatile boolean isRunning;
 
     /** Starts the warm-up, if the settings ask for one. */
-    WarmUp(SiteConfiguration configuration, RocksStore store, Engine engine, ClientSessionFactory sessions, Cluster cluster) {
+    WarmUp(
+            SiteConfiguration configuration,
+            RocksStore store,
+            Engine engine,
+            ClientSessionFactory sessions,
+            Cluster cluster) {
         this.configuration = configuration;
         this.store = store;
         this.engine = engine;
         this.sessions = sessions;
         this.cluster = cluster;
-        Duration timeout = configuration.get(Setting.WARM_UP)
-                .orElse(store.getStatistics().diskBytes() >= AUTOMATIC_MIN_STORE_BYTES ? AUTOMATIC_TIMEOUT : Duration.ZERO);
+        Duration timeout = configuration
+                .get(Setting.WARM_UP)
+                .orElse(
+                        store.getStatistics().diskBytes() >= AUTOMATIC_MIN_STORE_BYTES
+                                ? AUTOMATIC_TIMEOUT
+                                : Duration.ZERO);
         thread = Thread.ofPlatform().name("ordo-warm-up").daemon().unstarted(() -> runWarmUp(timeout));
         isRunning = timeout.isPositive();
         if (isRunning) {
@@ -102,11 +110,16 @@ private static final int MAX_TABLE_COUNT = 8;
             Stopwatch stopwatch = Stopwatch.createStarted();
             sessions.setInternalLogin(new ClientSessionFactory.InternalLogin(userName, ScramVerifier.create(password)));
             List<Table> tables = selectTables();
-List<Thread> clients = new ArrayList<>();
+            List<Thread> clients = new ArrayList<>();
             while (clients.size() < Math.ceilDiv(configuration.getCpuCount(), 4) && doOthersServe()) {
-                clients.add(Thread.ofPlatform().name(thread.getName()).daemon().start(() -> runClient(userName, password, tables)));
+                clients.add(Thread.ofPlatform()
+                        .name(thread.getName())
+                        .daemon()
+                        .start(() -> runClient(userName, password, tables)));
             }
-            awaitCompilation(() -> stopwatch.elapsed().compareTo(timeout) < 0 && doOthersServe() && clients.stream().anyMatch(Thread::isAlive));
+            awaitCompilation(() -> stopwatch.elapsed().compareTo(timeout) < 0
+                    && doOthersServe()
+                    && clients.stream().anyMatch(Thread::isAlive));
             LOGGER.info("The warm-up ran {} statements in {}", statementCount, stopwatch);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
@@ -124,7 +137,8 @@ List<Thread> clients = new ArrayList<>();
         while (compiler != null && mayContinue.getAsBoolean()) {
             Thread.sleep(POLL_INTERVAL);
             if (sinceSample.elapsed().compareTo(COMPILER_SAMPLE_INTERVAL) >= 0) {
-                if (compiler.getTotalCompilationTime() - sampledMillis < COMPILER_SAMPLE_INTERVAL.toMillis() / 5 && statementCount.sum() >= MIN_STATEMENT_COUNT) {
+                if (compiler.getTotalCompilationTime() - sampledMillis < COMPILER_SAMPLE_INTERVAL.toMillis() / 5
+                        && statementCount.sum() >= MIN_STATEMENT_COUNT) {
                     return;
                 }
                 sampledMillis = compiler.getTotalCompilationTime();
@@ -136,13 +150,16 @@ List<Thread> clients = new ArrayList<>();
     /** After a total outage, clients have no other site, and should not wait. */
     private boolean doOthersServe() {
         List<Cluster.Site> sites = cluster.getSites();
-        long activeCount = sites.stream().filter(site -> site.state().equals(SiteState.ACTIVE.getLabel())).count();
+        long activeCount = sites.stream()
+                .filter(site -> site.state().equals(SiteState.ACTIVE.getLabel()))
+                .count();
         return activeCount > 0 && 2 * activeCount >= sites.size() - 1;
     }
 
     private void runClient(String userName, String password, List<Table> tables) {
         InetSocketAddress address = configuration.getClientListenAddress();
-        InetAddress host = address.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : address.getAddress();
+        InetAddress host =
+                address.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : address.getAddress();
         String url = "jdbc:postgresql://%s:%d/ordo?sslmode=require&ApplicationName=ordo-warm-up-%d"
                 .formatted(InetAddresses.toUriString(host), address.getPort(), configuration.getSiteId());
         List<Task> tasks = null;
@@ -159,17 +176,25 @@ List<Thread> clients = new ArrayList<>();
         }
     }
 
-    private List<Table> selectTables() { return engine.getCatalog().getObjects(Table.class).stream()
+    private List<Table> selectTables() {
+        return engine.getCatalog().getObjects(Table.class).stream()
                 .filter(table -> table.findPrimaryKey() != null)
-                .sorted(Comparator.comparingLong(table -> -store.estimateStoredBytes(TableLayout.encodePrefix(table.storageId()), TableLayout.encodePrefix(table.storageId() + 1))))
+                .sorted(Comparator.comparingLong(table -> -store.estimateStoredBytes(
+                        TableLayout.encodePrefix(table.storageId()), TableLayout.encodePrefix(table.storageId() + 1))))
                 .limit(MAX_TABLE_COUNT)
-                .toList(); }
+                .toList();
+    }
 
-private static List<Task> createTasks(Connection connection, List<Table> tables) throws SQLException { List<Task> tasks = new ArrayList<>();
+    private static List<Task> createTasks(Connection connection, List<Table> tables) throws SQLException {
+        List<Task> tasks = new ArrayList<>();
         for (Table table : tables) {
-            Object name = readRows(connection, "SELECT %d::regclass::text".formatted(table.oid())).getFirst()[0];
+            Object name = readRows(connection, "SELECT %d::regclass::text".formatted(table.oid()))
+                    .getFirst()[0];
             for (Index index : table.indexes()) {
-                if (index.isReadable() && index.predicate() == null && index.exclusion() == null && !index.getColumnIds().contains(0)) {
+                if (index.isReadable()
+                        && index.predicate() == null
+                        && index.exclusion() == null
+                        && !index.getColumnIds().contains(0)) {
                     addTasks(connection, table, name.toString(), index, tasks);
                 }
             }
@@ -177,24 +202,38 @@ private static List<Task> createTasks(Connection connection, List<Table> tables)
         return tasks;
     }
 
-    private static void addTasks(Connection connection, Table table, String tableName, Index index, List<Task> tasks) throws SQLException {
-        Map<Integer, String> namesById = table.columns().stream().collect(Collectors.toMap(Column::id, column -> Identifiers.quote(column.name())));
-        List<String> keyNames = index.getColumnIds().stream().map(namesById::get).toList();
+    private static void addTasks(Connection connection, Table table, String tableName, Index index, List<Task> tasks)
+            throws SQLException {
+        Map<Integer, String> namesById = table.columns().stream()
+                .collect(Collectors.toMap(Column::id, column -> Identifiers.quote(column.name())));
+        List<String> keyNames =
+                index.getColumnIds().stream().map(namesById::get).toList();
         String keyList = String.join(", ", keyNames);
-        List<Object[]> keys = readRows(connection, "SELECT %s FROM %s LIMIT %d".formatted(keyList, tableName, SAMPLED_ROW_COUNT));
+        List<Object[]> keys =
+                readRows(connection, "SELECT %s FROM %s LIMIT %d".formatted(keyList, tableName, SAMPLED_ROW_COUNT));
         String prefix = String.join(" = ? AND ", keyNames);
-        tasks.add(new Task("SELECT * FROM %s WHERE %s >= ? ORDER BY %s LIMIT 10".formatted(tableName, prefix, keyList), keys, false));
+        tasks.add(new Task(
+                "SELECT * FROM %s WHERE %s >= ? ORDER BY %s LIMIT 10".formatted(tableName, prefix, keyList),
+                keys,
+                false));
         if (!index.equals(table.findPrimaryKey())) {
             return;
         }
         tasks.add(new Task("SELECT * FROM %s WHERE %s = ?".formatted(tableName, prefix), keys, false));
         // No code of the table's owner may run with the administrator's rights.
-boolean mayCallFunctions = !table.triggers().isEmpty() || !table.checks().isEmpty() || table.columns().stream().anyMatch(column -> column.generation() != null) || table.indexes().stream().anyMatch(other -> !other.getExpressions().isEmpty());
+        boolean mayCallFunctions = !table.triggers().isEmpty()
+                || !table.checks().isEmpty()
+                || table.columns().stream().anyMatch(column -> column.generation() != null)
+                || table.indexes().stream()
+                        .anyMatch(other -> !other.getExpressions().isEmpty());
         table.columns().stream()
                 .filter(column -> !mayCallFunctions && !index.getColumnIds().contains(column.id()))
                 .findFirst()
                 .map(column -> namesById.get(column.id()))
-                .ifPresent(column -> tasks.add(new Task("UPDATE %s SET %s = %s WHERE %s = ?".formatted(tableName, column, column, prefix), keys.subList(0, Math.ceilDiv(keys.size(), QUERIES_PER_UPDATE)), true)));
+                .ifPresent(column -> tasks.add(new Task(
+                        "UPDATE %s SET %s = %s WHERE %s = ?".formatted(tableName, column, column, prefix),
+                        keys.subList(0, Math.ceilDiv(keys.size(), QUERIES_PER_UPDATE)),
+                        true)));
     }
 
     private boolean tryRunTask(Connection connection, Task task) {
@@ -224,7 +263,8 @@ boolean mayCallFunctions = !table.triggers().isEmpty() || !table.checks().isEmpt
     }
 
     private static List<Object[]> readRows(Connection connection, String sql) throws SQLException {
-        try (Statement statement = connection.createStatement(); ResultSet result = statement.executeQuery(sql)) {
+        try (Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
             List<Object[]> rows = new ArrayList<>();
             while (result.next()) {
                 Object[] row = new Object[result.getMetaData().getColumnCount()];

@@ -1,7 +1,5 @@
 package dev.ordo.server;
 
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Resources;
@@ -15,7 +13,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -125,12 +125,13 @@ public final class TestSites implements AutoCloseable {
     }
 
     /** Adds a line to the site's file, for its next start. */
-public void appendSetting(int siteId, String line) throws IOException {
-SiteConfiguration previous = getConfiguration(siteId);
-Files.writeString(previous.getFile(), line + "\n", StandardOpenOption.APPEND);
-configurations.set(configurations.indexOf(previous), SiteConfiguration.load(previous.getFile())); }
+    public void appendSetting(int siteId, String line) throws IOException {
+        SiteConfiguration previous = getConfiguration(siteId);
+        Files.writeString(previous.getFile(), line + "\n", StandardOpenOption.APPEND);
+        configurations.set(configurations.indexOf(previous), SiteConfiguration.load(previous.getFile()));
+    }
 
-public SiteServer getServer(int siteId) {
+    public SiteServer getServer(int siteId) {
         return servers.get(siteId);
     }
 

@@ -1,9 +1,11 @@
 package dev.ordo.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.TimeUnit;
+
 class TimedLogRetentionTest {
     /** The log grows by one entry of one byte each second, and is trimmed to the retention. */
     @ParameterizedTest

@@ -89,21 +89,16 @@ final class VoterChanges {
     }
 
     private @Nullable Configuration continueTakeover(Configuration current, Site predecessor, Site successor) {
-        if (predecessor.isVoter() && successor.isVoter()) {
+        if (successor.isVoter()) {
             Site demoted = canAck(predecessor) && !canAck(successor) ? successor : predecessor;
             return requireMajority(current.endTakeover(demoted.asStandby()));
         }
         if (hasCaughtUp(successor)) {
-            if (!predecessor.isVoter()) {
-                return current.endTakeover(successor.asVoter());
-            }
-            // An absent voter leaves first, so that no majority depends on the successor.
-            return requireMajority(
-                    current.replaceSite(canAck(predecessor) ? successor.asVoter() : predecessor.asStandby()));
+            // The promotion comes first: with one voter less, fewer lost disks would need a forced recovery.
+            return requireMajority(current.replaceSite(successor.asVoter()));
         }
-        // The vote stays with the predecessor, or returns to it, so the region never loses it.
         return site.getNanosSince(takeoverStartNanos) >= MAX_TAKEOVER_FAILURE_TIMEOUTS * site.timeouts.failureNanos
-                ? requireMajority(current.endTakeover(predecessor.asVoter()))
+                ? requireMajority(current.endTakeover(successor))
                 : null;
     }
 

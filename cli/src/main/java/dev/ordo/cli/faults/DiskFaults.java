@@ -134,18 +134,23 @@ final class DiskFaults {
     }
 
     /** The site must keep serving while its disk is frozen. It then loses all that it has applied meanwhile. */
-static void losePowerDuringStall(FaultInjector faults) throws IOException, InterruptedException {
-int site = chooseTargetSite(faults);
-var disk = new SiteDisk(faults.cluster, site);
-faults.log("freeze the disk of " + site);
-disk.setFrozen(true);
-try { disk.saveImage(); Thread.sleep(faults.chooseDuration(3000, 5000)); faults.pause(Set.of(site)); }
-finally { disk.setFrozen(false); // A process cannot exit while its writes are blocked.
-}
-faults.kill(Set.of(site));
-disk.restoreImage(); }
+    static void losePowerDuringStall(FaultInjector faults) throws IOException, InterruptedException {
+        int site = chooseTargetSite(faults);
+        var disk = new SiteDisk(faults.cluster, site);
+        faults.log("freeze the disk of " + site);
+        disk.setFrozen(true);
+        try {
+            disk.saveImage();
+            Thread.sleep(faults.chooseDuration(3000, 5000));
+            faults.pause(Set.of(site));
+        } finally {
+            disk.setFrozen(false); // A process cannot exit while its writes are blocked.
+        }
+        faults.kill(Set.of(site));
+        disk.restoreImage();
+    }
 
-private static boolean isReportedAsFailed(FaultInjector faults, int site) {
+    private static boolean isReportedAsFailed(FaultInjector faults, int site) {
         int observer = site == 1 ? 2 : 1;
         for (JsonNode member : faults.cluster.fetchReport(observer).path("sites")) {
             String state = member.path("state").asText();

@@ -10,7 +10,6 @@ import dev.ordo.checker.Recorder;
 import dev.ordo.checker.StreamConsumer;
 import dev.ordo.cli.cluster.LocalCluster;
 import dev.ordo.server.config.Setting;
-import dev.ordo.statemachine.cluster.ReplicaTable;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.management.ManagementFactory;
@@ -98,7 +97,8 @@ public final class FaultTestRun {
             railResult = rail.stop();
         }
         ListTable.saveFinalLists(cluster.getNodeEndpoints(), cluster.getNodeIds(), history);
-        HistoryAnalysis analysis = HistoryAnalysis.analyze(history, Duration.ofMillis(1), id -> !cluster.getSiteIds().contains(id));
+        HistoryAnalysis analysis = HistoryAnalysis.analyze(
+                history, Duration.ofMillis(1), id -> !cluster.getSiteIds().contains(id));
         analysis.print(output);
         analysis.getFailedChecks().forEach(check -> failures.add("history check " + check));
         failures.addAll(ResultChecker.check(cluster.getNodeEndpoints(), List.of(railResult), false, output));

@@ -56,7 +56,8 @@ public enum Scenario {
     STANDBY_TAKEOVER,
     STANDBY_PARTITION,
     STANDBY_CRASH,
-    STANDBY_DIVERGED_DONOR, STALLED_DISK_POWER_LOSS;
+    STANDBY_DIVERGED_DONOR,
+    STALLED_DISK_POWER_LOSS;
 
     /** Returns the scenario that {@link #toString} calls {@code name}. */
     static Scenario parse(String name) {
@@ -83,7 +84,10 @@ public enum Scenario {
     }
 
     boolean needsDiskImages() {
-        return this == FULL_DISK || this == STALLED_DISK || this == STALLED_DISK_POWER_LOSS || this == SCHEMA_CHANGE_FULL_DISK;
+        return this == FULL_DISK
+                || this == STALLED_DISK
+                || this == STALLED_DISK_POWER_LOSS
+                || this == SCHEMA_CHANGE_FULL_DISK;
     }
 
     /** {@code inFlightCount} is the burst size of {@link #VIEW_CHANGE_CRASH}. */
@@ -124,7 +128,7 @@ public enum Scenario {
             case TORN_LOG -> DiskFaults.tearLog(faults);
             case CORRUPT_STORE -> DiskFaults.corruptStore(faults);
             case STALLED_DISK_POWER_LOSS -> DiskFaults.losePowerDuringStall(faults);
-case FULL_DISK -> DiskFaults.fillDisk(faults);
+            case FULL_DISK -> DiskFaults.fillDisk(faults);
             case STALLED_DISK -> DiskFaults.stallDisk(faults);
             case REJOIN_KILL_DONOR -> RejoinFaults.killDonor(faults);
             case REJOIN_ISOLATE_DONOR -> RejoinFaults.isolateDonor(faults);

@@ -1,6 +1,5 @@
 package dev.ordo.cli.faults;
 
-import java.nio.file.StandardCopyOption;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.ordo.cli.cluster.LocalCluster;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 
@@ -18,14 +18,14 @@ final class SiteDisk {
     final Path dataDirectory;
     private final Path snapshot;
     private final Path image;
-private final Path savedImage;
+    private final Path savedImage;
     private final Path filler;
 
     SiteDisk(LocalCluster cluster, int site) {
         dataDirectory = cluster.getSiteDirectory(site).resolve("data");
         snapshot = dataDirectory.resolveSibling("snapshot");
         image = dataDirectory.resolveSibling("disk.img");
-savedImage = dataDirectory.resolveSibling("saved-disk.img");
+        savedImage = dataDirectory.resolveSibling("saved-disk.img");
         filler = dataDirectory.resolve("filler");
     }
 
@@ -48,16 +48,20 @@ savedImage = dataDirectory.resolveSibling("saved-disk.img");
     }
 
     /** Copies the frozen image. The copy lacks all writes that are blocked. */
-void saveImage() throws IOException, InterruptedException { checkMounted(); runCommand("cp", "--sparse=always", image, savedImage); }
+    void saveImage() throws IOException, InterruptedException {
+        checkMounted();
+        runCommand("cp", "--sparse=always", image, savedImage);
+    }
 
-/** Replaces the image by its copy, as a power loss at the time of that copy would leave it. */
-void restoreImage() throws IOException, InterruptedException {
-checkMounted();
-runCommand("umount", dataDirectory);
-Files.move(savedImage, image, StandardCopyOption.REPLACE_EXISTING);
-runCommand("mount", "-o", "loop", image, dataDirectory); }
+    /** Replaces the image by its copy, as a power loss at the time of that copy would leave it. */
+    void restoreImage() throws IOException, InterruptedException {
+        checkMounted();
+        runCommand("umount", dataDirectory);
+        Files.move(savedImage, image, StandardCopyOption.REPLACE_EXISTING);
+        runCommand("mount", "-o", "loop", image, dataDirectory);
+    }
 
-void wipe() throws IOException {
+    void wipe() throws IOException {
         MoreFiles.deleteDirectoryContents(dataDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 

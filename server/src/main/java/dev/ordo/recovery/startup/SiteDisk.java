@@ -18,7 +18,6 @@ import dev.ordo.recovery.evidence.VoterCountFile;
 import dev.ordo.recovery.files.StoredOrderState;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.DataDirectory;
-import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.persistent.RocksStore;

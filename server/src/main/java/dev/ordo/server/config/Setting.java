@@ -86,7 +86,11 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             AUTOMATIC,
             "The number of cores that the thread pools are sized for; auto is the machine's.",
             allowAutomatic(text -> parseInteger(text, 1, 4096)));
-    public static final Setting<Optional<Long>> LOG_RETENTION = define("log.retention", AUTOMATIC, "The log that is kept for sites that are away; auto is 2GB, and up to 15 minutes if there is space.", allowAutomatic(text -> parseSize(text, 1L << 20)));
+    public static final Setting<Optional<Long>> LOG_RETENTION = define(
+            "log.retention",
+            AUTOMATIC,
+            "The log that is kept for sites that are away; auto is 2GB, and up to 15 minutes if there is space.",
+            allowAutomatic(text -> parseSize(text, 1L << 20)));
     public static final Setting<Optional<Duration>> TAKEOVER_TIMEOUT = define(
             "standby.takeover_timeout",
             "10s",
@@ -132,9 +136,12 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "30s",
             "The delay before each pass of that comparison over all rows.",
             text -> parseDuration(text, Duration.ofMillis(100)));
-    public static final Setting<Optional<Duration>> WARM_UP = define("startup.warm_up", AUTOMATIC,
-"The longest time for which a started site runs queries before it is ready; auto is 10s from 256MB of rows.", allowAutomatic(text -> parseDuration(text, Duration.ZERO)));
-public static final Setting<Duration> DRAIN_TIMEOUT = define(
+    public static final Setting<Optional<Duration>> WARM_UP = define(
+            "startup.warm_up",
+            AUTOMATIC,
+            "The longest time for which a started site runs queries before it is ready; auto is 10s from 256MB of rows.",
+            allowAutomatic(text -> parseDuration(text, Duration.ZERO)));
+    public static final Setting<Duration> DRAIN_TIMEOUT = define(
             "shutdown.drain_timeout",
             "10s",
             "How long a shutdown waits for the open transactions of clients.",

@@ -325,6 +325,8 @@ public final class SiteConfiguration {
                 "--sun-misc-unsafe-memory-access=allow");
     }
 
-/** Returns the size of the log that is always retained. */
-public long getMinLogRetentionBytes() { return get(Setting.LOG_RETENTION).orElse(2L << 30); }
+    /** Returns the size of the log that is always retained. */
+    public long getMinLogRetentionBytes() {
+        return get(Setting.LOG_RETENTION).orElse(2L << 30);
+    }
 }

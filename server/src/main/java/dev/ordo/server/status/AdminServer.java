@@ -148,8 +148,13 @@ public final class AdminServer implements AutoCloseable {
             case "/health/ready" -> {
                 String stall = stallFinder.apply(READINESS_TIMEOUT);
                 SiteStatus site = status.get();
-// With 404, HAProxy sends no new client, and leaves the sessions to the site, which ends them one by one.
-int unreadyCode = site.state() == SiteState.DRAINING && "draining=404".equals(exchange.getRequestURI().getQuery()) ? 404 : 503;
+                // With 404, HAProxy sends no new client, and leaves the sessions to the site, which ends them one by
+                // one.
+                int unreadyCode = site.state() == SiteState.DRAINING
+                                && "draining=404"
+                                        .equals(exchange.getRequestURI().getQuery())
+                        ? 404
+                        : 503;
                 yield stall == null
                         ? Response.createText(
                                 site.isReady() ? 200 : unreadyCode, site.state().getLabel())

@@ -1,0 +1,33 @@
+# When a site gives up its clients
+
+**Problem.** A pool stayed on a cut-off site for ever, because 25006 does not close a connection. A nearly full site reported itself ready.
+
+| Option | Verdict |
+| --- | --- |
+| End the sessions when the lease ends | An overload or a long view change would end all sessions of all sites, and the reconnections would prolong it |
+| Make each refusal fatal | Idle connections fail only at their next use, and PgBouncer never notices them |
+| Refuse logins at such a site | An operator needs one for `recover-majority` and stale backups |
+| End sessions only for a fault that the other sites lack | Chosen. `ReadinessGate` has the faults and their delays |
+
+A blocked pool sends nothing, so ending idle sessions is not enough: its commits would wait 2.8 s. A cut-off site therefore also gives up its lease and its open commits.
+
+## Measurements
+
+Three local sites with the standard delays. Eight HikariCP connections, and three on each other path, inserted rows with request ids. Each figure is one run's longest time without a commit, in seconds.
+
+| Fault | HikariCP | libpq | HAProxy | PgBouncer |
+| --- | --- | --- | --- | --- |
+| Kill | 1.43, 1.62 | 1.44, 1.62 | 1.66 | 1.62 |
+| Pause | 2.51, 2.50 | never | 1.46 | 1.45 |
+| Cut-off; not ready and ending sessions at the same moment | 1.42, 1.43 | 1.45, 1.43 | 1.45 | 3.36 |
+| Cut-off; not ready 300 ms earlier | 1.53, 1.40, 1.47 | 1.53, 1.43, 1.47 | 1.53, 1.43, 1.47 | 1.50, 1.42, 1.47 |
+
+The floor is the former site's lease of 1.5 s, for which the first commit at the next site waits.
+
+**A direct driver misses 2 s for a paused site.** I had expected 1.6 s from `socketTimeout=1`. The likely cause of the further second is that the JDK
+waits for that timeout again when it closes a TLS socket; I did not confirm it. libpq has no read timeout.
+
+## Not done
+
+`TCP_USER_TIMEOUT` would also bound the life of a client that dies with an unacknowledged answer. Java's sockets lack it, and it also closes the
+connection of a live client that stops reading for that long.
