@@ -14,9 +14,11 @@ generator=$(dirname "$0")/../../ordo
 base_port=${BASE_PORT:-5440} scale=${SCALE:-0.1} rate_percent=${RATE_PERCENT:-100}
 directory=$(mktemp -d)
 data_directory=$directory/cluster
-trap './ordo cluster stop --data-dir "$data_directory" >/dev/null; rm -rf "$directory"' EXIT
+trap 'print_site_errors; ./ordo cluster stop --data-dir "$data_directory" >/dev/null; rm -rf "$directory"' EXIT
 
 run_quietly() { "$@" >"$directory/log" 2>&1 || { tail -5 "$directory/log" && false; }; }
+
+print_site_errors() { grep -h -m1 -A2 -E ' ERROR |fatal error|OutOfMemory' "$data_directory"/site-*.log | cut -c1-240 | head -6 || true; }
 
 run_bench() { "$generator" bench "$1" --data-dir "$data_directory" "${@:2}"; }
 
@@ -74,6 +76,7 @@ run_workload() {
     $0 ~ pattern {
       print " ", $(NF - 10), $(NF - 8) "/s, refused", $(NF - 7) ", aborts", $(NF - 6) ", failed", $(NF - 5) ", p50", $(NF - 3) ", p99", $(NF - 2)
     }
+    /^generator/ { print "  generator", $5, "cores, lateness p99", $14 }
     /^moves to/ { print "  unconfirmed payments", $NF }
     / x ANOMALY/ || (/ x error/ && !error_count++) { $1 = $1; print " ", substr($0, 1, 90) }' "$directory/report"
 }

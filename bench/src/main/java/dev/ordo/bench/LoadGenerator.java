@@ -108,13 +108,12 @@ public final class LoadGenerator {
     private List<EventLoop> startEventLoops(double totalRoundTripRate, boolean isForUpdates) throws IOException {
         double roundTripRate = totalRoundTripRate * settings.endpoints().size() / settings.siteCount();
         int coreCount = Runtime.getRuntime().availableProcessors();
-        // A request to a lightly loaded site has to wake its thread, so many sites need more loops than their rate.
-        int minLoopCount = !isForUpdates && sharesReadRoundTrips()
-                ? 1
-                : Math.clamp(settings.endpoints().size(), 1, Math.max(1, coreCount / 4));
-        int loopCount = roundTripRate == 0
-                ? 0
-                : Math.clamp((long) Math.ceil(roundTripRate / ROUND_TRIP_RATE_PER_LOOP), minLoopCount, coreCount);
+        int siteCount = settings.endpoints().size();
+        // Each site gets loops of its own if the cores suffice: a poll's requests then wake its thread only once.
+        int loopsPerSite = (int) Math.ceil(roundTripRate / siteCount / ROUND_TRIP_RATE_PER_LOOP);
+        int loopCount = Math.min(
+                loopsPerSite * siteCount,
+                roundTripRate > ROUND_TRIP_RATE_PER_LOOP ? coreCount : Math.max(1, coreCount / 4));
         boolean isBusy =
                 !isForUpdates && (sharesReadRoundTrips() || roundTripRate > loopCount * ROUND_TRIP_RATE_PER_LOOP / 2);
         for (int index = 0; index < loopCount; index++) {
@@ -169,10 +168,7 @@ public final class LoadGenerator {
     /** Splits the rate and the connections among the loops. The sum of their Poisson arrivals is again Poisson. */
     private void startPools(
             Run run, SiteClient client, Connector connector, RequestStream stream, List<EventLoop> streamLoops) {
-        // Only the reads of one pool can share a round trip.
-        int maxPoolCount = stream.isReadOnly() && sharesReadRoundTrips()
-                ? Math.ceilDiv(streamLoops.size(), settings.endpoints().size())
-                : streamLoops.size();
+        int maxPoolCount = Math.ceilDiv(streamLoops.size(), settings.endpoints().size());
         int poolCount = stream.rate() == 0 ? 0 : Math.clamp(stream.connectionCount() / MIN_POOL_SIZE, 1, maxPoolCount);
         for (int poolIndex = 0; poolIndex < poolCount; poolIndex++) {
             EventLoop loop = streamLoops.get(Math.floorMod(client.site * poolCount + poolIndex, streamLoops.size()));
