@@ -44,7 +44,19 @@ An ingested file has three problems.
 The flush column includes value compression from the second row on. The two changes of a row were not measured apart, but they act on different threads in the third.
 By the profile, the memtable is 13.5 µs of the last 25, and the caches move to a second thread under a backlog.
 
-RESULT
+## Result
+
+Three alternating runs of 20 s, with both shapes at once on 9 cores of a busy machine. These are the ranges of the last two periods, in µs a transaction. Compaction had only begun.
+
+| | Reached rate | Apply thread | Sorting | Write-behind and cache | Flush | Young GC |
+| --- | --- | --- | --- | --- | --- | --- |
+| `CHECKOUT`, cc88ac5e | 20,400 to 40,000 | 19 to 37 | | 40 to 53 | 15 to 24 | 9 to 58 |
+| `CHECKOUT`, after | 40,000 | 3.0 to 4.0 | 3.5 to 3.9 | 16 to 24 | 8 to 15 | 1.9 to 3.0 |
+| `SIMPLE`, cc88ac5e | 100,000 | 1.4 to 2.1 | | 6.1 to 7.5 | 0 to 4.2 | 0 to 0.6 |
+| `SIMPLE`, after | 100,000 | 0.4 to 0.6 | 0.4 | 2.1 to 2.5 | 0.5 to 2.5 | 0 to 0.4 |
+
+On one running site with the checkout function, one run each, write-behind went from 54 to 20 µs, beside 3.8 of sorting, and the flush from 19 to 13.
+
 ## Compaction in the steady state
 
 Fifteen minutes of `SIMPLE` at 100,000/s, beside 14 GB of imported files. In the last two quarters an update cost 0.6 µs on the apply thread, 0.5 of sorting, 2.3 of

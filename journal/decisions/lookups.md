@@ -37,7 +37,20 @@ The roofline is missed by a factor of 1.9 for a narrow row.
 `bench/scripts/measure-memory-limit.sh` gives one site 8 cores and 4 GB, page cache included, for 40 GB of rows in 15 GB of files. It serves 22,222 reads/s and 2,222 updates/s, and applies
 20,000 updates/s. That takes about 15,000 disk reads a second, of 6.6 KB each. The existing design, in which a statement moves to a worker when `RWF_NOWAIT` fails, needed no change.
 
-LIMIT
+All three sites and the generators shared a machine of 32 cores with other work, and the result follows that work.
+
+| Build | Load average before the run | Steal, cores | Read p99, ms | Failed reads |
+| --- | --- | --- | --- | --- |
+| after | 12 | 0.1 | 3.3 | 0 |
+| after | 11 | 4.6 | 7.7 | 0 |
+| cc88ac5e | 27 | 4.4 | 12.2 | 0 |
+| after | 58 | 3.6 | 32 | 0 |
+| cc88ac5e | 190 | 0.5 | over 5,000 | 28% |
+| after | 88 | 0.3 | over 5,000 | 26% |
+
+In the last two runs the site used only 2.2 to 2.5 cores, and the other two sites could not commit their own load. I take them to have been starved of CPU, but did not show it.
+Three more runs have no figures, because the script started its generator before the site listened. A run on a quiet machine is missing.
+
 The virtual disk answered in 0.07 to 0.25 ms. A network disk with 3,000 operations a second cannot carry this load.
 
 Only point reads were prefetched for the apply thread. Now the first 256 rows of each range are too; I did not measure that. It still waits for the disk in a longer range, and when a replay reads other rows than its origin did.

@@ -29,7 +29,11 @@ compared only for one write in 16.
 | cc88ac5e | 122 | 6 to 12 | 2,300 to 3,400 |
 | With patches, and the [direct flush](direct-flush.md) | 22 to 23 | 1 to 4 | 27 to 344 |
 
-WIDE
+The direct flush alone, in a later run, left write-behind at 18 to 32 µs and the flush and compaction at 72 to 73.
+
+On one running site with 500 rows of 200 KB, the store's threads went from 1,550 to 370 µs an update, which includes the one rewrite of each row. The site as a whole
+went only from 4.8 to 3.6 ms, since whole rows are still decoded, logged and sent.
+
 The cost: a patched row's base has LZ4 alone, because decoding it with a model for each comparison would cost nearly as much as encoding it. These documents took about 11 KB instead of 7.
 
 ## What went wrong
