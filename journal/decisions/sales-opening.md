@@ -32,6 +32,50 @@ The worker has not seen the job, so it precedes the producer. Reads are local an
 Delaying every producer would put the work of an outbox relay into each sale's latency. So only those yield that have chosen `wait`, or that use `SKIP LOCKED` themselves.
 Claims of one statement do not yield to each other. The origin submits the commit again, so the state machine keeps no commit, and each attempt is certified as usual.
 
+## Measurements
+
+Nine sites with the defaults and their generator shared an idle machine of 32 cores. Each run of 25 s began on a new cluster, beside 5,000 reads/s. All checks passed.
+The machine was near its limit even at 1,500/s (23 to 27 cores), because each site's JIT compiler took 0.9 to 1.7 cores. Latencies are in ms.
+
+| `opening` | `cc88ac5e`, 1,500/s | `2a0eafc8`, 1,500/s | `2a0eafc8`, then 6,000/s |
+| --- | --- | --- | --- |
+| Holds | 21,700 | 21,800 | 87,000 |
+| Aborted holds | 156, 59, 68 | 0, 5, 1 | 312, 288, 466 |
+| Aborted payments | 612, 330, 312 | 1, 0, 0 | 5, 6, 5 |
+| Updates refused with 53000 | 0 | 0 | 7,060, 524, 1 |
+| p99 of a customer's hold, over all trains | 3,805, 670, 640 | 758, 460, 428 | inf, 2,720, 2,179 |
+| p99 of one of its transactions | | 711, 435, 390 | 2,092, 1,532, 1,357 |
+| p99 of a payment | inf | 590, 379, 340 | inf, 1,909, 1,398 |
+| Apply thread, cores | 0.15, 0.15, 0.14 | 0.14, 0.17, 0.13 | 0.20, 0.21, 0.22 |
+| Steal, cores | 1.75, 0.14, 0.03 | 1.75, 0.02, 0.06 | 0.05, 0.01, 0.08 |
+
+No request of the first two seconds failed in any run. **The payments' gain is the benchmark's:** its query now omits an expired hold, which only the release job locks.
+That raised the refused payments from about 800 to about 1,300. The holds' gain is the system's. Its parts, and the paged lock table, were not measured apart.
+
+At 6,000/s, the release job slowed down to a median of about 2 s. Its short batches sent a range for each hold that other jobs had locked, which probably fed back into their number.
+An index range is now certified against new entries only, which needs no gaps. The table precedes that change.
+
+These are single runs on three sites, on a busy machine:
+
+| Load | Before | After |
+| --- | --- | --- |
+| Count, take an advisory lock, count again | 0.4 sales/s | 6.9 |
+| A checkout with five advisory locks | 6 commit latencies | 132 ms, which is 2 |
+| Vendure with `wait` | 14 of 20 in 9 s | 20 of 20, twice, in 35 and 17 s |
+| Lock, add and save with `updated_at`, 100 clients | 3,867 of 3,868 failed | 0 of 2,648; 518 sales/s |
+| Jobs done twice, from producers with `fail` and with `wait` | 164 of 195; producers' median 80 ms | 0 of 186; 270 ms |
+| 100 claims of 9,000 rows | 14 granted in 32 s | 28 in 19 s, which filled the lock table. The site entered `catching_up` twice |
+
+With `wait` and an escrow counter, 2 of 21,700 holds and no payment failed at 1,500/s. A payment then takes three commit latencies (median 366 ms).
+
+A claim that keeps losing its candidates repeated up to 100 rounds without a timeout, and now honors `lock_timeout`. That may explain the one claim that an earlier check saw run for 60 s, which did not recur.
+
+## Not done
+
+- The full rate was not run. At 6,000/s the apply thread spent about 35 µs on an update.
+- About 0.8% of the claims take a second round, mostly for a seat that was freed during the first. The release job has two locking statements, and so takes three commit latencies.
+- A session-level advisory lock, one inside a routine, and the fetch of a locking cursor still wait on a worker thread.
+
 ## Wrong guesses
 
 - Vendure's failures were expected at its `FOR UPDATE`. All six were in `addItemToOrder`, which reads the stock without a lock.

@@ -40,6 +40,11 @@ public class BufferedTransaction implements KeyValueTransaction {
     /** Called when a recorded cursor is closed, with the range that it consumed. */
     protected void recordRange(byte[] start, byte[] end, long rowCount) {}
 
+    /** The same for a whole range in which deletions are no conflict. */
+    protected void recordRangeIgnoringDeletions(byte[] start, byte[] end, long rowCount) {
+        recordRange(start, end, rowCount);
+    }
+
     /** Called with the size of each stored row that a recorded cursor returns. */
     protected void recordScannedRow(byte[] key, int byteCount) {}
 
@@ -246,6 +251,7 @@ public class BufferedTransaction implements KeyValueTransaction {
         private boolean areStoredRowsExhausted;
         private boolean isExhausted;
         private boolean isClosed;
+        private boolean ignoresDeletions;
 
         MergeCursor(byte[] start, byte[] end, boolean reverse, boolean isRecorded) {
             this.start = start;
@@ -326,6 +332,11 @@ public class BufferedTransaction implements KeyValueTransaction {
         }
 
         @Override
+        public void ignoreDeletions() {
+            ignoresDeletions = true;
+        }
+
+        @Override
         public void excludeEntry(byte[] key) {
             if (isRecorded && !reverse && Arrays.equals(key, position) && buffer.find(key) == null) {
                 recordRange(start, key, passedStoredRowCount - 1);
@@ -345,7 +356,9 @@ public class BufferedTransaction implements KeyValueTransaction {
             if (!isRecorded) {
                 return;
             }
-            if (isExhausted) {
+            if (isExhausted && ignoresDeletions) {
+                recordRangeIgnoringDeletions(start, end, passedStoredRowCount);
+            } else if (isExhausted) {
                 recordRange(start, end, passedStoredRowCount);
             } else if (position != null && reverse) {
                 recordRange(position, end, passedStoredRowCount);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param validatedSeqno for a watched range, the seqno through which the origin has accounted for its changes
  * @param candidateKeys for a filtered scan, the keys that may satisfy its condition: those that did, and those that have
  *     changed through validatedSeqno. Otherwise null
+ * @param ignoresDeletions whether a range is unchanged although it has lost rows. It is encoded in the sign of rowCount
  */
 public record Read(
         Kind kind,
@@ -31,7 +32,8 @@ public record Read(
         byte @Nullable [] end,
         long rowCount,
         long validatedSeqno,
-        @Nullable List<byte[]> candidateKeys) {
+        @Nullable List<byte[]> candidateKeys,
+        boolean ignoresDeletions) {
     /** The rowCount of a watched range in which the origin has found a change. */
     public static final long CHANGED = -1;
 
@@ -59,6 +61,16 @@ public record Read(
 
     public Read(Kind kind, byte[] key, byte @Nullable [] end, long rowCount) {
         this(kind, key, end, rowCount, 0, null);
+    }
+
+    public Read(
+            Kind kind,
+            byte[] key,
+            byte @Nullable [] end,
+            long rowCount,
+            long validatedSeqno,
+            @Nullable List<byte[]> candidateKeys) {
+        this(kind, key, end, rowCount, validatedSeqno, candidateKeys, false);
     }
 
     /** Creates a read of any kind but {@link Kind#RANGE}. */
@@ -146,7 +158,7 @@ public record Read(
                 currentRowCount++;
             }
         }
-        return currentRowCount == rowCount;
+        return ignoresDeletions || currentRowCount == rowCount;
     }
 
     @SuppressWarnings("EnumOrdinal")
@@ -154,7 +166,7 @@ public record Read(
     void encode(ByteWriter out) {
         out.writeVarLong((long) key.length << 3 | kind.ordinal()).writeBytes(key);
         if (kind == Kind.RANGE) {
-            out.writeSizedBytes(Objects.requireNonNull(end)).writeVarLong(rowCount);
+            out.writeSizedBytes(Objects.requireNonNull(end)).writeVarLong(ignoresDeletions ? ~rowCount : rowCount);
         } else if (kind == Kind.WATCHED_RANGE) {
             out.writeSizedBytes(Objects.requireNonNull(end)).writeSignedVarLong(rowCount);
             out.writeVarLong(validatedSeqno).writeBoolean(candidateKeys != null);
@@ -182,6 +194,12 @@ public record Read(
                                     .toList()
                             : null);
         }
-        return kind == Kind.RANGE ? new Read(kind, key, in.readSizedBytes(), in.readVarLong()) : ofKey(kind, key);
+        if (kind != Kind.RANGE) {
+            return ofKey(kind, key);
+        }
+
+        byte[] end = in.readSizedBytes();
+        long encodedCount = in.readVarLong();
+        return new Read(kind, key, end, Math.max(encodedCount, ~encodedCount), 0, null, encodedCount < 0);
     }
 }

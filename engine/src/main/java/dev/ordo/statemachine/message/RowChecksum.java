@@ -131,7 +131,8 @@ public final class RowChecksum {
     }
 
     private static boolean isCovered(Read read) {
-        return (read.kind() == Read.Kind.VALUE || (read.kind() == Read.Kind.RANGE && read.rowCount() > 0))
+        return (read.kind() == Read.Kind.VALUE
+                        || (read.kind() == Read.Kind.RANGE && read.rowCount() > 0 && !read.ignoresDeletions()))
                 && isTableKey(read.key());
     }
 

@@ -687,6 +687,15 @@ public class RecordingTransaction extends BufferedTransaction {
 
     @Override
     protected void recordRange(byte[] start, byte[] end, long rowCount) {
+        addRange(start, end, rowCount, false);
+    }
+
+    @Override
+    protected void recordRangeIgnoringDeletions(byte[] start, byte[] end, long rowCount) {
+        addRange(start, end, rowCount, initialClusterVersion >= ClusterVersion.ROW_LOCKS);
+    }
+
+    private void addRange(byte[] start, byte[] end, long rowCount, boolean ignoresDeletions) {
         if (trace != null) {
             trace.recordRangeRead(start, end);
         }
@@ -696,7 +705,7 @@ public class RecordingTransaction extends BufferedTransaction {
             readSet.addScanCost(start, 1);
         }
         if (isRecording()) {
-            readSet.addRead(new Read(Read.Kind.RANGE, start, end, rowCount).truncateKeys());
+            readSet.addRead(new Read(Read.Kind.RANGE, start, end, rowCount, 0, null, ignoresDeletions).truncateKeys());
         }
     }
 

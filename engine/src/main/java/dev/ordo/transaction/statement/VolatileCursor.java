@@ -126,6 +126,11 @@ final class VolatileCursor implements StatementResult {
         }
 
         @Override
+        public void ignoreDeletions() {
+            entries.ignoreDeletions();
+        }
+
+        @Override
         public void excludeEntry(byte[] key) {
             entries.excludeEntry(key);
         }

@@ -99,4 +99,28 @@ class ShortBatchTest extends ClusterLockFixture {
         assertThat(cluster.getSite(3).dumpRows(seqno))
                 .isEqualTo(cluster.getSite(1).dumpRows(seqno));
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | UPDATE seats SET sold = 1 WHERE id > 2
+            false | UPDATE seats SET id = 5000 WHERE id = 7
+            """)
+    void batchBesideManyLockedRowsHasASmallCommit(boolean workerCommits, String change) {
+        TestClient holder = connect(1, RowLockPolicy.FAIL);
+        TestClient worker = connect(1, RowLockPolicy.FAIL);
+        holder.run("CREATE INDEX ON seats (sold) WHERE sold = 0");
+        holder.run("INSERT INTO seats SELECT generate_series(61, 3000), 0");
+        holder.execute("SELECT count(*) FROM (SELECT FROM seats WHERE id > 2 FOR UPDATE) s");
+        worker.execute("SELECT id FROM seats WHERE sold = 0 LIMIT 5 FOR UPDATE SKIP LOCKED");
+        worker.execute("UPDATE seats SET sold = 1 WHERE id IN (1, 2)");
+        holder.execute(change);
+        holder.commit();
+
+        long startByteCount = cluster.getOrderedByteCount();
+        CompletableFuture<Long> commit = worker.startCommit();
+        cluster.settle();
+
+        assertThat(commit.state()).isEqualTo(workerCommits ? Future.State.SUCCESS : Future.State.FAILED);
+        assertThat(cluster.getOrderedByteCount() - startByteCount).isLessThan(12_000);
+    }
 }

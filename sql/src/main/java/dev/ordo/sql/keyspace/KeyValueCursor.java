@@ -21,6 +21,9 @@ public interface KeyValueCursor extends AutoCloseable {
     /** Reports that the current entry of {@link KeyValueTransaction#scanFiltered} satisfies the condition. */
     default void markMatch() {}
 
+    /** Reports that no result depends on the entries of the range remaining there, so that only new entries are a conflict. */
+    default void ignoreDeletions() {}
+
     /** Omits the current entry, which has key, from the recorded range if that is possible. The scan must be ascending. */
     default void excludeEntry(byte[] key) {}
 }

@@ -84,7 +84,7 @@ public record LockRows(Operator input, List<Target> targets, int[] slots, int[] 
     }
 
     private static final class SkippingCursor extends Cursor.Forwarding {
-        private static final int MAX_SKIPPED_KEY_COUNT = 2000;
+        private static final int MAX_SKIPPED_KEY_COUNT = 20_000;
 
         private final Set<ByteBuffer> skippedKeys = new HashSet<>();
         private final LockRows plan;

@@ -76,6 +76,8 @@ public final class TableScan implements Operator {
     /** The parts of a larger range would be too costly to certify without their filter. */
     private static final int MAX_SPLIT_ROW_COUNT = 5000;
 
+    private static final int MAX_GAP_COUNT = 2000;
+
     private final Supplier<String> description;
     private final byte[] tablePrefix;
     private final KeyRanges ranges;
@@ -359,11 +361,16 @@ public final class TableScan implements Operator {
         private void recordRangeExcept(byte[] start, byte[] end, Set<ByteBuffer> skippedKeys) {
             boolean isFiltered = (skippedKeys.isEmpty() || entryCount > MAX_SPLIT_ROW_COUNT) && takeFilteredScan();
 
+            int gapCount = 0;
             try (KeyValueCursor range = scanRecorded(start, end, isFiltered)) {
                 while (range.next()) {
                     byte[] rowKey = decodeRowKey(range.getKey(), range.getValue());
                     if (!isFiltered && skippedKeys.contains(ByteBuffer.wrap(rowKey))) {
-                        range.excludeEntry(range.getKey());
+                        if (isSecondary) {
+                            range.ignoreDeletions(); // The row of every other entry is read by itself.
+                        } else if (gapCount++ < MAX_GAP_COUNT) {
+                            range.excludeEntry(range.getKey());
+                        }
                         continue;
                     }
 

@@ -227,6 +227,11 @@ public final class StatementSnapshot extends ForwardingTransaction {
         }
 
         @Override
+        public void ignoreDeletions() {
+            current.ignoreDeletions();
+        }
+
+        @Override
         public void excludeEntry(byte[] entryKey) {
             current.excludeEntry(entryKey);
         }
