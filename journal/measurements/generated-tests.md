@@ -43,3 +43,4 @@ Each was planted alone in a copy of e40b7e10, and the test ran once with its def
 | It did not check deferred keys at the end of an implicit transaction | It does |
 | It took 55006, for DDL beside an online schema change, as a result | It counts as a conflict |
 | A transaction that lost a race on a unique key got 23505, where PostgreSQL first reported its missing parent row | The manual promises that 23505, so it matches any error, but no success |
+| A migration got 23503 at COMMIT, for a row that another site had written after its `ADD CONSTRAINT` | That is documented too. The last response of a block is not compared if it is a constraint violation |

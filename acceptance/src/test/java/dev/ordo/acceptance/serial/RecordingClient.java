@@ -148,8 +148,8 @@ final class RecordingClient {
         } else if (!response.getSqlState().equals("40003")) {
             transaction.outcome = Outcome.FAILED;
         }
-        if (response.getSqlState().equals("23505") && transaction.requests.size() > 1) {
-            // The loser of a race on a unique key gets this error at COMMIT, from a later state than its reads.
+        if (response.getSqlState().startsWith("23") && transaction.requests.size() > 1) {
+            // A race on a unique key or with a new constraint fails at COMMIT, on a later state than the reads.
             transaction.responses.removeLast();
         }
         if (transaction.isBlock()) {
