@@ -131,7 +131,7 @@ public final class Broadcast {
         election = new Election(site, peers, log, disk, vote);
         delivery = new Delivery(site, log, disk, listener, recoveredLog);
         pacing = new BatchPacing(site, peers, log, disk);
-        outbox = new Outbox(site, peers, log);
+        outbox = new Outbox(site, peers, log, pacing);
         submissions = new Submissions(site, peers, outbox, log, pool, election);
         sequencer = new Sequencer(site, peers, log, pool, election);
         follower = new Follower(site, peers, log, disk, pool, election);
@@ -334,8 +334,8 @@ public final class Broadcast {
         }
         delayNanos = Math.min(delayNanos, timestampOrder.flush(pacing.getFactor()));
         delayNanos = Math.min(delayNanos, sequencer.flush(pacing.getFactor()));
-        disk.writeEntries();
-        stability.flush();
+        delayNanos = Math.min(delayNanos, pacing.flushWrites());
+stability.flush();
         delayNanos = Math.min(delayNanos, outbox.flush(timestampOrder.getStampers()));
         delivery.flush();
         return Math.min(delayNanos, nextTimerNanos - site.getNowNanos());
@@ -343,7 +343,7 @@ public final class Broadcast {
 
     /** Returns by how much the caller should multiply its interval between payloads, which is 1 except under heavy load. */
     public int getIntervalFactor() {
-        return pacing.getFactor();
+        return pacing.getBatchFactor();
     }
 
     /** Builds a status report, in a few microseconds. */

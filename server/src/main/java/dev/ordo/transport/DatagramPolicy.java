@@ -20,7 +20,12 @@ final class DatagramPolicy {
     private static final int LOSS_SAMPLE_PACKETS = 256;
     private static final int MAX_LOSSES_PER_SAMPLE = 12;
     private static final int MAX_CONSECUTIVE_PROBE_LOSSES = 1;
-    private static final long MAX_BYTES_PER_SECOND = 2_500_000;
+    /** On a path without loss, the excess takes TCP, which needs less CPU time for each byte. */
+private static final long MAX_BYTES_PER_SECOND = 2_500_000;
+
+/** On a path with loss, TCP would stall. This carries one of nine sites' share of 40,000 updates of 2 KB a second. */
+private static final long MAX_LOSSY_BYTES_PER_SECOND = 12_500_000;
+
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private final PathQueueDetector queueDetector;
@@ -83,7 +88,8 @@ final class DatagramPolicy {
         if (isSuspended(nowNanos)) {
             return false;
         }
-        long debtNanos = Math.max(0, budgetNanos - nowNanos) + byteCount * 1_000_000_000L / MAX_BYTES_PER_SECOND;
+        long maxBytesPerSecond = needsParity(nowNanos) ? MAX_LOSSY_BYTES_PER_SECOND : MAX_BYTES_PER_SECOND;
+long debtNanos = Math.max(0, budgetNanos - nowNanos) + byteCount * 1_000_000_000L / maxBytesPerSecond;
         if (debtNanos > MAX_BURST_NANOS) {
             return false;
         }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reassembles the batches of a {@link FragmentEncoder}. Each is output at most once, as soon as it is complete. */
 final class FragmentDecoder {
-    static final int WINDOW_SIZE = 1024;
+    static final int WINDOW_SIZE = 4096;
 
     private final Consumer<ByteBuffer> output;
     /** The latest fragments, by their number modulo the size. */

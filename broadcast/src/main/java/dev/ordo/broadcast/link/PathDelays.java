@@ -49,7 +49,7 @@ public final class PathDelays {
     }
 
     /** Returns the delay from sourceId through intermediateId to destinationId. */
-    long estimateDelayNanos(int sourceId, int intermediateId, int destinationId) {
+    public long estimateDelayNanos(int sourceId, int intermediateId, int destinationId) {
         return estimateDelayNanos(sourceId, intermediateId) + estimateDelayNanos(intermediateId, destinationId);
     }
 
@@ -91,4 +91,7 @@ public final class PathDelays {
         Arrays.sort(ackDelaysNanos);
         return ackDelaysNanos[quorumSize - 1];
     }
+
+/** Returns the time from a submission at originId until that site has a majority's acks. Requires {@link #hasQuorum}. */
+public long estimateCommitNanos(int sequencerId, int originId) { return estimateDelayNanos(originId, sequencerId) + estimateStabilityNanos(sequencerId, originId); }
 }

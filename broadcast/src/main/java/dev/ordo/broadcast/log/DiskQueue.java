@@ -112,7 +112,9 @@ public final class DiskQueue {
         }
     }
 
-    /** Issues one write for the entries that were appended since the last call. */
+    public boolean hasUnwrittenEntries() { return !unwrittenEntries.isEmpty(); }
+
+/** Issues one write for the entries that were appended since the last call. */
     public void writeEntries() {
         if (unwrittenEntries.isEmpty()) {
             return;

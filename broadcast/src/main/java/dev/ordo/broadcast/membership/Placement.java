@@ -212,8 +212,7 @@ public final class Placement {
         long worstNanos = 0;
         long totalNanos = 0;
         for (int originId : SiteSet.toList(memberSet)) {
-            long latencyNanos = delays.estimateDelayNanos(originId, sequencerId)
-                    + delays.estimateStabilityNanos(sequencerId, originId);
+            long latencyNanos = delays.estimateCommitNanos(sequencerId, originId);
             worstNanos = Math.max(worstNanos, latencyNanos);
             totalNanos += latencyNanos;
         }
