@@ -427,7 +427,8 @@ stability.flush();
                 peer.recordAck(ack.position());
             }
             case Heartbeat heartbeat -> {
-                if (heartbeats.handleHeartbeat(peer, heartbeat, isDirect)) {
+                if (isDirect && heartbeat.availability() != null && SiteSet.contains(log.getRecipientSet(), peer.id)) { peers.recordDistantLinks(peer, heartbeat.availability().distantLinks()); }
+if (heartbeats.handleHeartbeat(peer, heartbeat, isDirect)) {
                     nextTimerNanos = 0;
                 }
             }

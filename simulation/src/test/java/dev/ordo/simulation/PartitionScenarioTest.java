@@ -253,7 +253,7 @@ class PartitionScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"5, 1, 3000", "5, 2, 3000", "7, 3, 3000", "7, 4, 3000", "9, 5, 7000"})
+    @CsvSource({"5, 1, 3000", "5, 2, 3000", "7, 3, 3000", "7, 4, 3000", "9, 5, 3000"})
     void commitsAtEverySiteOfChain(int siteCount, long seed, long maxDiscoveryMillis) {
         Scenario scenario = Scenario.start(seed, ClusterOptions.createDefault(siteCount));
         int[] siteIds = scenario.getRunningSiteIds();
@@ -276,9 +276,7 @@ class PartitionScenarioTest {
                 })
                 .max()
                 .orElseThrow();
-        assertStillFails(
-                "discoveryMillis",
-                () -> assertThat(discoveryMillis).as("discoveryMillis").isLessThan(P4_BOUND_MILLIS));
+        assertThat(discoveryMillis).isLessThan(P4_BOUND_MILLIS);
     }
 
     @Test

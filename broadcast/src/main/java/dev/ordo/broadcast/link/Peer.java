@@ -42,7 +42,12 @@ public final class Peer {
     public long heardDirectlyNanos;
     /** When its last report arrived. */
     long reportNanos;
-    /** When a report last said that it hears this site directly. */
+    /** The sites that it hears directly, by its own or a forwarded report, and the time of that report. */
+long linkedSites;
+
+long linkedSitesNanos;
+
+/** When a report last said that it hears this site directly. */
     long confirmedNanos;
 
     /** When a frame was last sent to it. */
@@ -185,13 +190,18 @@ public final class Peer {
                 extension == null ? BroadcastSettings.DEFAULT.failureTimeoutNanos() : extension.failureTimeoutNanos();
         reportNanos = site.getNowNanos();
         lastPosition = report.lastPosition();
+recordLinks(report.heardSites(), isDirect ? 0 : site.timeouts.maxRoundTripNanos);
         if (report.hears(site.id)) {
             confirmedNanos = reportNanos;
         }
         return true;
     }
 
-    public void recordAck(LogPosition position) {
+    void recordLinks(long heardSites, long ageNanos) {
+if (ageNanos <= site.getNanosSince(linkedSitesNanos)) { linkedSites = heardSites; linkedSitesNanos = site.getNowNanos() - ageNanos; }
+}
+
+public void recordAck(LogPosition position) {
         if (position.isAfter(ack)) {
             ack = position;
             recordLastPosition(position);

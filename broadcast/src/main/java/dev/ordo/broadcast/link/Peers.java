@@ -1,4 +1,5 @@
 package dev.ordo.broadcast.link;
+import dev.ordo.broadcast.message.Message.LinkReport;
 
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.SiteSet;
@@ -88,7 +89,26 @@ public final class Peers {
                 .toList();
     }
 
-    public long getHeardSites() {
+    /** Returns the links of the sites that neighbor does not hear, so that it learns a long route at once. */
+public List<LinkReport> listDistantLinks(Peer neighbor) {
+List<LinkReport> reports = new ArrayList<>();
+for (Peer peer : peers) {
+if (neighbor.isLinkUp && peer.id != neighbor.id && !neighbor.report.hears(peer.id) && knowsLinks(peer)) {
+reports.add(new LinkReport(peer.id, peer.linkedSites, site.getNanosSince(peer.linkedSitesNanos)));
+} }
+return reports;
+}
+
+/** Each hop adds at least its delay to the age of reports, so that none can circulate. */
+public void recordDistantLinks(Peer neighbor, List<LinkReport> reports) {
+for (LinkReport report : reports) {
+if (report.siteId() != site.id && SiteSet.contains(configuredSites, report.siteId())) {
+get(report.siteId()).recordLinks(report.heardSites(), report.ageNanos() + neighbor.estimateRoundTripNanos() + neighbor.link.getQueueDelayNanos());
+} } }
+
+private boolean knowsLinks(Peer peer) { return site.getNanosSince(peer.linkedSitesNanos) < site.timeouts.linkReportNanos; }
+
+public long getHeardSites() {
         return select(peer -> site.getNanosSince(peer.heardDirectlyNanos) < getLinkTimeoutNanos());
     }
 
@@ -145,7 +165,7 @@ public final class Peers {
             List<Integer> furtherRelayIds = List.of();
             if (relaySiteId == 0 && !isQueued && !isDirectRouteConfirmed(peer)) {
                 List<Integer> relayIds = RouteSearch.findRelayIds(
-                        this, peer, select(this::canRelay), select(this::hasFreshReport) & configuredSites);
+                        this, peer, select(this::canRelay), select(this::hasFreshReport) & configuredSites, select(this::knowsLinks) & configuredSites);
                 if (relayIds.size() > 1) {
                     relaySiteId = relayIds.getFirst();
                     furtherRelayIds = relayIds.subList(1, relayIds.size());

@@ -270,6 +270,7 @@ public final class MessageCodec {
             Message.Availability availability = heartbeat.availability();
             if (availability != null) {
                 writer.writeBoolean(availability.hasDiskFailed()).writeVarLong(availability.successorSiteId());
+writer.writeList(availability.distantLinks(), (output, links) -> output.writeVarLong(links.siteId()).writeVarLong(links.heardSites()).writeVarLong(links.ageNanos()));
             }
         }
     }
@@ -284,7 +285,9 @@ public final class MessageCodec {
                 reader.readVarLong());
     }
 
-    private static Heartbeat readHeartbeat(WireReader reader) {
+    private static Message.Availability readAvailability(WireReader reader) { return new Message.Availability(reader.readBoolean(), reader.readSiteId(), reader.readList(input -> new Message.LinkReport(input.readSiteId(), input.readVarLong(), input.readVarLong()))); }
+
+private static Heartbeat readHeartbeat(WireReader reader) {
         long incarnation = reader.readLong();
         long sentNanos = reader.readVarLong();
         SiteReport report = readReport(reader);
@@ -303,7 +306,7 @@ public final class MessageCodec {
                 isExtended ? reader.readLong() : 0,
                 isExtended && reader.readBoolean() ? Ordering.TIMESTAMP : Ordering.SEQUENCER,
                 reader.hasRemaining() ? readExtension(reader) : null,
-                reader.hasRemaining() ? new Message.Availability(reader.readBoolean(), reader.readSiteId()) : null);
+                reader.hasRemaining() ? readAvailability(reader) : null);
     }
 
     private static void writeReport(WireWriter writer, SiteReport report) {

@@ -139,7 +139,10 @@ public final class ProtocolTimeouts {
     /** A link that fails twice within this time is avoided for as long. */
     public final long flappingNanos = scaleFailureTimeout(10, 1);
 
-    /** How long a queue may explain a missing report. */
+    /** The age up to which a forwarded report of a site's links is used. */
+public final long linkReportNanos = scaleFailureTimeout(4, 1);
+
+/** How long a queue may explain a missing report. */
     public final long queuedReportNanos = scaleFailureTimeout(2, 1);
 
     // Estimates of delay
