@@ -1,4 +1,5 @@
 package dev.ordo.coordinator.commit;
+import java.util.function.BooleanSupplier;
 
 import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.coordinator.Cluster;
@@ -87,6 +88,7 @@ public final class Submitter {
     private final Scheduler scheduler;
     private final Timeouts timeouts;
     private final long batchIntervalNanos;
+private final BooleanSupplier mayPackHex;
     private final SendQueue controlQueue = new SendQueue();
     private final SendQueue transactionQueue = new SendQueue();
     private final SendQueue bulkQueue = new SendQueue();
@@ -123,7 +125,8 @@ public final class Submitter {
             Timeouts timeouts,
             long batchIntervalNanos,
             long initialInFlightBytes,
-            long firstBatchId) {
+            long firstBatchId, BooleanSupplier mayPackHex) {
+this.mayPackHex = mayPackHex;
         this.inFlightLimit = new InFlightLimit(initialInFlightBytes, scheduler.getNanoTime());
         this.cluster = cluster;
         this.scheduler = scheduler;
@@ -419,7 +422,7 @@ public final class Submitter {
         long inFlightBytes = getInFlightBytes();
         pendingBatches.add(new Batch(
                 batchId, epoch, lastFlushNanos, waitNanos, transactionBytes, bulkBytes, inFlightBytes, submissions));
-        cluster.submit(MessageCodec.encodeBatch(batchId, messages));
+        cluster.submit(mayPackHex.getAsBoolean() ? MessageCodec.encodePackedBatch(batchId, messages) : MessageCodec.encodeBatch(batchId, messages));
     }
 
     private void recordLatency(Batch batch) {

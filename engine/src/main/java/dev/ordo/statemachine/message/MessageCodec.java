@@ -14,14 +14,16 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
  * The format of payloads. A payload is a version byte, the 8-byte batch id, the varint size of the messages, and the
- * messages, as one LZ4 block if that is smaller than their size. A message is a type byte and its fields.
+ * messages, as one LZ4 block if that is smaller than their size. A message is a type byte and its fields. In version 2,
+ * a second size follows the first, and the messages have passed {@link HexPacking}.
  */
 public final class MessageCodec {
     /** A decoded payload. The origin matches it to its submission by the id. */
     public record Batch(long id, List<Message> messages) {}
 
     private static final int FORMAT_VERSION = 1;
-    private static final int MAX_HEADER_BYTES = 14;
+    private static final int PACKED_FORMAT_VERSION = 2;
+private static final int MAX_HEADER_BYTES = 14;
     private static final int MIN_COMPRESSED_BYTES = 192;
 
     private static final int COMMIT = 1;
@@ -83,9 +85,18 @@ public final class MessageCodec {
 
     /** Returns the payload for the concatenated results of {@link #encodeMessage} in messages. */
     public static byte[] encodeBatch(long batchId, ByteWriter messages) {
-        int size = messages.size();
-        ByteWriter out = new ByteWriter(MAX_HEADER_BYTES + size);
-        out.writeByte(FORMAT_VERSION).writeLong(batchId).writeVarInt(size);
+        return appendMessages(new ByteWriter(MAX_HEADER_BYTES + messages.size()).writeByte(FORMAT_VERSION).writeLong(batchId), messages);
+}
+
+/** As {@link #encodeBatch}, but uses version 2 where that applies. */
+public static byte[] encodePackedBatch(long batchId, ByteWriter messages) {
+ByteWriter packed = HexPacking.packRuns(messages);
+return packed == null ? encodeBatch(batchId, messages) : appendMessages(new ByteWriter(messages.size()).writeByte(PACKED_FORMAT_VERSION).writeLong(batchId).writeVarInt(messages.size()), packed);
+}
+
+private static byte[] appendMessages(ByteWriter out, ByteWriter messages) {
+int size = messages.size();
+out.writeVarInt(size);
         if (size >= MIN_COMPRESSED_BYTES) {
             byte[] compressed = new byte[COMPRESSOR.maxCompressedLength(size)];
             int compressedSize = COMPRESSOR.compress(messages.array(), 0, size, compressed, 0);
@@ -99,15 +110,19 @@ public final class MessageCodec {
     /** Decodes a payload. It throws if the payload comes from a newer version, which must halt the site. */
     public static Batch decodeBatch(byte[] payload) {
         ByteReader in = new ByteReader(payload);
-        FormatVersions.checkVersion("payload", in.readByte(), FORMAT_VERSION);
-        long batchId = in.readLong();
+        int version = in.readByte();
+boolean isPacked = version == PACKED_FORMAT_VERSION;
+FormatVersions.checkVersion("payload", version, isPacked ? PACKED_FORMAT_VERSION : FORMAT_VERSION);
+long batchId = in.readLong();
+if (isPacked) { in.readVarInt(); }
         int size = in.readVarInt();
         if (in.remaining() < size) {
             byte[] decompressed = new byte[size];
             DECOMPRESSOR.decompress(payload, in.position(), in.remaining(), decompressed, 0);
             in = new ByteReader(decompressed);
         }
-        List<Message> messages = new ArrayList<>();
+        if (isPacked) { in = new ByteReader(HexPacking.unpackRuns(in)); }
+List<Message> messages = new ArrayList<>();
         while (in.hasRemaining()) {
             messages.add(decodeMessage(in));
         }

@@ -54,6 +54,7 @@ public final class ClusterVersion {
     public static final int ROW_CHECKSUMS = 5;
     public static final int COMMIT_CHAINS = 5;
     public static final int DIRECT_FLUSH = 5;
+    public static final int HEX_PACKING = 5;
 
     /** A commit waits only for the short lease of its client's other sites, and asks a late one to hold that client's reads. */
     public static final int SHORT_LEASES = 5;

@@ -29,7 +29,7 @@ class VisibilityWaitTest {
             progress,
             network,
             network,
-            new Submitter(network, network, Timeouts.deriveFrom(TimeUnit.MILLISECONDS.toNanos(400)), 0, 1, 1),
+            new Submitter(network, network, Timeouts.deriveFrom(TimeUnit.MILLISECONDS.toNanos(400)), 0, 1, 1, () -> true),
             new Counters(),
             0);
 
@@ -93,7 +93,7 @@ class VisibilityWaitTest {
                 progress,
                 network,
                 scheduler,
-                new Submitter(network, network, Timeouts.DEFAULT, 0, 1, 1),
+                new Submitter(network, network, Timeouts.DEFAULT, 0, 1, 1, () -> true),
                 new Counters(),
                 0);
         shared.handleAttach("seller", 2, 10);
