@@ -45,9 +45,9 @@ private static final long MIN_UNIT_NANOS = 1_000_000;
 private int batchFactor = 1;
 private long syncIntervalNanos;
 private long writtenNanos;
-private boolean usesHeadroom;
 
-/** By site id; 0 unless {@link #usesHeadroom}. */
+
+/** By site id; 0 under a light load. */
 private final long[] headroomNanos = new long[Configuration.MAX_SITE_ID + 1];
 
     public BatchPacing(LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk) {
@@ -96,8 +96,8 @@ public void runTimers(int sequencerId) {
         long affordableFactor = latencyNanos / LATENCY_DIVISOR / Math.max(1, site.settings.coalescingNanos());
         factor = Math.clamp(Math.min(bytesPerSecond / BYTES_PER_SECOND_PER_STEP, affordableFactor), 1, MAX_FACTOR);
 
-// Larger batches make the log grow more slowly, hence the hysteresis.
-usesHeadroom = affordableFactor > 1 && site.settings.ordering() == Ordering.SEQUENCER && bytesPerSecond >= HEADROOM_BYTES_PER_SECOND / (usesHeadroom ? 2 : 1);
+
+boolean usesHeadroom = affordableFactor > 1 && site.settings.ordering() == Ordering.SEQUENCER && bytesPerSecond >= HEADROOM_BYTES_PER_SECOND ;
 Arrays.fill(headroomNanos, 0);
 batchFactor = 1;
 syncIntervalNanos = 0;

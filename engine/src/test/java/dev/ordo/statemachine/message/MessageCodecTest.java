@@ -108,8 +108,8 @@ class MessageCodecTest {
     @Test
     void refusesAnUnknownVersion() {
         byte[] payload = encodeBatch(List.of(new Message.Barrier()));
-        payload[0] = 2;
+        payload[0] = 3;
 
-        assertThatThrownBy(() -> MessageCodec.decodeBatch(payload)).hasMessageContaining("version=2");
+        assertThatThrownBy(() -> MessageCodec.decodeBatch(payload)).hasMessageContaining("version=3");
     }
 }
