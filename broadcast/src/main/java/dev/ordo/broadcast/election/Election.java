@@ -372,7 +372,7 @@ public final class Election {
                     : getVote().candidateSiteId() == peer.id;
             boolean isCampaigning = standing.view() == getView()
                     ? standing.role() == Role.CANDIDATE
-                    : getVote().candidateSiteId() == peer.id && site.isRecent(grantedNanos);
+                    : getVote().candidateSiteId() == peer.id && site.isRecent(grantedNanos + peers.getRouteAllowanceNanos());
             if (isAvailable(peer) && isSupported && isCampaigning) {
                 return true;
             }
@@ -399,7 +399,7 @@ public final class Election {
     private boolean isFirstCampaignOverdue() {
         return getView() == decidedView + 1
                 && disk.isVoteDurable()
-                && site.getNanosSince(viewEnteredNanos) > site.timeouts.firstCampaignNanos;
+                && site.getNanosSince(viewEnteredNanos) > site.timeouts.firstCampaignNanos + peers.getRouteAllowanceNanos();
     }
 
     /** Returns whether other sites campaign in this view too, and all of them rank lower. */
@@ -443,7 +443,9 @@ public final class Election {
                         != SiteSet.EMPTY) {
             delayNanos += site.timeouts.undecidedPeerDelayNanos;
         }
-        if (succession.expectsPeer()) {
+        // Where routes pass several relays, that to the sequencer may be about to form.
+delayNanos += Math.min(turnNanos, peers.getRouteAllowanceNanos());
+if (succession.expectsPeer()) {
             delayNanos = Math.max(delayNanos, site.timeouts.undecidedPeerDelayNanos);
         }
         if (site.getNanosSince(preVotedNanos) >= delayNanos) {
@@ -476,7 +478,7 @@ public final class Election {
         if (campaignDeadlineNanos == 0) {
             // Repeated failures lengthen the campaign, so that slow disks cannot defeat every one.
             long timeoutNanos = site.timeouts.campaignNanos * Math.min(1 + failedCampaignCount, 4);
-            campaignDeadlineNanos = site.getNowNanos() + timeoutNanos;
+            campaignDeadlineNanos = site.getNowNanos() + timeoutNanos + peers.getRouteAllowanceNanos();
         }
         if (site.getNowNanos() >= campaignDeadlineNanos) {
             role = Role.FOLLOWER;

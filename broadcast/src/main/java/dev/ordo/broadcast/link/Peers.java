@@ -108,6 +108,9 @@ get(report.siteId()).recordLinks(report.heardSites(), report.ageNanos() + neighb
 
 private boolean knowsLinks(Peer peer) { return site.getNanosSince(peer.linkedSitesNanos) < site.timeouts.linkReportNanos; }
 
+/** Returns what the longest route adds to a round trip, beyond one relay. */
+public long getRouteAllowanceNanos() { int relayCount = 0; for (Peer peer : peers) { relayCount = Math.max(relayCount, peer.isConnected ? peer.furtherRelayIds.size() : 0); } return relayCount * site.timeouts.maxRoundTripNanos; }
+
 public long getHeardSites() {
         return select(peer -> site.getNanosSince(peer.heardDirectlyNanos) < getLinkTimeoutNanos());
     }
