@@ -133,7 +133,9 @@ public final class Submissions {
 
     /** Resubmits the unordered payloads to a new sequencer, on a new route, and to a sequencer that has ordered none of them for a while. */
     public void runTimers() {
-        if (!election.hasWorkingSequencer() || log.getLastView() != election.getView()) {
+        // Over several relays, a round trip to find the missing payloads costs more than sending them all.
+boolean isRouteLong = peers.getRouteAllowanceNanos() > 0 && !site.congestion.hasLinkQueues();
+if (!election.hasWorkingSequencer() || (log.getLastView() != election.getView() && !isRouteLong)) {
             return;
         }
         long routeChangedNanos =
@@ -167,7 +169,7 @@ public final class Submissions {
             timeoutCount = isNewRoute ? 0 : timeoutCount + 1;
             // The payloads may only be queued. If they are lost, the last one shows the sequencer a gap to fetch.
             boolean mayBeQueued = timeoutCount == 1
-                    || (isSameView && timeoutCount == 0 && sentBytes > MAX_CHEAP_RESUBMISSION_BYTES)
+                    || (isSameView && !isRouteLong && timeoutCount == 0 && sentBytes > MAX_CHEAP_RESUBMISSION_BYTES)
                     || (timeoutCount < MAX_BACKOFF_FACTOR
                             && site.congestion.isCongested()
                             && sentBytes > MAX_CHEAP_RESUBMISSION_BYTES);
