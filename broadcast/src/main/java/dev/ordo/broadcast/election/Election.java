@@ -444,8 +444,7 @@ public final class Election {
             delayNanos += site.timeouts.undecidedPeerDelayNanos;
         }
         
-// Where routes pass several relays, that to the sequencer may be about to form.
-if (getView() == decidedView && peers.getRouteAllowanceNanos() > 0) { delayNanos += turnNanos; }
+
 if (succession.expectsPeer()) {
             delayNanos = Math.max(delayNanos, site.timeouts.undecidedPeerDelayNanos);
         }

@@ -106,6 +106,9 @@ if (report.siteId() != site.id && SiteSet.contains(configuredSites, report.siteI
 get(report.siteId()).recordLinks(report.heardSites(), report.ageNanos() + neighbor.estimateRoundTripNanos() + neighbor.link.getQueueDelayNanos());
 } } }
 
+/** Returns whether another site has heard the peer after this one last did. */
+private boolean hasForwardedReport(Peer peer) { return knowsLinks(peer) && peer.linkedSitesNanos > peer.reportNanos; }
+
 private boolean knowsLinks(Peer peer) { return site.getNanosSince(peer.linkedSitesNanos) < site.timeouts.linkReportNanos; }
 
 /** Returns what the longest route adds to a round trip, beyond one relay. */
@@ -168,7 +171,7 @@ public long getHeardSites() {
             List<Integer> furtherRelayIds = List.of();
             if (relaySiteId == 0 && !isQueued && !isDirectRouteConfirmed(peer)) {
                 List<Integer> relayIds = RouteSearch.findRelayIds(
-                        this, peer, select(this::canRelay), select(this::hasFreshReport) & configuredSites, select(this::knowsLinks) & configuredSites);
+                        this, peer, select(this::canRelay), select(this::hasFreshReport) & configuredSites, select(this::hasForwardedReport) & configuredSites);
                 if (relayIds.size() > 1) {
                     relaySiteId = relayIds.getFirst();
                     furtherRelayIds = relayIds.subList(1, relayIds.size());

@@ -97,7 +97,7 @@ public void runTimers(int sequencerId) {
         factor = Math.clamp(Math.min(bytesPerSecond / BYTES_PER_SECOND_PER_STEP, affordableFactor), 1, MAX_FACTOR);
 
 
-boolean usesHeadroom = affordableFactor > 1 && site.settings.ordering() == Ordering.SEQUENCER && bytesPerSecond >= HEADROOM_BYTES_PER_SECOND ;
+boolean usesHeadroom = affordableFactor > 1 && !site.congestion.isCongested() && peers.select(peer -> peer.isConnected && peer.relaySiteId != 0) == SiteSet.EMPTY && site.settings.ordering() == Ordering.SEQUENCER && bytesPerSecond >= HEADROOM_BYTES_PER_SECOND ;
 Arrays.fill(headroomNanos, 0);
 batchFactor = 1;
 syncIntervalNanos = 0;
