@@ -45,7 +45,7 @@ final class FailureDetector {
         sequencerTimeoutNanos = wasMajorityLate()
                         || site.getNowNanos() < falseAlarmEndNanos
                         || site.congestion.isCongested()
-                        || !isMajorityTimely()
+                        || !isMajorityTimely() || !isMajorityHeard()
                 ? Long.MAX_VALUE
                 : Math.max(minTimeoutNanos, PAUSE_FACTOR * longestPauseNanos);
     }
@@ -82,7 +82,10 @@ final class FailureDetector {
         return congestionNanos > 0;
     }
 
-    private boolean isMajorityTimely() {
+    /** When all links become slow at once, other peers fall silent together with the sequencer, before any echo is late. */
+private boolean isMajorityHeard() { return log.isMajority(peers.selectWithSelf(peer -> site.getNanosSince(peer.heardNanos) < site.timeouts.missedHeartbeatNanos)); }
+
+private boolean isMajorityTimely() {
         return log.isMajority(peers.selectWithSelf(peer -> peer.hasTimelyHeartbeats() && peer.isResponsive()));
     }
 

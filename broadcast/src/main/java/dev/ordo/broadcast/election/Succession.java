@@ -56,7 +56,7 @@ final class Succession {
         return successor.getStanding().isEligible()
                 && TimeUnit.MILLISECONDS.toNanos(successor.report.placementCostMillis())
                         < 2 * site.timeouts.failureNanos
-                && site.getNanosSince(successor.heardDirectlyNanos) < site.timeouts.successorSilenceNanos;
+                && site.getNanosSince(successor.heardDirectlyNanos) < site.timeouts.missedHeartbeatNanos;
     }
 
     /** Votes for the successor if it and a majority seek a sequencer. This site must seek one too. Returns whether it has voted. */

@@ -43,6 +43,7 @@ private static final long MIN_UNIT_NANOS = 1_000_000;
     private long sampledBytes;
     private int factor = 1;
 private int batchFactor = 1;
+private long meanBytesPerSecond;
 private long syncIntervalNanos;
 private long writtenNanos;
 
@@ -97,7 +98,9 @@ public void runTimers(int sequencerId) {
         factor = Math.clamp(Math.min(bytesPerSecond / BYTES_PER_SECOND_PER_STEP, affordableFactor), 1, MAX_FACTOR);
 
 
-boolean usesHeadroom = affordableFactor > 1 && !site.congestion.isCongested() && peers.select(peer -> peer.isConnected && peer.relaySiteId != 0) == SiteSet.EMPTY && site.settings.ordering() == Ordering.SEQUENCER && bytesPerSecond >= HEADROOM_BYTES_PER_SECOND ;
+// A burst of completions after a stall is no load.
+meanBytesPerSecond += (bytesPerSecond - meanBytesPerSecond) / 8;
+boolean usesHeadroom = affordableFactor > 1 && !site.congestion.isCongested() && peers.select(peer -> peer.isConnected && peer.relaySiteId != 0) == SiteSet.EMPTY && site.settings.ordering() == Ordering.SEQUENCER && meanBytesPerSecond >= HEADROOM_BYTES_PER_SECOND ;
 Arrays.fill(headroomNanos, 0);
 batchFactor = 1;
 syncIntervalNanos = 0;

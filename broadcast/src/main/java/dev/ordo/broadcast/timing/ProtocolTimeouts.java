@@ -79,8 +79,8 @@ public final class ProtocolTimeouts {
     /** The further delay of a campaign for a peer that does not seek a sequencer yet. */
     public final long undecidedPeerDelayNanos = scaleFailureTimeout(1, 4);
 
-    /** The silence of the designated successor after which no site waits for it. */
-    public final long successorSilenceNanos = heartbeatIntervalNanos * 3 / 2;
+    /** The silence that shows a missed heartbeat. No site waits for such a successor. */
+public final long missedHeartbeatNanos = heartbeatIntervalNanos * 3 / 2;
 
     /** The duration of a campaign. Repeated failures multiply it. */
     public final long campaignNanos = scaleFailureTimeout(1, 1);
