@@ -60,6 +60,9 @@ public final class Election {
     private long majorityNanos;
 
     private long ineligibleNanos;
+
+/** When this site last had direct links to a majority. */
+private long directMajorityNanos;
     /** Since when a majority has been willing to vote for this site, or 0. */
     private long preVotedNanos;
 
@@ -308,7 +311,8 @@ public final class Election {
         } else if (site.getNanosSince(majorityNanos) >= site.timeouts.resignationNanos) {
             resign();
         }
-        Candidacy candidacy = new Candidacy(log.getLastPosition(), placementCostMillis, site.id);
+        if (hasDirectMajority(site.id, peers.getRoundTripMicros())) { directMajorityNanos = site.getNowNanos(); }
+Candidacy candidacy = new Candidacy(log.getLastPosition(), placementCostMillis, site.id);
         if (role == Role.CANDIDATE && reason != View.Reason.FORCED) {
             if (isFirstCampaignOverdue() && outranksRivals(candidacy)) {
                 campaign(getView() + 1, reason); // The votes are split, and the pre-votes still hold.
@@ -325,11 +329,11 @@ public final class Election {
         if (seeksSequencer()) {
             if (succession.offerVoteIfDue()) {
                 leaveView();
-            } else if (isEligible && succession.canCampaign()) {
+            } else if (isEligible && succession.canCampaign() && !awaitsRoutes()) {
                 campaign(succession.getNextView(), reason);
             }
         }
-        if (isEligible && isRankKnown && seeksSequencer() && hasPreVotes()) {
+        if (isEligible && isRankKnown && !awaitsRoutes() && seeksSequencer() && hasPreVotes()) {
             campaignInTurn(candidacy);
         } else {
             preVotedNanos = 0;
@@ -355,7 +359,10 @@ public final class Election {
         }
     }
 
-    private boolean hasDirectMajority(int siteId, long[] roundTripMicros) {
+    /** A site that needs relays itself lets the new routes form, since one of them may reach the sequencer. */
+private boolean awaitsRoutes() { return getView() == decidedView && site.getNanosSince(directMajorityNanos) < site.timeouts.routeDiscoveryNanos && directMajorityNanos != site.getNowNanos(); }
+
+private boolean hasDirectMajority(int siteId, long[] roundTripMicros) {
         return log.isMajority(SiteReport.getLinkedSites(roundTripMicros) | SiteSet.of(siteId));
     }
 

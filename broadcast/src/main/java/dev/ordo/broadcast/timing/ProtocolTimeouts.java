@@ -82,7 +82,10 @@ public final class ProtocolTimeouts {
     /** The silence that shows a missed heartbeat. No site waits for such a successor. */
 public final long missedHeartbeatNanos = heartbeatIntervalNanos * 3 / 2;
 
-    /** The duration of a campaign. Repeated failures multiply it. */
+    /** How long a site that has lost its direct links to a majority does not campaign. */
+public final long routeDiscoveryNanos = scaleFailureTimeout(3, 2);
+
+/** The duration of a campaign. Repeated failures multiply it. */
     public final long campaignNanos = scaleFailureTimeout(1, 1);
 
     // Placement and membership
