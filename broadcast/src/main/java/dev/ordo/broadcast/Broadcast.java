@@ -335,7 +335,7 @@ public final class Broadcast {
         delayNanos = Math.min(delayNanos, timestampOrder.flush(pacing.getFactor()));
         delayNanos = Math.min(delayNanos, sequencer.flush(pacing.getFactor()));
         delayNanos = Math.min(delayNanos, pacing.flushWrites());
-stability.flush();
+        stability.flush();
         delayNanos = Math.min(delayNanos, outbox.flush(timestampOrder.getStampers()));
         delivery.flush();
         return Math.min(delayNanos, nextTimerNanos - site.getNowNanos());
@@ -427,8 +427,10 @@ stability.flush();
                 peer.recordAck(ack.position());
             }
             case Heartbeat heartbeat -> {
-                if (isDirect && heartbeat.availability() != null && SiteSet.contains(log.getRecipientSet(), peer.id)) { peers.recordDistantLinks(peer, heartbeat.availability().distantLinks()); }
-if (heartbeats.handleHeartbeat(peer, heartbeat, isDirect)) {
+                if (isDirect && heartbeat.availability() != null && SiteSet.contains(log.getRecipientSet(), peer.id)) {
+                    peers.recordDistantLinks(peer, heartbeat.availability().distantLinks());
+                }
+                if (heartbeats.handleHeartbeat(peer, heartbeat, isDirect)) {
                     nextTimerNanos = 0;
                 }
             }

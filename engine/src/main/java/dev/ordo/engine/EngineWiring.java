@@ -131,7 +131,8 @@ final class EngineWiring {
                 timeouts,
                 config.batchIntervalNanos(),
                 config.initialWindowBytes() / 4,
-                random.nextLong(), () -> stateMachine.getClusterVersion() >= ClusterVersion.HEX_PACKING);
+                random.nextLong(),
+                () -> stateMachine.getClusterVersion() >= ClusterVersion.HEX_PACKING);
         digests = new DigestMonitor(config.siteId(), cluster);
         lease = new LeaseKeeper(store, cluster, stateMachine, scheduler, timeouts, submitter, digests, rowIds);
         progress = new PeerProgress(config.siteId(), store, cluster, scheduler, lease::isCurrent);

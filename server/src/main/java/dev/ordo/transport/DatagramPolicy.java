@@ -21,10 +21,10 @@ final class DatagramPolicy {
     private static final int MAX_LOSSES_PER_SAMPLE = 12;
     private static final int MAX_CONSECUTIVE_PROBE_LOSSES = 1;
     /** On a path without loss, the excess takes TCP, which needs less CPU time for each byte. */
-private static final long MAX_BYTES_PER_SECOND = 2_500_000;
+    private static final long MAX_BYTES_PER_SECOND = 2_500_000;
 
-/** On a path with loss, TCP would stall. This carries one of nine sites' share of 40,000 updates of 2 KB a second. */
-private static final long MAX_LOSSY_BYTES_PER_SECOND = 12_500_000;
+    /** On a path with loss, TCP would stall. This carries one of nine sites' share of 40,000 updates of 2 KB a second. */
+    private static final long MAX_LOSSY_BYTES_PER_SECOND = 12_500_000;
 
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
@@ -89,7 +89,7 @@ private static final long MAX_LOSSY_BYTES_PER_SECOND = 12_500_000;
             return false;
         }
         long maxBytesPerSecond = needsParity(nowNanos) ? MAX_LOSSY_BYTES_PER_SECOND : MAX_BYTES_PER_SECOND;
-long debtNanos = Math.max(0, budgetNanos - nowNanos) + byteCount * 1_000_000_000L / maxBytesPerSecond;
+        long debtNanos = Math.max(0, budgetNanos - nowNanos) + byteCount * 1_000_000_000L / maxBytesPerSecond;
         if (debtNanos > MAX_BURST_NANOS) {
             return false;
         }

@@ -276,7 +276,9 @@ class PartitionScenarioTest {
                 })
                 .max()
                 .orElseThrow();
-        assertStillFails("discoveryMillis", () -> assertThat(discoveryMillis).as("discoveryMillis").isLessThan(P4_BOUND_MILLIS));
+        assertStillFails(
+                "discoveryMillis",
+                () -> assertThat(discoveryMillis).as("discoveryMillis").isLessThan(P4_BOUND_MILLIS));
     }
 
     @Test

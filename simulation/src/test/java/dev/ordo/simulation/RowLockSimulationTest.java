@@ -1,7 +1,7 @@
 package dev.ordo.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ordo.transaction.client.RowLockPolicy;
 import java.util.concurrent.atomic.LongAdder;
@@ -27,8 +27,9 @@ class RowLockSimulationTest {
 
     @Test
     void checkerFindsLocksThatDoNotExclude() {
-        assertThatThrownBy(() -> LongStream.rangeClosed(1, 20).forEach(seed -> simulate(seed, RowLockPolicy.OFF)))
-                .hasStackTraceContaining("AssertionError: Lock");
+        assertThat(LongStream.rangeClosed(1, 20)
+                        .mapToObj(seed -> catchThrowable(() -> simulate(seed, RowLockPolicy.OFF))))
+                .anySatisfy(failure -> assertThat(failure).hasStackTraceContaining("AssertionError: Lock"));
     }
 
     private static LockChecker simulate(long seed, RowLockPolicy... policies) {

@@ -45,20 +45,22 @@ class SlowLinkScenarioTest {
     }
 
     @Test
-void usesMostOfASlowLinkForLargeRows() {
-SlowLinkScenario scenario = new SlowLinkScenario(1, 5, Bottleneck.LINK);
-scenario.runWithCap(2, 1);
-scenario.application.startLoad(1, 10);
-scenario.application.addPooledLoad(200, 8000, 60);
-scenario.runFor(8 * SECOND);
-scenario.application.updateAnswers.clear();
-scenario.runFor(10 * SECOND);
+    void usesMostOfASlowLinkForLargeRows() {
+        SlowLinkScenario scenario = new SlowLinkScenario(1, 5, Bottleneck.LINK);
+        scenario.runWithCap(2, 1);
+        scenario.application.startLoad(1, 10);
+        scenario.application.addPooledLoad(200, 8000, 60);
+        scenario.runFor(8 * SECOND);
+        scenario.application.updateAnswers.clear();
+        scenario.runFor(10 * SECOND);
 
-int capacityRowCount = 5 * 10 * 250_000 / 8000;
-assertThat(scenario.application.updateAnswers).filteredOn(answer -> answer.sqlState().isEmpty()).hasSizeGreaterThan(capacityRowCount * 64 / 100);
-}
+        int capacityRowCount = 5 * 10 * 250_000 / 8000;
+        assertThat(scenario.application.updateAnswers)
+                .filteredOn(answer -> answer.sqlState().isEmpty())
+                .hasSizeGreaterThan(capacityRowCount * 64 / 100);
+    }
 
-@Test
+    @Test
     void answersInTimeWithDrawnRatesSizesAndCaps() {
         SeedRunner.runSeeds(8, seed -> {
             SlowLinkScenario scenario = new SlowLinkScenario(

@@ -21,26 +21,30 @@ class TrafficScenarioTest {
     }
 
     @Test
-void sendsFewerAcksAtThePeakExceptToTheFarthestSites() {
-Scenario scenario = new Scenario(1, ClusterOptions.createDefault(9), MILLISECOND, 700).startSites();
+    void sendsFewerAcksAtThePeakExceptToTheFarthestSites() {
+        Scenario scenario = new Scenario(1, ClusterOptions.createDefault(9), MILLISECOND, 700).startSites();
 
-// Site 8 is farthest, and the ack of site 2 completes its majority.
-assertThat(countTransmissionsInSecond(scenario, 2, 8)).isGreaterThan(700);
-assertThat(countTransmissionsInSecond(scenario, 4, 3)).isLessThan(300);
-assertThat(scenario.cluster.findProcess(1).broadcast.getIntervalFactor()).isGreaterThan(2);
-assertThat(scenario.cluster.findProcess(8).broadcast.getIntervalFactor()).isOne();
-assertThat(scenario.measureWorstLatencyMillis(() -> {}, 300 * MILLISECOND, scenario.getRunningSiteIds())).isLessThanOrEqualTo(129);
-}
+        // Site 8 is farthest, and the ack of site 2 completes its majority.
+        assertThat(countTransmissionsInSecond(scenario, 2, 8)).isGreaterThan(700);
+        assertThat(countTransmissionsInSecond(scenario, 4, 3)).isLessThan(300);
+        assertThat(scenario.cluster.findProcess(1).broadcast.getIntervalFactor())
+                .isGreaterThan(2);
+        assertThat(scenario.cluster.findProcess(8).broadcast.getIntervalFactor())
+                .isOne();
+        assertThat(scenario.measureWorstLatencyMillis(() -> {}, 300 * MILLISECOND, scenario.getRunningSiteIds()))
+                .isLessThanOrEqualTo(129);
+    }
 
-/** That is 40,000 updates of 2 KB a second. */
-@Test
-void carries80MegabytesASecondWithinItsWindows() {
-Scenario scenario = new Scenario(1, ClusterOptions.createDefault(9), 4 * MILLISECOND, 72_000).startSites();
+    /** That is 40,000 updates of 2 KB a second. */
+    @Test
+    void carries80MegabytesASecondWithinItsWindows() {
+        Scenario scenario = new Scenario(1, ClusterOptions.createDefault(9), 4 * MILLISECOND, 72_000).startSites();
 
-assertThat(scenario.measureWorstLatencyMillis(() -> {}, 300 * MILLISECOND, scenario.getRunningSiteIds())).isLessThan(140);
-}
+        assertThat(scenario.measureWorstLatencyMillis(() -> {}, 300 * MILLISECOND, scenario.getRunningSiteIds()))
+                .isLessThan(140);
+    }
 
-@Test
+    @Test
     void lengthensIntervalsUnderHeavyLoadOnlyOnLongLinks() {
         Scenario scenario = new Scenario(1, ClusterOptions.createDefault(3), MILLISECOND, 14_000).startSites();
         int sequencerId = scenario.cluster.findSequencerId();

@@ -61,8 +61,8 @@ public final class Election {
 
     private long ineligibleNanos;
 
-/** When this site last had direct links to a majority. */
-private long directMajorityNanos;
+    /** When this site last had direct links to a majority. */
+    private long directMajorityNanos;
     /** Since when a majority has been willing to vote for this site, or 0. */
     private long preVotedNanos;
 
@@ -311,8 +311,10 @@ private long directMajorityNanos;
         } else if (site.getNanosSince(majorityNanos) >= site.timeouts.resignationNanos) {
             resign();
         }
-        if (hasDirectMajority(site.id, peers.getRoundTripMicros())) { directMajorityNanos = site.getNowNanos(); }
-Candidacy candidacy = new Candidacy(log.getLastPosition(), placementCostMillis, site.id);
+        if (hasDirectMajority(site.id, peers.getRoundTripMicros())) {
+            directMajorityNanos = site.getNowNanos();
+        }
+        Candidacy candidacy = new Candidacy(log.getLastPosition(), placementCostMillis, site.id);
         if (role == Role.CANDIDATE && reason != View.Reason.FORCED) {
             if (isFirstCampaignOverdue() && outranksRivals(candidacy)) {
                 campaign(getView() + 1, reason); // The votes are split, and the pre-votes still hold.
@@ -360,9 +362,13 @@ Candidacy candidacy = new Candidacy(log.getLastPosition(), placementCostMillis, 
     }
 
     /** A site that needs relays itself lets the new routes form, since one of them may reach the sequencer. */
-private boolean awaitsRoutes() { return getView() == decidedView && site.getNanosSince(directMajorityNanos) < site.timeouts.routeDiscoveryNanos && directMajorityNanos != site.getNowNanos(); }
+    private boolean awaitsRoutes() {
+        return getView() == decidedView
+                && site.getNanosSince(directMajorityNanos) < site.timeouts.routeDiscoveryNanos
+                && directMajorityNanos != site.getNowNanos();
+    }
 
-private boolean hasDirectMajority(int siteId, long[] roundTripMicros) {
+    private boolean hasDirectMajority(int siteId, long[] roundTripMicros) {
         return log.isMajority(SiteReport.getLinkedSites(roundTripMicros) | SiteSet.of(siteId));
     }
 
@@ -379,7 +385,8 @@ private boolean hasDirectMajority(int siteId, long[] roundTripMicros) {
                     : getVote().candidateSiteId() == peer.id;
             boolean isCampaigning = standing.view() == getView()
                     ? standing.role() == Role.CANDIDATE
-                    : getVote().candidateSiteId() == peer.id && site.isRecent(grantedNanos + peers.getRouteAllowanceNanos());
+                    : getVote().candidateSiteId() == peer.id
+                            && site.isRecent(grantedNanos + peers.getRouteAllowanceNanos());
             if (isAvailable(peer) && isSupported && isCampaigning) {
                 return true;
             }
@@ -406,7 +413,8 @@ private boolean hasDirectMajority(int siteId, long[] roundTripMicros) {
     private boolean isFirstCampaignOverdue() {
         return getView() == decidedView + 1
                 && disk.isVoteDurable()
-                && site.getNanosSince(viewEnteredNanos) > site.timeouts.firstCampaignNanos + peers.getRouteAllowanceNanos();
+                && site.getNanosSince(viewEnteredNanos)
+                        > site.timeouts.firstCampaignNanos + peers.getRouteAllowanceNanos();
     }
 
     /** Returns whether other sites campaign in this view too, and all of them rank lower. */
@@ -450,9 +458,8 @@ private boolean hasDirectMajority(int siteId, long[] roundTripMicros) {
                         != SiteSet.EMPTY) {
             delayNanos += site.timeouts.undecidedPeerDelayNanos;
         }
-        
 
-if (succession.expectsPeer()) {
+        if (succession.expectsPeer()) {
             delayNanos = Math.max(delayNanos, site.timeouts.undecidedPeerDelayNanos);
         }
         if (site.getNanosSince(preVotedNanos) >= delayNanos) {

@@ -45,7 +45,8 @@ final class FailureDetector {
         sequencerTimeoutNanos = wasMajorityLate()
                         || site.getNowNanos() < falseAlarmEndNanos
                         || site.congestion.isCongested()
-                        || !isMajorityTimely() || !isMajorityHeard()
+                        || !isMajorityTimely()
+                        || !isMajorityHeard()
                 ? Long.MAX_VALUE
                 : Math.max(minTimeoutNanos, PAUSE_FACTOR * longestPauseNanos);
     }
@@ -83,9 +84,12 @@ final class FailureDetector {
     }
 
     /** When all links become slow at once, other peers fall silent together with the sequencer, before any echo is late. */
-private boolean isMajorityHeard() { return log.isMajority(peers.selectWithSelf(peer -> site.getNanosSince(peer.heardNanos) < site.timeouts.missedHeartbeatNanos)); }
+    private boolean isMajorityHeard() {
+        return log.isMajority(
+                peers.selectWithSelf(peer -> site.getNanosSince(peer.heardNanos) < site.timeouts.missedHeartbeatNanos));
+    }
 
-private boolean isMajorityTimely() {
+    private boolean isMajorityTimely() {
         return log.isMajority(peers.selectWithSelf(peer -> peer.hasTimelyHeartbeats() && peer.isResponsive()));
     }
 

@@ -92,6 +92,8 @@ public final class PathDelays {
         return ackDelaysNanos[quorumSize - 1];
     }
 
-/** Returns the time from a submission at originId until that site has a majority's acks. Requires {@link #hasQuorum}. */
-public long estimateCommitNanos(int sequencerId, int originId) { return estimateDelayNanos(originId, sequencerId) + estimateStabilityNanos(sequencerId, originId); }
+    /** Returns the time from a submission at originId until that site has a majority's acks. Requires {@link #hasQuorum}. */
+    public long estimateCommitNanos(int sequencerId, int originId) {
+        return estimateDelayNanos(originId, sequencerId) + estimateStabilityNanos(sequencerId, originId);
+    }
 }

@@ -43,11 +43,11 @@ public final class Peer {
     /** When its last report arrived. */
     long reportNanos;
     /** The sites that it hears directly, by its own or a forwarded report, and the time of that report. */
-long linkedSites;
+    long linkedSites;
 
-long linkedSitesNanos;
+    long linkedSitesNanos;
 
-/** When a report last said that it hears this site directly. */
+    /** When a report last said that it hears this site directly. */
     long confirmedNanos;
 
     /** When a frame was last sent to it. */
@@ -190,7 +190,7 @@ long linkedSitesNanos;
                 extension == null ? BroadcastSettings.DEFAULT.failureTimeoutNanos() : extension.failureTimeoutNanos();
         reportNanos = site.getNowNanos();
         lastPosition = report.lastPosition();
-recordLinks(report.heardSites(), isDirect ? 0 : site.timeouts.maxRoundTripNanos);
+        recordLinks(report.heardSites(), isDirect ? 0 : site.timeouts.maxRoundTripNanos);
         if (report.hears(site.id)) {
             confirmedNanos = reportNanos;
         }
@@ -198,10 +198,13 @@ recordLinks(report.heardSites(), isDirect ? 0 : site.timeouts.maxRoundTripNanos)
     }
 
     void recordLinks(long heardSites, long ageNanos) {
-if (ageNanos <= site.getNanosSince(linkedSitesNanos)) { linkedSites = heardSites; linkedSitesNanos = site.getNowNanos() - ageNanos; }
-}
+        if (ageNanos <= site.getNanosSince(linkedSitesNanos)) {
+            linkedSites = heardSites;
+            linkedSitesNanos = site.getNowNanos() - ageNanos;
+        }
+    }
 
-public void recordAck(LogPosition position) {
+    public void recordAck(LogPosition position) {
         if (position.isAfter(ack)) {
             ack = position;
             recordLastPosition(position);

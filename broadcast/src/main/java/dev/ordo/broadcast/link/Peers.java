@@ -1,10 +1,10 @@
 package dev.ordo.broadcast.link;
-import dev.ordo.broadcast.message.Message.LinkReport;
 
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.SiteSet;
 import dev.ordo.broadcast.message.Channel;
 import dev.ordo.broadcast.message.Message;
+import dev.ordo.broadcast.message.Message.LinkReport;
 import dev.ordo.broadcast.message.Message.Relayed;
 import dev.ordo.broadcast.message.MessageCodec;
 import dev.ordo.broadcast.site.LocalSite;
@@ -90,31 +90,49 @@ public final class Peers {
     }
 
     /** Returns the links of the sites that neighbor does not hear, so that it learns a long route at once. */
-public List<LinkReport> listDistantLinks(Peer neighbor) {
-List<LinkReport> reports = new ArrayList<>();
-for (Peer peer : peers) {
-if (neighbor.isLinkUp && peer.id != neighbor.id && !neighbor.report.hears(peer.id) && knowsLinks(peer)) {
-reports.add(new LinkReport(peer.id, peer.linkedSites, site.getNanosSince(peer.linkedSitesNanos)));
-} }
-return reports;
-}
+    public List<LinkReport> listDistantLinks(Peer neighbor) {
+        List<LinkReport> reports = new ArrayList<>();
+        for (Peer peer : peers) {
+            if (neighbor.isLinkUp && peer.id != neighbor.id && !neighbor.report.hears(peer.id) && knowsLinks(peer)) {
+                reports.add(new LinkReport(peer.id, peer.linkedSites, site.getNanosSince(peer.linkedSitesNanos)));
+            }
+        }
+        return reports;
+    }
 
-/** Each hop adds at least its delay to the age of reports, so that none can circulate. */
-public void recordDistantLinks(Peer neighbor, List<LinkReport> reports) {
-for (LinkReport report : reports) {
-if (report.siteId() != site.id && SiteSet.contains(configuredSites, report.siteId())) {
-get(report.siteId()).recordLinks(report.heardSites(), report.ageNanos() + neighbor.estimateRoundTripNanos() + neighbor.link.getQueueDelayNanos());
-} } }
+    /** Each hop adds at least its delay to the age of reports, so that none can circulate. */
+    public void recordDistantLinks(Peer neighbor, List<LinkReport> reports) {
+        for (LinkReport report : reports) {
+            if (report.siteId() != site.id && SiteSet.contains(configuredSites, report.siteId())) {
+                get(report.siteId())
+                        .recordLinks(
+                                report.heardSites(),
+                                report.ageNanos()
+                                        + neighbor.estimateRoundTripNanos()
+                                        + neighbor.link.getQueueDelayNanos());
+            }
+        }
+    }
 
-/** Returns whether another site has heard the peer after this one last did. */
-private boolean hasForwardedReport(Peer peer) { return knowsLinks(peer) && peer.linkedSitesNanos > peer.reportNanos; }
+    /** Returns whether another site has heard the peer after this one last did. */
+    private boolean hasForwardedReport(Peer peer) {
+        return knowsLinks(peer) && peer.linkedSitesNanos > peer.reportNanos;
+    }
 
-private boolean knowsLinks(Peer peer) { return site.getNanosSince(peer.linkedSitesNanos) < site.timeouts.linkReportNanos; }
+    private boolean knowsLinks(Peer peer) {
+        return site.getNanosSince(peer.linkedSitesNanos) < site.timeouts.linkReportNanos;
+    }
 
-/** Returns what the longest route adds to a round trip, beyond one relay. */
-public long getRouteAllowanceNanos() { int relayCount = 0; for (Peer peer : peers) { relayCount = Math.max(relayCount, peer.isConnected ? peer.furtherRelayIds.size() : 0); } return relayCount * site.timeouts.maxRoundTripNanos; }
+    /** Returns what the longest route adds to a round trip, beyond one relay. */
+    public long getRouteAllowanceNanos() {
+        int relayCount = 0;
+        for (Peer peer : peers) {
+            relayCount = Math.max(relayCount, peer.isConnected ? peer.furtherRelayIds.size() : 0);
+        }
+        return relayCount * site.timeouts.maxRoundTripNanos;
+    }
 
-public long getHeardSites() {
+    public long getHeardSites() {
         return select(peer -> site.getNanosSince(peer.heardDirectlyNanos) < getLinkTimeoutNanos());
     }
 
@@ -171,7 +189,11 @@ public long getHeardSites() {
             List<Integer> furtherRelayIds = List.of();
             if (relaySiteId == 0 && !isQueued && !isDirectRouteConfirmed(peer)) {
                 List<Integer> relayIds = RouteSearch.findRelayIds(
-                        this, peer, select(this::canRelay), select(this::hasFreshReport) & configuredSites, select(this::hasForwardedReport) & configuredSites);
+                        this,
+                        peer,
+                        select(this::canRelay),
+                        select(this::hasFreshReport) & configuredSites,
+                        select(this::hasForwardedReport) & configuredSites);
                 if (relayIds.size() > 1) {
                     relaySiteId = relayIds.getFirst();
                     furtherRelayIds = relayIds.subList(1, relayIds.size());

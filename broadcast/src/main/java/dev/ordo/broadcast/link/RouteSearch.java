@@ -18,9 +18,10 @@ final class RouteSearch {
      *
      * @param neighborSet the {@link SiteSet} of the possible first relays
      * @param reportingSet the {@link SiteSet} of the configured sites whose reports are current
- * @param knownSet the {@link SiteSet} of the configured sites whose links are known, if only from a forwarded report
+     * @param knownSet the {@link SiteSet} of the configured sites whose links are known, if only from a forwarded report
      */
-    static List<Integer> findRelayIds(Peers peers, Peer destination, long neighborSet, long reportingSet, long knownSet) {
+    static List<Integer> findRelayIds(
+            Peers peers, Peer destination, long neighborSet, long reportingSet, long knownSet) {
         Queue<List<Integer>> routes = new ArrayDeque<>();
         SiteSet.toList(neighborSet & ~SiteSet.of(destination.id)).forEach(siteId -> routes.add(List.of(siteId)));
         long unvisitedSet = (reportingSet | knownSet) & ~neighborSet & ~SiteSet.of(destination.id);
@@ -34,8 +35,10 @@ final class RouteSearch {
             }
             for (int siteId : SiteSet.toList(unvisitedSet)) {
                 Peer next = peers.get(siteId);
-// A forwarded report may precede a link's failure, so the nearer end must confirm it.
-if (SiteSet.contains(reportingSet, siteId) ? next.report.hears(last.id) : SiteSet.contains(next.linkedSites, last.id) && SiteSet.contains(last.linkedSites, siteId)) {
+                // A forwarded report may precede a link's failure, so the nearer end must confirm it.
+                if (SiteSet.contains(reportingSet, siteId)
+                        ? next.report.hears(last.id)
+                        : SiteSet.contains(next.linkedSites, last.id) && SiteSet.contains(last.linkedSites, siteId)) {
                     unvisitedSet &= ~SiteSet.of(siteId);
                     List<Integer> longerRoute = new ArrayList<>(route);
                     longerRoute.add(siteId);

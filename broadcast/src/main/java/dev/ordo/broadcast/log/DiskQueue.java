@@ -112,9 +112,11 @@ public final class DiskQueue {
         }
     }
 
-    public boolean hasUnwrittenEntries() { return !unwrittenEntries.isEmpty(); }
+    public boolean hasUnwrittenEntries() {
+        return !unwrittenEntries.isEmpty();
+    }
 
-/** Issues one write for the entries that were appended since the last call. */
+    /** Issues one write for the entries that were appended since the last call. */
     public void writeEntries() {
         if (unwrittenEntries.isEmpty()) {
             return;

@@ -65,11 +65,11 @@ public sealed interface Message {
      * @param hasDiskFailed whether a stalled disk stops the sender's deliveries. In those releases, every stall does
      * @param successorSiteId the site that is to replace the sender as the sequencer if it fails, or 0
      * @param distantLinks those of the sites that the destination does not hear
-*/
-record Availability(boolean hasDiskFailed, int successorSiteId, List<LinkReport> distantLinks) {}
+     */
+    record Availability(boolean hasDiskFailed, int successorSiteId, List<LinkReport> distantLinks) {}
 
-/** The {@link SiteReport#heardSites} of another site than the sender. */
-record LinkReport(int siteId, long heardSites, long ageNanos) {}
+    /** The {@link SiteReport#heardSites} of another site than the sender. */
+    record LinkReport(int siteId, long heardSites, long ageNanos) {}
 
     /** A heartbeat's identity, and how long its receiver held it before this reply. */
     record Echo(long incarnation, long sentNanos, long heldNanos) {}

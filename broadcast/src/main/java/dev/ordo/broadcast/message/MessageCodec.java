@@ -270,7 +270,11 @@ public final class MessageCodec {
             Message.Availability availability = heartbeat.availability();
             if (availability != null) {
                 writer.writeBoolean(availability.hasDiskFailed()).writeVarLong(availability.successorSiteId());
-writer.writeList(availability.distantLinks(), (output, links) -> output.writeVarLong(links.siteId()).writeVarLong(links.heardSites()).writeVarLong(links.ageNanos()));
+                writer.writeList(
+                        availability.distantLinks(),
+                        (output, links) -> output.writeVarLong(links.siteId())
+                                .writeVarLong(links.heardSites())
+                                .writeVarLong(links.ageNanos()));
             }
         }
     }
@@ -285,9 +289,15 @@ writer.writeList(availability.distantLinks(), (output, links) -> output.writeVar
                 reader.readVarLong());
     }
 
-    private static Message.Availability readAvailability(WireReader reader) { return new Message.Availability(reader.readBoolean(), reader.readSiteId(), reader.readList(input -> new Message.LinkReport(input.readSiteId(), input.readVarLong(), input.readVarLong()))); }
+    private static Message.Availability readAvailability(WireReader reader) {
+        return new Message.Availability(
+                reader.readBoolean(),
+                reader.readSiteId(),
+                reader.readList(
+                        input -> new Message.LinkReport(input.readSiteId(), input.readVarLong(), input.readVarLong())));
+    }
 
-private static Heartbeat readHeartbeat(WireReader reader) {
+    private static Heartbeat readHeartbeat(WireReader reader) {
         long incarnation = reader.readLong();
         long sentNanos = reader.readVarLong();
         SiteReport report = readReport(reader);

@@ -45,7 +45,7 @@ public final class Outbox {
     private final LocalSite site;
     private final Peers peers;
     private final ReplicatedLog log;
-private final BatchPacing pacing;
+    private final BatchPacing pacing;
     private final Link[] links = new Link[Configuration.MAX_SITE_ID + 1];
     /** The sites that a seqno depends on: the sequencer, and the other stampers of a phase. */
     private List<Stamper> estimatedStampers = List.of();
@@ -55,7 +55,8 @@ private final BatchPacing pacing;
     public Outbox(LocalSite site, Peers peers, ReplicatedLog log, BatchPacing pacing) {
         this.site = site;
         this.peers = peers;
-        this.log = log; this.pacing = pacing;
+        this.log = log;
+        this.pacing = pacing;
         for (int siteId = 0; siteId < links.length; siteId++) {
             links[siteId] = new Link();
         }
@@ -150,9 +151,11 @@ private final BatchPacing pacing;
                                 - delays.estimateDelayNanos(site.id, peer.id);
                 // A late ack counts only if a nearer site is slow, so it is the less urgent the later it is.
                 ackSlackNanos = Math.abs(delays.estimateStabilityNanos(
-                                voterId -> delays.estimateOrderDelayNanos(stampers, voterId), peer.id)
-                        - delays.estimateOrderDelayNanos(stampers, site.id)
-                        - delays.estimateDelayNanos(site.id, peer.id)) + pacing.getAckHeadroomNanos(peer.id); }
+                                        voterId -> delays.estimateOrderDelayNanos(stampers, voterId), peer.id)
+                                - delays.estimateOrderDelayNanos(stampers, site.id)
+                                - delays.estimateDelayNanos(site.id, peer.id))
+                        + pacing.getAckHeadroomNanos(peer.id);
+            }
             links[peer.id].payloadIntervalNanos = computeIntervalNanos(payloadSlackNanos);
             links[peer.id].ackIntervalNanos =
                     Math.max(computeIntervalNanos(ackSlackNanos), site.congestion.getCongestedIntervalNanos());

@@ -134,8 +134,9 @@ public final class Submissions {
     /** Resubmits the unordered payloads to a new sequencer, on a new route, and to a sequencer that has ordered none of them for a while. */
     public void runTimers() {
         // Over several relays, a round trip to find the missing payloads costs more than sending them all.
-boolean isRouteLong = peers.getRouteAllowanceNanos() > site.timeouts.maxRoundTripNanos && !site.congestion.hasLinkQueues();
-if (!election.hasWorkingSequencer() || (log.getLastView() != election.getView() && !isRouteLong)) {
+        boolean isRouteLong =
+                peers.getRouteAllowanceNanos() > site.timeouts.maxRoundTripNanos && !site.congestion.hasLinkQueues();
+        if (!election.hasWorkingSequencer() || (log.getLastView() != election.getView() && !isRouteLong)) {
             return;
         }
         long routeChangedNanos =

@@ -80,12 +80,12 @@ public final class ProtocolTimeouts {
     public final long undecidedPeerDelayNanos = scaleFailureTimeout(1, 4);
 
     /** The silence that shows a missed heartbeat. No site waits for such a successor. */
-public final long missedHeartbeatNanos = heartbeatIntervalNanos * 3 / 2;
+    public final long missedHeartbeatNanos = heartbeatIntervalNanos * 3 / 2;
 
     /** How long a site that has lost its direct links to a majority does not campaign. */
-public final long routeDiscoveryNanos = scaleFailureTimeout(3, 2);
+    public final long routeDiscoveryNanos = scaleFailureTimeout(3, 2);
 
-/** The duration of a campaign. Repeated failures multiply it. */
+    /** The duration of a campaign. Repeated failures multiply it. */
     public final long campaignNanos = scaleFailureTimeout(1, 1);
 
     // Placement and membership
@@ -143,9 +143,9 @@ public final long routeDiscoveryNanos = scaleFailureTimeout(3, 2);
     public final long flappingNanos = scaleFailureTimeout(10, 1);
 
     /** The age up to which a forwarded report of a site's links is used. */
-public final long linkReportNanos = scaleFailureTimeout(4, 1);
+    public final long linkReportNanos = scaleFailureTimeout(4, 1);
 
-/** How long a queue may explain a missing report. */
+    /** How long a queue may explain a missing report. */
     public final long queuedReportNanos = scaleFailureTimeout(2, 1);
 
     // Estimates of delay

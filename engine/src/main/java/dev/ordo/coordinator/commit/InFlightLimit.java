@@ -26,19 +26,19 @@ final class InFlightLimit {
     private static final double MAX_GROWTH_FACTOR = 2;
 
     /** A payload, its seqno and its acks can each wait for one batch. */
-private static final int HOP_COUNT = 3;
+    private static final int HOP_COUNT = 3;
 
-private final long initialBytes;
+    private final long initialBytes;
     private volatile long limitBytes;
     private long ceilingBytes = Long.MAX_VALUE;
     private double estimatedBytes;
     private double meanLatencyNanos;
     private double meanDeviationNanos;
-    
-/** The last batch's fraction of the size in flight. */
-private double batchFraction;
 
-private long lastLatencyNanos;
+    /** The last batch's fraction of the size in flight. */
+    private double batchFraction;
+
+    private long lastLatencyNanos;
     private long lastDataLatencyNanos;
     private long baseLatencyNanos;
     private boolean isOverloaded;
@@ -74,7 +74,7 @@ private long lastLatencyNanos;
             return;
         }
         lastDataLatencyNanos = latencyNanos;
-batchFraction = (double) byteCount / Math.max(byteCount, sentBytes);
+        batchFraction = (double) byteCount / Math.max(byteCount, sentBytes);
         double ratio = (double) (baseLatencyNanos + MAX_QUEUE_NANOS) / Math.max(1, latencyNanos);
         // The second factor drains a long queue, in which new payloads would delay the seqnos and acks of earlier ones.
         estimatedBytes = ratio < 1
@@ -99,10 +99,10 @@ batchFraction = (double) byteCount / Math.max(byteCount, sentBytes);
         meanDeviationNanos += weight * (Math.abs(lastLatencyNanos - meanLatencyNanos) - meanDeviationNanos);
         meanLatencyNanos += weight * (lastLatencyNanos - meanLatencyNanos);
         double jitterNanos = DEVIATION_FACTOR * meanDeviationNanos;
-if (isOverloaded) {
-// A queue is standing already, so a needless wait costs little, unless a few large batches fill the links.
-jitterNanos = Math.min(jitterNanos, HOP_COUNT * batchFraction * meanLatencyNanos);
-}
+        if (isOverloaded) {
+            // A queue is standing already, so a needless wait costs little, unless a few large batches fill the links.
+            jitterNanos = Math.min(jitterNanos, HOP_COUNT * batchFraction * meanLatencyNanos);
+        }
         boolean isOverdue = oldestAgeNanos > meanLatencyNanos + Math.max(jitterNanos, OVERDUE_NANOS);
         if (estimatedBytes > initialBytes || !(hasBacklog || isOverdue)) {
             estimatedBytes += weight * (initialBytes - estimatedBytes);

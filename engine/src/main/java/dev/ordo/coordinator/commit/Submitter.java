@@ -1,5 +1,4 @@
 package dev.ordo.coordinator.commit;
-import java.util.function.BooleanSupplier;
 
 import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.coordinator.Cluster;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +88,7 @@ public final class Submitter {
     private final Scheduler scheduler;
     private final Timeouts timeouts;
     private final long batchIntervalNanos;
-private final BooleanSupplier mayPackHex;
+    private final BooleanSupplier mayPackHex;
     private final SendQueue controlQueue = new SendQueue();
     private final SendQueue transactionQueue = new SendQueue();
     private final SendQueue bulkQueue = new SendQueue();
@@ -125,8 +125,9 @@ private final BooleanSupplier mayPackHex;
             Timeouts timeouts,
             long batchIntervalNanos,
             long initialInFlightBytes,
-            long firstBatchId, BooleanSupplier mayPackHex) {
-this.mayPackHex = mayPackHex;
+            long firstBatchId,
+            BooleanSupplier mayPackHex) {
+        this.mayPackHex = mayPackHex;
         this.inFlightLimit = new InFlightLimit(initialInFlightBytes, scheduler.getNanoTime());
         this.cluster = cluster;
         this.scheduler = scheduler;
@@ -422,7 +423,10 @@ this.mayPackHex = mayPackHex;
         long inFlightBytes = getInFlightBytes();
         pendingBatches.add(new Batch(
                 batchId, epoch, lastFlushNanos, waitNanos, transactionBytes, bulkBytes, inFlightBytes, submissions));
-        cluster.submit(mayPackHex.getAsBoolean() ? MessageCodec.encodePackedBatch(batchId, messages) : MessageCodec.encodeBatch(batchId, messages));
+        cluster.submit(
+                mayPackHex.getAsBoolean()
+                        ? MessageCodec.encodePackedBatch(batchId, messages)
+                        : MessageCodec.encodeBatch(batchId, messages));
     }
 
     private void recordLatency(Batch batch) {

@@ -22,13 +22,18 @@ final class HexPacking {
         int copiedEnd = 0;
         for (int index = MIN_RUN_LENGTH - 1; index < input.size(); index += MIN_RUN_LENGTH) {
             int start = index;
-            while (start > copiedEnd && isDigit(bytes[start - 1])) { start--; }
-            while (index < input.size() && isDigit(bytes[index])) { index++; }
+            while (start > copiedEnd && isDigit(bytes[start - 1])) {
+                start--;
+            }
+            while (index < input.size() && isDigit(bytes[index])) {
+                index++;
+            }
             int length = (index - start) & ~1;
             if (length >= MIN_RUN_LENGTH) {
                 packed = packed == null ? new ByteWriter(input.size()) : packed;
                 packed.writeVarInt(start - copiedEnd).writeBytes(bytes, copiedEnd, start - copiedEnd);
-                packed.writeSizedBytes(HexFormat.of().parseHex(new String(bytes, start, length, StandardCharsets.US_ASCII)));
+                packed.writeSizedBytes(
+                        HexFormat.of().parseHex(new String(bytes, start, length, StandardCharsets.US_ASCII)));
                 copiedEnd = start + length;
             }
         }

@@ -23,7 +23,7 @@ public final class MessageCodec {
 
     private static final int FORMAT_VERSION = 1;
     private static final int PACKED_FORMAT_VERSION = 2;
-private static final int MAX_HEADER_BYTES = 14;
+    private static final int MAX_HEADER_BYTES = 14;
     private static final int MIN_COMPRESSED_BYTES = 192;
 
     private static final int COMMIT = 1;
@@ -85,18 +85,29 @@ private static final int MAX_HEADER_BYTES = 14;
 
     /** Returns the payload for the concatenated results of {@link #encodeMessage} in messages. */
     public static byte[] encodeBatch(long batchId, ByteWriter messages) {
-        return appendMessages(new ByteWriter(MAX_HEADER_BYTES + messages.size()).writeByte(FORMAT_VERSION).writeLong(batchId), messages);
-}
+        return appendMessages(
+                new ByteWriter(MAX_HEADER_BYTES + messages.size())
+                        .writeByte(FORMAT_VERSION)
+                        .writeLong(batchId),
+                messages);
+    }
 
-/** As {@link #encodeBatch}, but uses version 2 where that applies. */
-public static byte[] encodePackedBatch(long batchId, ByteWriter messages) {
-ByteWriter packed = HexPacking.packRuns(messages);
-return packed == null ? encodeBatch(batchId, messages) : appendMessages(new ByteWriter(messages.size()).writeByte(PACKED_FORMAT_VERSION).writeLong(batchId).writeVarInt(messages.size()), packed);
-}
+    /** As {@link #encodeBatch}, but uses version 2 where that applies. */
+    public static byte[] encodePackedBatch(long batchId, ByteWriter messages) {
+        ByteWriter packed = HexPacking.packRuns(messages);
+        return packed == null
+                ? encodeBatch(batchId, messages)
+                : appendMessages(
+                        new ByteWriter(messages.size())
+                                .writeByte(PACKED_FORMAT_VERSION)
+                                .writeLong(batchId)
+                                .writeVarInt(messages.size()),
+                        packed);
+    }
 
-private static byte[] appendMessages(ByteWriter out, ByteWriter messages) {
-int size = messages.size();
-out.writeVarInt(size);
+    private static byte[] appendMessages(ByteWriter out, ByteWriter messages) {
+        int size = messages.size();
+        out.writeVarInt(size);
         if (size >= MIN_COMPRESSED_BYTES) {
             byte[] compressed = new byte[COMPRESSOR.maxCompressedLength(size)];
             int compressedSize = COMPRESSOR.compress(messages.array(), 0, size, compressed, 0);
@@ -111,18 +122,22 @@ out.writeVarInt(size);
     public static Batch decodeBatch(byte[] payload) {
         ByteReader in = new ByteReader(payload);
         int version = in.readByte();
-boolean isPacked = version == PACKED_FORMAT_VERSION;
-FormatVersions.checkVersion("payload", version, isPacked ? PACKED_FORMAT_VERSION : FORMAT_VERSION);
-long batchId = in.readLong();
-if (isPacked) { in.readVarInt(); }
+        boolean isPacked = version == PACKED_FORMAT_VERSION;
+        FormatVersions.checkVersion("payload", version, isPacked ? PACKED_FORMAT_VERSION : FORMAT_VERSION);
+        long batchId = in.readLong();
+        if (isPacked) {
+            in.readVarInt();
+        }
         int size = in.readVarInt();
         if (in.remaining() < size) {
             byte[] decompressed = new byte[size];
             DECOMPRESSOR.decompress(payload, in.position(), in.remaining(), decompressed, 0);
             in = new ByteReader(decompressed);
         }
-        if (isPacked) { in = new ByteReader(HexPacking.unpackRuns(in)); }
-List<Message> messages = new ArrayList<>();
+        if (isPacked) {
+            in = new ByteReader(HexPacking.unpackRuns(in));
+        }
+        List<Message> messages = new ArrayList<>();
         while (in.hasRemaining()) {
             messages.add(decodeMessage(in));
         }

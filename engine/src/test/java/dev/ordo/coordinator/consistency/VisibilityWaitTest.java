@@ -29,7 +29,8 @@ class VisibilityWaitTest {
             progress,
             network,
             network,
-            new Submitter(network, network, Timeouts.deriveFrom(TimeUnit.MILLISECONDS.toNanos(400)), 0, 1, 1, () -> true),
+            new Submitter(
+                    network, network, Timeouts.deriveFrom(TimeUnit.MILLISECONDS.toNanos(400)), 0, 1, 1, () -> true),
             new Counters(),
             0);
 
