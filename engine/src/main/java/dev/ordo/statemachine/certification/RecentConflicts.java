@@ -19,17 +19,21 @@ public final class RecentConflicts {
 
     public void recordConflict(byte[] key) {
         int hash = computeHash(key);
-        if (hashes[getSlot(hash)] != hash) {
-            hashes[getSlot(hash)] = hash;
-            executionScores[getSlot(hash)] = 0;
+        int slot = getSlot(hash);
+        if (hashes[slot] != hash && executionScores[slot] > EXECUTION_SCORE) {
+            executionScores[slot] = (byte) (executionScores[slot] / 2); // A single conflict does not evict a hot row.
+        } else if (hashes[slot] != hash) {
+            hashes[slot] = hash;
+            executionScores[slot] = 0;
         }
     }
 
     /** Follows {@link #recordConflict} of key. */
     public void recordReplay(byte[] key, boolean isPartial) {
-        int slot = getSlot(computeHash(key));
+        int hash = computeHash(key);
+        int slot = getSlot(hash);
         int score = Math.clamp(executionScores[slot] + (isPartial ? -1L : EXECUTION_SCORE), 0, MAX_SCORE);
-        if (executionScores[slot] != score) {
+        if (hashes[slot] == hash && executionScores[slot] != score) {
             executionScores[slot] = (byte) score;
         }
     }
@@ -38,19 +42,23 @@ public final class RecentConflicts {
         return findRead(reads, 0) != null;
     }
 
-    /** Returns the first of reads whose conflicts have lately needed a full replay, or null. */
+    /** Returns the one of reads whose conflicts have lately needed most full replays, or null if none has needed any. */
     public @Nullable Read findExecutedRead(List<Read> reads) {
         return findRead(reads, 1);
     }
 
     private @Nullable Read findRead(List<Read> reads, int minScore) {
-        for (int i = 0; i < reads.size(); i++) {
+        Read best = null;
+        int requiredScore = minScore;
+        for (int i = 0; i < reads.size() && requiredScore <= MAX_SCORE; i++) {
             int hash = computeHash(reads.get(i).key());
-            if (executionScores[getSlot(hash)] >= minScore && hashes[getSlot(hash)] == hash) {
-                return reads.get(i);
+            int slot = getSlot(hash);
+            if (executionScores[slot] >= requiredScore && hashes[slot] == hash) {
+                best = reads.get(i);
+                requiredScore = executionScores[slot] + 1;
             }
         }
-        return null;
+        return best;
     }
 
     private static int getSlot(int hash) {

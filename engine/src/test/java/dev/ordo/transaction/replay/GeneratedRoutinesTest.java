@@ -2,7 +2,6 @@ package dev.ordo.transaction.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.engine.EngineStatistics;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
@@ -14,7 +13,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class GeneratedRoutinesTest {
     private static final int SITE_COUNT = 3;
     private static final int TRANSACTION_COUNT = 200;
+    private static final LongAdder PARTIAL_REPLAY_COUNT = new LongAdder();
 
     private record Submitted(
             List<String> texts, List<QueryResult> results, List<String> notices, CompletableFuture<Long> commit) {}
@@ -64,8 +66,13 @@ class GeneratedRoutinesTest {
             assertThat(site.dumpTables()).isEqualTo(serialCluster.getSite(1).dumpTables());
             assertThat(site.divergedSeqno).isZero();
         }
-        EngineStatistics statistics = cluster.getSite(1).engine.getStatistics();
-        assertThat(statistics.replayedCount()).isPositive();
+        PARTIAL_REPLAY_COUNT.add(cluster.getSite(1).engine.getStatistics().partiallyReplayedCount());
+    }
+
+    /** One schema may have none, if its trigger fails every update. */
+    @AfterAll
+    static void checkThatStepsWerePatched() {
+        assertThat(PARTIAL_REPLAY_COUNT.sum()).isPositive();
     }
 
     /** Each site has one transaction in flight, so that no two commits share a seqno. */
