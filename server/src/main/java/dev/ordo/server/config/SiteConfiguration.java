@@ -317,6 +317,8 @@ public final class SiteConfiguration {
                 // JDK 25.0.3 has turned a new object in an arm of a conditional into null, which points to this pass.
                 "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:-ReduceAllocationMerges",
+                // The deepest permitted statement takes nearly 1 MiB while the JIT is still profiling it.
+                "-Xss2m",
                 "-XX:+ExitOnOutOfMemoryError",
                 // The shared performance counters are a mapped file, so a stalled disk would stall safepoints.
                 "-XX:+PerfDisableSharedMem",

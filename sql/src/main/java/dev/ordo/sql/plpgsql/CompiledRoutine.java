@@ -104,16 +104,19 @@ public final class CompiledRoutine {
                 QueryRows result =
                         statements.get(i).run(activation, !isResult || routine.returnsSet() ? Long.MAX_VALUE : 1);
                 if (isResult || (isLast && hasOnlyVoidColumn(result.rowType()))) {
-                    result.requireColumns(
-                            SqlState.INVALID_FUNCTION_DEFINITION,
-                            "the final statement of the function returns no rows");
-                    for (@Nullable Object[] row : result.rows()) {
-                        activation.addResult(result.convertRow(row, activation.resultType, activation.execution));
-                    }
+                    addResults(result, activation);
                 }
             }
             return Step.Jump.RETURN;
         };
+    }
+
+    private static void addResults(QueryRows result, Activation activation) {
+        result.requireColumns(
+                SqlState.INVALID_FUNCTION_DEFINITION, "the final statement of the function returns no rows");
+        for (@Nullable Object[] row : result.rows()) {
+            activation.addResult(result.convertRow(row, activation.resultType, activation.execution));
+        }
     }
 
     private static boolean hasOnlyVoidColumn(@Nullable SqlType rowType) {
@@ -132,8 +135,10 @@ public final class CompiledRoutine {
                     roleName,
                     routine.searchPath(),
                     routine.volatility() == Routine.Volatility.VOLATILE,
-                    () -> execution.<@Nullable Object>runNested(
-                            CALL_DEPTH + compilation.getNestingDepth(), () -> run(resultType, arguments, execution)));
+                    () -> execution.<@Nullable Object>runNested(CALL_DEPTH + compilation.getNestingDepth(), () -> {
+                        Activation activation = createActivation(resultType, arguments, execution);
+                        return collectResult(activation, activation.runBody(body));
+                    }));
         } catch (SqlException e) {
             throw addContext(e, "function " + routine.name());
         }
@@ -144,20 +149,23 @@ public final class CompiledRoutine {
         return call(requireNonNull(compilation.triggerVariables).rowType, TriggerVariables.listValues(call), execution);
     }
 
-    private @Nullable Object run(SqlType resultType, @Nullable Object[] arguments, Execution execution) {
+    private Activation createActivation(SqlType resultType, @Nullable Object[] arguments, Execution execution) {
         execution.chargeRows(1);
         Activation activation = new Activation(compilation, outputs, resultType, execution);
         for (int i = 0; i < arguments.length; i++) {
             activation.setValue(inputs.get(i), arguments[i]);
         }
-        Step.Jump jump = activation.runBody(body);
+        return activation;
+    }
+
+    private @Nullable Object collectResult(Activation activation, Step.@Nullable Jump jump) {
         if (routine.returnsSet()) {
             return activation.results;
         }
         if (!outputs.isEmpty()) {
             return activation.collectOutputs();
         }
-        if (resultType.isSameAs(Types.VOID) && routine.language() != Routine.Language.SQL) {
+        if (activation.resultType.isSameAs(Types.VOID) && routine.language() != Routine.Language.SQL) {
             return "";
         }
         if (jump == null) {

@@ -74,31 +74,38 @@ public final class Call extends Scalar {
 
     @Override
     public @Nullable Object compute(Frame frame) {
-        Object result = invoke(frame);
+        Object result = binaryBody != null
+                ? invokeBinary(binaryBody, evaluateOperand(0, frame), evaluateOperand(1, frame), frame)
+                : invoke(evaluateOperands(frame), frame);
         if (mayBeLarge && result != null) {
             frame.execution.chargeTransientValue(result);
         }
         return result;
     }
 
-    private @Nullable Object invoke(Frame frame) {
-        if (binaryBody != null) {
-            Object left = evaluateOperand(0, frame);
-            Object right = evaluateOperand(1, frame);
-            if (left == null || right == null) {
-                return null;
-            }
-            if (hasStringArgument) {
-                frame.execution.chargeWork(estimateWork(left) + estimateWork(right));
-            }
-            return left instanceof TracedValue || right instanceof TracedValue
-                    ? applyTraced(frame.execution, new @Nullable Object[] {left, right})
-                    : binaryBody.applyBinary(frame.execution, left, right);
-        }
+    /** The operands are evaluated outside the larger methods, whose stack frames would otherwise repeat in a nested expression. */
+    private @Nullable Object[] evaluateOperands(Frame frame) {
         @Nullable Object[] arguments = new Object[operands.length];
         for (int i = 0; i < arguments.length; i++) {
             arguments[i] = evaluateOperand(i, frame);
         }
+        return arguments;
+    }
+
+    private @Nullable Object invokeBinary(
+            FunctionBody.Binary binary, @Nullable Object left, @Nullable Object right, Frame frame) {
+        if (left == null || right == null) {
+            return null;
+        }
+        if (hasStringArgument) {
+            frame.execution.chargeWork(estimateWork(left) + estimateWork(right));
+        }
+        return left instanceof TracedValue || right instanceof TracedValue
+                ? applyTraced(frame.execution, new @Nullable Object[] {left, right})
+                : binary.applyBinary(frame.execution, left, right);
+    }
+
+    private @Nullable Object invoke(@Nullable Object[] arguments, Frame frame) {
         if (body instanceof FunctionBody.Binary && isStrict && hasNull(arguments)) {
             return null;
         }
@@ -107,7 +114,9 @@ public final class Call extends Scalar {
         }
         return readsSnapshot
                 ? frame.execution.<@Nullable Object>runOnSnapshot(frame.reader, () -> apply(frame.execution, arguments))
-                : applyTraced(frame.execution, arguments);
+                : body instanceof RoutineBody
+                        ? apply(frame.execution, arguments)
+                        : applyTraced(frame.execution, arguments);
     }
 
     private @Nullable Object evaluateOperand(int index, Frame frame) {
@@ -125,10 +134,10 @@ public final class Call extends Scalar {
         };
     }
 
-    /** As {@link #apply}, on resolved traced values. A routine takes them as they are. */
+    /** As {@link #apply}, for a built-in function on resolved traced values. A routine takes those as they are. */
     @Nullable
     Object applyTraced(FunctionContext context, @Nullable Object[] arguments) {
-        return body instanceof RoutineBody || TracedValue.findTrace(arguments) == null
+        return TracedValue.findTrace(arguments) == null
                 ? apply(context, arguments)
                 : TracedValue.apply(operator, arguments, plainArguments -> apply(context, plainArguments));
     }

@@ -230,7 +230,8 @@ public record DmlPlan(
             while (cursor.next()) {
                 rowCount++;
                 if (rows != null) {
-                    rows.add(new MemoryAccount(execution).addRow(frame.evaluateAllTraced(outputs)));
+                    @Nullable Object[] row = frame.evaluateAllTraced(outputs);
+                    rows.add(new MemoryAccount(execution).addRow(row));
                 }
             }
         } finally {
