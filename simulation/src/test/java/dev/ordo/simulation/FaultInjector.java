@@ -196,12 +196,7 @@ final class FaultInjector {
     private void loseDisk(SimulatedSite site, long durationNanos) {
         SimulatedDisk image = diskImages.put(site.id, site.disk.copy());
         int minVoterCount = cluster.options.siteCount() - (enabledFaults.contains(Fault.RECONFIGURATION) ? 1 : 0);
-        // A takeover can demote a voter before it promotes the standby.
-        for (SiteProcess process : cluster.getProcesses()) {
-            minVoterCount = Math.min(
-                    minVoterCount,
-                    Long.bitCount(process.getStatus().configuration().getVoterSet()));
-        }
+        
         long lostCount = cluster.getSites().stream()
                 .filter(other -> other == site || !isIntact(other))
                 .count();
