@@ -1,15 +1,15 @@
 # The routes of a long chain form slowly
 
-Status: open
+Status: open if the sequencer is replaced; otherwise fixed
 
 Found by simulations of [routes through several relays](site-three-links-away.md).
 
-Symptom: when nine sites suddenly lose all links but a chain, its far sites commit nothing for up to 4.8 s on the rail network.
+Symptom: when nine sites suddenly lose all links but a chain, its far sites commit nothing for up to 4 s on the rail network.
 
-Cause: a site learns one more link for each round trip over the route so far.
+Cause: a site learned one more link for each round trip. What remains is split votes: the candidates' turns are shorter than a round trip over the chain.
 
-Fix: none yet. Heartbeats would have to carry the links of other sites.
+Fix: heartbeats [forward the links of distant sites](../decisions/slow-links.md). Of 40 chains, 3 still exceed 3 s.
 
-Failed attempts: [faster requests for lost payloads](lost-payloads-are-fetched-slowly.md) removed 1.6 s. The longest route still takes 2.3 s to form, and 0.7 s for each round trip.
+Failed attempts: [faster requests for lost payloads](lost-payloads-are-fetched-slowly.md) removed 1.6 s. Delaying every campaign by the length of the routes made the worst cases slower.
 
 Test: `PartitionScenarioTest.findsRoutesOfLongChainWithinBound`, which is expected to fail.

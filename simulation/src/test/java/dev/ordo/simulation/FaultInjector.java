@@ -196,7 +196,7 @@ final class FaultInjector {
     private void loseDisk(SimulatedSite site, long durationNanos) {
         SimulatedDisk image = diskImages.put(site.id, site.disk.copy());
         int minVoterCount = cluster.options.siteCount() - (enabledFaults.contains(Fault.RECONFIGURATION) ? 1 : 0);
-        
+
         long lostCount = cluster.getSites().stream()
                 .filter(other -> other == site || !isIntact(other))
                 .count();
