@@ -195,6 +195,7 @@
 - [A replica halted at each start after two recoveries with the same view number](replica-halts-after-two-recoveries.md)
 - [A replica stays on a link that is too slow for small rows](replica-stays-at-slow-upstream.md)
 - [`ordo cluster restart` fails if the killed site's main thread exits last](restart-races-last-main-thread.md)
+- [A log repair multiplied its requests](log-repair-multiplies-requests.md)
 - [A replica stays with an upstream that receives nothing from it](replica-stays-after-one-way-failure.md)
 - [A replica that is ahead of a forced recovery hangs](replica-ahead-after-recovery.md)
 - [A replica that is removed during its copy still receives all rows](removed-replica-keeps-copying.md)

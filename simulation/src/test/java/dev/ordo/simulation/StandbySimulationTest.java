@@ -2,6 +2,7 @@ package dev.ordo.simulation;
 
 import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.SiteSet;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -56,6 +58,14 @@ class StandbySimulationTest {
 
         scenario.measureWorstLatencyMillis(scenario.cluster::startAll, 10 * SECOND, 1, 2);
         assertThat(getVoterIds()).containsExactly(3, STANDBY_1, STANDBY_2);
+    }
+
+    /** In this run, a log repair overflows its buffer. If it requests the dropped ranges again at once, the run never ends. */
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void endsLogRepairThatOverflowsItsBuffer() {
+        assertThatNoException()
+                .isThrownBy(new RandomSimulation(3186, SqlApplication::new, RandomSimulation.Variant.STANDBYS)::run);
     }
 
     @Test

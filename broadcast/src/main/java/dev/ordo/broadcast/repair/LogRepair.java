@@ -90,6 +90,9 @@ public final class LogRepair {
     /** When this site last needed no source, or had one. */
     private long repairableNanos;
 
+    /** Whether ranges were dropped since the last append. Requesting them again before the next one would multiply the requests in flight. */
+    private boolean hasDroppedRanges;
+
     public LogRepair(
             LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, Election election, Delivery delivery) {
         this.site = site;
@@ -217,6 +220,7 @@ public final class LogRepair {
                 break;
             }
             ranges.pollFirstEntry();
+            hasDroppedRanges = false;
             progressNanos = site.getNowNanos();
             if (!appendResponse(currentSource, response)) {
                 cancel();
@@ -232,7 +236,9 @@ public final class LogRepair {
             cancel();
             return true;
         }
-        while (ranges.size() < MAX_PENDING_RANGES
+        hasDroppedRanges &= !ranges.isEmpty();
+        while (!hasDroppedRanges
+                && ranges.size() < MAX_PENDING_RANGES
                 && nextSeqno <= goalSeqno
                 && (ranges.isEmpty()
                         || (nextSeqno - ranges.firstKey()) * meanEntryBytes
@@ -253,6 +259,7 @@ public final class LogRepair {
                 ranges.values().stream().mapToLong(range -> range.responseBytes).sum();
         while (bufferedBytes > getMaxBufferedBytes() && ranges.size() > 1) {
             nextSeqno = ranges.lastKey();
+            hasDroppedRanges = true;
             bufferedBytes -= ranges.pollLastEntry().getValue().responseBytes;
         }
     }
