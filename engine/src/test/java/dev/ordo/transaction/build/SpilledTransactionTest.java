@@ -169,6 +169,18 @@ class SpilledTransactionTest {
         assertThat(copy.getChangeCount()).isEqualTo(6000);
     }
 
+    @Test
+    void foreignKeysHoldForEachOfManyRows() {
+        String insert = "INSERT INTO events SELECT n, n / $1, 0 FROM generate_series(1, 21000) n";
+        assertThat(catchError(() -> client.execute(insert, 2100)).code()).isEqualTo("23503");
+        client.execute(insert, 3000);
+        client.execute("INSERT INTO alarms VALUES (21000)");
+
+        assertThat(catchError(() -> client.execute("DELETE FROM events")).detail())
+                .contains("(21000)");
+        client.rollback();
+    }
+
     private void uploadTransaction() {
         cluster.await(client.getTransaction().prepareCommit(BlockingMode.BLOCKING));
         assertThat(other.run("SELECT work FROM ordo_builds")).containsExactly("large transaction");

@@ -111,4 +111,8 @@ public final class StatementEvents {
         }
         return boundaryCounts;
     }
+
+    public Event getLastEvent() {
+        return events.getLast();
+    }
 }

@@ -55,11 +55,7 @@ public final class ForeignKeyLink {
         @Override
         public void process(Execution execution) {
             execution.chargeMemory(-EVENT_BYTES);
-            if (childKey != null) {
-                link.checkReference(childKey, values, execution);
-            } else {
-                link.applyAction(values, newValues, execution);
-            }
+            link.processEvent(childKey, values, newValues, execution);
         }
     }
 
@@ -72,6 +68,7 @@ public final class ForeignKeyLink {
     private final int[] childColumns;
     private final int[] parentColumns;
     private final List<SqlType> parentTypes;
+    private final List<SqlType> childTypes;
 
     /** For each key of parentIndex, the index of its value. */
     private final int[] valueIndexes;
@@ -93,6 +90,8 @@ public final class ForeignKeyLink {
         this.parentColumns = key.referencedColumnIds().stream()
                 .mapToInt(parent::getColumnIndex)
                 .toArray();
+        this.childTypes =
+                key.columnIds().stream().map(id -> child.getColumn(id).type()).toList();
         this.parentTypes = key.referencedColumnIds().stream()
                 .map(id -> parent.getColumn(id).type().withoutModifier())
                 .toList();
@@ -115,7 +114,30 @@ public final class ForeignKeyLink {
                 .collect(Collectors.joining(separator));
     }
 
-    private static void addEvent(Event event, Execution execution) {
+    /** Processes the fields of an {@link Event}. */
+    void processEvent(
+            byte @Nullable [] childKey,
+            @Nullable Object[] values,
+            @Nullable Object @Nullable [] newValues,
+            Execution execution) {
+        if (childKey != null) {
+            checkReference(childKey, values, execution);
+        } else {
+            applyAction(values, newValues, execution);
+        }
+    }
+
+    List<SqlType> getValueTypes(boolean isChildEvent) {
+        return isChildEvent ? childTypes : parentTypes;
+    }
+
+    private void addEvent(Event event, Execution execution) {
+        // The events of one row are sorted together with its triggers.
+        if (StatementEvents.countPending(execution) >= ForeignKeyEvents.MIN_PENDING_COUNT
+                && (event.childKey != null ? child : parent).triggers().isEmpty()) {
+            ForeignKeyEvents.addEvent(this, event.childKey, event.values, event.newValues, execution);
+            return;
+        }
         StatementEvents.of(execution).addEvent(event);
         execution.chargeMemory(EVENT_BYTES);
     }
