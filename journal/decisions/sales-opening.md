@@ -49,11 +49,21 @@ The machine was near its limit even at 1,500/s (23 to 27 cores), because each si
 | Apply thread, cores | 0.15, 0.15, 0.14 | 0.14, 0.17, 0.13 | 0.20, 0.21, 0.22 |
 | Steal, cores | 1.75, 0.14, 0.03 | 1.75, 0.02, 0.06 | 0.05, 0.01, 0.08 |
 
-No request of the first two seconds failed in any run. **The payments' gain is the benchmark's:** its query now omits an expired hold, which only the release job locks.
+No update failed in the first two seconds after the step, in any of these runs. **The payments' gain is the benchmark's:** its query now omits an expired hold, which only the release job locks.
 That raised the refused payments from about 800 to about 1,300. The holds' gain is the system's. Its parts, and the paged lock table, were not measured apart.
 
 At 6,000/s, the release job slowed down to a median of about 2 s. Its short batches sent a range for each hold that other jobs had locked, which probably fed back into their number.
-An index range is now certified against new entries only, which needs no gaps. The table precedes that change.
+An index range is now certified against new entries only, which needs no gaps. That change alone gave the following, in runs of 23 s at 6,000/s with 83,000 holds, beside 500 reads/s:
+
+| | `95f37ba5` | `1ac8db27` |
+| --- | --- | --- |
+| Steal, cores | 7.6, 0.01, 6.3 | 6.2, 0.02, 0.01 |
+| Failed holds | 47,745, 305, 23,678 | 17,043, 98, 206 |
+| p99 of a hold's transaction | 8,331, 833, 6,517 | 6,091, 560, 1,267 |
+| Median of the release job | inf, 631, inf | inf, 394, 777 |
+| Apply thread, cores | not recorded, 0.28, 0.14 | 0.19, 0.24, 0.27 |
+
+Both builds collapsed in the runs with steal. Only one run of the earlier build had none, so the gain is not established. The reads' p99 rose with the updates', which points to a lack of CPU.
 
 These are single runs on three sites, on a busy machine:
 
@@ -72,7 +82,8 @@ A claim that keeps losing its candidates repeated up to 100 rounds without a tim
 
 ## Not done
 
-- The full rate was not run. At 6,000/s the apply thread spent about 35 µs on an update.
+- The full rate was not run. At 6,000/s the apply thread spent 35 to 45 µs on an update, and 0.12 to 0.25% of the holds failed in the runs without steal.
+- A release that has yielded for 1.2 s commits, and aborts the short batches. That accounted for the aborts of an instrumented run at 3,500/s. Later batches do not yet queue behind it.
 - About 0.8% of the claims take a second round, mostly for a seat that was freed during the first. The release job has two locking statements, and so takes three commit latencies.
 - A session-level advisory lock, one inside a routine, and the fetch of a locking cursor still wait on a worker thread.
 
