@@ -178,7 +178,10 @@ final class CongestionController {
                 (sample.applyDelayNanos() * sample.share().fraction()));
         long delayNanos = Math.max(sample.majorityDelayNanos(), ownDelayNanos);
         updateHeadroom(sample);
-        boolean hasQueue = delayNanos > SATURATION_NANOS / 2 || queueDelayNanos > SATURATION_NANOS;
+        // The majority reports a new queue only after the window would have doubled again.
+        boolean hasQueue = delayNanos > SATURATION_NANOS / 2
+                || queueDelayNanos > SATURATION_NANOS
+                || (isOverloaded() && sample.applyDelayNanos() > SATURATION_NANOS / 2);
         updateRate(payloads, hasQueue);
         boolean hasHiddenBacklog = linksLimitClients && responseDelayNanos > SATURATION_NANOS;
         isSaturated = hasHiddenBacklog || delayNanos > (isOverloaded() ? SATURATION_NANOS / 2 : SATURATION_NANOS);
