@@ -1,5 +1,7 @@
 # Online index builds and validation
 
+[Builds](builds.md) have since replaced these steps for most changes.
+
 ## Problem
 
 `CREATE INDEX` as one transaction reads the whole table. On a large table it exceeds the transaction limits and stalls
