@@ -18,6 +18,9 @@ Simulated, nine sites, six seeds. A kill closes the connections, so it shows the
 So the successor gains 47 ms, and the timeout 120 ms. Of those, 20 come from keepalives, which replace the allowance for an idle sequencer's spacing.
 They cost an idle sequencer 50 small packets a second to each peer.
 
+One run of nine processes on nine crowded cores, with 1,500 updates a second, paused the sequencer. The other sites' slowest commits took 432 to 473 ms,
+where a normal second's p99 was already 200 to 240 ms.
+
 **300 ms is out of reach with this election:** it needs T = 25 ms. The western site as successor would save 16 ms, and be replaced by the northern one 10 s later.
 Binding votes at the timeout would save 43 ms, but each false suspicion would remove a voter. Both, with T = 80 ms, would give about 300 ms. Neither was built.
 

@@ -62,6 +62,12 @@ because 2 ms misses the 5 ms for the median. Near capacity the core is worth mor
 and 30,000 failed requests in 5 s at 1 ms, and 13,000, 21,000 and 19,000 at 4 ms. So the interval follows the log's growth,
 from 1 to 4 ms. A closed loop on a local network would lose throughput that way, hence the bound by the network's latency.
 
+## Headroom
+
+Only the two coast sites set the p99, so from 2 MB/s the other sites' batches, and the fsyncs and acks that no coast site waits for, are up to 4 intervals apart.
+In the simulation, with unpaced submissions, the slowest commit stays within 129 ms. **The CPU gain is not measured;** the table above suggests up to 0.3 core a site.
+An unsmoothed load took the burst after a congestion for the peak, and slowed the draining. `sendmmsg` was not built: the system call's entry was a tenth of a send in a profile.
+
 ## Compression against CPU
 
 | Load | LZ4 | Sent by a site, Mbit/s | Protocol and decode threads, cores | Excess, ms |

@@ -31,6 +31,9 @@ Five sites, 16 clients at a follower whose every fsync is delayed: a p99 of 110 
 The rise is the distance to the next voter. In the simulation of nine sites, syncs of 2 s at the central, the western or a coast site add at most 15 ms
 to the slowest commit anywhere.
 
+Three sites on a crowded machine, 12,000 updates a second, syncs of 2 s at site 1 for a minute, one run: no failure, and no change of state or view.
+The p99 was 510 ms there and 369 and 402 ms elsewhere, but single seconds had up to 720 ms before the fault, so that run says nothing about latency.
+
 ## Slow CPUs
 
 Nothing was changed in the broadcast. Its buffers are bounded, a site that lags is neither a candidate nor a successor, and any site's pauses lengthen
