@@ -87,3 +87,7 @@ A model that wrote none of these changes reviewed them.
 | The simulation's `RandomSimulation` | At the end, a member may be a standby whose region has a voter | As strict. Other variants have no standby, and draw the same random numbers |
 | `spec/broadcast.pml`, `ModelCheckTest`, `RaceTest` | Offered votes, and more cases | Stricter |
 | `holdersCommitAgainAfterAStallAtTheOnset` | It became a case of `overloadRefusesPaymentsOnlyBeforeTheyHoldALock` | Stricter. The load is the same, and the first 4 s now count |
+| `SerialEquivalenceTest` | It maps storage ids and the oids of schema changes, which now depend on the allocating site | As strict. All keys and values are still compared, and a key without a table fails |
+| `OnlineMigrationTest` | It also finds a started or leftover change in `ordo_builds` | As strict |
+| `SchemaChangeFairnessTest`, `SetvalRollbackTest` | The conflicting DDL names the same sequence | As strict. Unrelated DDL no longer conflicts, so this restores the original's condition |
+| `FaultTestRun` | Standbys do not count towards the majority that excuses a stall | Unchanged without standbys. After a takeover it still counts the founding voters |
