@@ -91,3 +91,6 @@ A model that wrote none of these changes reviewed them.
 | `OnlineMigrationTest` | It also finds a started or leftover change in `ordo_builds` | As strict |
 | `SchemaChangeFairnessTest`, `SetvalRollbackTest` | The conflicting DDL names the same sequence | As strict. Unrelated DDL no longer conflicts, so this restores the original's condition |
 | `FaultTestRun` | Standbys do not count towards the majority that excuses a stall | Unchanged without standbys. After a takeover it still counts the founding voters |
+| The chain of nine in `PartitionScenarioTest` | 3,000 ms instead of 7,000 | Stricter |
+| The simulation's `FaultInjector` | 0a3d53b4 allowed fewer disk losses during a takeover | Less strict. 4dd1f98d restored the original, with which `StandbySimulationTest` passes |
+| `checkerFindsLocksThatDoNotExclude` | With locks off, any of the 20 seeds must fail the exclusion check, and not the first seed that fails | As strict for its purpose. That seed now fails `FormerHolderNeverCommits` first, which is right without locks |
