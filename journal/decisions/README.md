@@ -7,6 +7,9 @@
 
 ## Broadcast, log and transport
 
+- [Delivery ahead of the local log](slow-disks.md)
+- [A designated successor, and a timeout of 100 ms](designated-successor.md)
+- [Utilization of slow links, bridges and chains](slow-links.md)
 - [The broadcast protocol: where it departs from the starting design](broadcast-protocol.md)
 - [Who sends the payloads](payload-dissemination.md)
 - [Timestamp order: below the sequencer's latency floor](timestamp-order.md)
@@ -18,6 +21,10 @@
 
 ## Certification, replay and hot rows
 
+- [Partial replay by value traces, and parallel replay for the rest](partial-replay.md)
+- [Sell-outs, short batches and lock queues](sales-opening.md)
+- [Certifying the catalog by object](catalog-by-object.md)
+- [A short lease, and holds of reads](short-lease-and-read-holds.md)
 - [Replay: committing the transactions that fail certification](replay.md)
 - [The replayable subset](replayable-subset.md)
 - [One apply thread, or parallel replay](parallel-replay.md)
@@ -43,6 +50,9 @@
 
 ## Storage
 
+- [The write path: one memtable, flushed directly](direct-flush.md)
+- [Lookups beyond the caches, and data beyond memory](lookups.md)
+- [Storing only the changed parts of large rows](row-patches.md)
 - [The memory overlay over RocksDB](storage-overlay.md)
 - [The range cache, and the cost of a written row](range-cache.md)
 - [Reading table files without RocksDB](table-reader.md)
@@ -54,6 +64,8 @@
 
 ## SQL
 
+- [Builds: each site computes a migration from its own rows](builds.md)
+- [Exclusion constraints on an ordered index](exclusion-constraints.md)
 - [The SQL executor: slots, one join operator, and plans without statistics](sql-executor.md)
 - [SQL values and their encodings](values-and-codecs.md)
 - [The catalog: one version key, and expressions as text](catalog.md)
@@ -68,6 +80,9 @@
 
 ## Clients
 
+- [Queries without a transaction, and the rest of a request's CPU time](autocommit-queries.md)
+- [Overlapping the commits of pipelined statements](pipelined-commits.md)
+- [When a site gives up its clients](readiness.md)
 - [The client protocol's threads and read path](client-protocol.md)
 - [The cost of a client request, and the tail at the peak](request-path.md)
 - [Event loops for clients: fewer, and separate ones for updates](client-event-loops.md)
@@ -77,6 +92,8 @@
 
 ## Recovery, replicas and the change stream
 
+- [Regional standbys](regional-standbys.md)
+- [A warm-up before a site is ready](warm-up.md)
 - [State transfer](state-transfer.md)
 - [Restarting a site under load](cold-start.md)
 - [A rolling restart under load](rolling-restart.md)

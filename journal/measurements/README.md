@@ -14,6 +14,7 @@
 
 ## Speed
 
+- [Checkouts and the peak on nine machines](checkouts-on-nine-machines.md)
 - [Nine sites on one machine](one-machine.md)
 - [Where the time goes at the peak, on 8-core virtual machines](measuring-on-virtual-machines.md)
 - [Figures on data that fits in the cache, at 601185d](figures-on-small-data.md)

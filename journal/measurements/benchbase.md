@@ -28,3 +28,8 @@ The slowest statement was FindFlights, at 8 to 12 ms. Running it alone showed th
 for a comparison with `now()`. [That is fixed](../decisions/adaptive-plans.md#trials-that-continue), which did not change FindFlights itself.
 
 A first alternating run of TPC-C was void: both workloads have a table named `customer`, and SEATS had replaced it.
+
+## With row locks
+
+TPC-C as above, in single runs of 15 s. `ad6e011f` completed 320 transactions a second at a load average of 19. `30d94009`, at a load average of 71, completed 63 with the default
+`ordo.row_locks`, 34 with `wait` and 259 with `off`. NewOrder locks about ten stock rows in separate statements, and each takes one commit latency. SEATS was not repeated.
