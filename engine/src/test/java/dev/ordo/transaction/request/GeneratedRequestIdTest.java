@@ -134,10 +134,20 @@ class GeneratedRequestIdTest {
     @Test
     void statementIsAbortedIfOnlyItsFirstStepHasCommitted() throws Exception {
         seller.queryRows(LARGE_SALE);
-        assertThat(resolveRequest(runWithoutAnswer("CREATE INDEX CONCURRENTLY negated ON sales ((-id))")))
+        assertThat(resolveRequest(runWithoutAnswer("ALTER TABLE sales ADD CONSTRAINT negated EXCLUDE ((-id) WITH =)")))
                 .isEqualTo("aborted");
         assertThat(auditor.queryRows("SELECT FROM pg_indexes WHERE indexname = 'negated'"))
                 .isEmpty();
+    }
+
+    @Test
+    void buildWhoseStartIsUnansweredFailsWithoutAnEffect() throws Exception {
+        seller.queryRows(LARGE_SALE);
+        cluster.getSite(1).isInboundBlocked = true;
+        assertThat(catchError(() -> seller.queryRowsOnWorker("CREATE INDEX CONCURRENTLY negated ON sales ((-id))")).code()).isEqualTo("57P03");
+        cluster.getSite(1).isInboundBlocked = false;
+        cluster.settle();
+        assertThat(auditor.queryRows("SELECT FROM pg_indexes WHERE indexname = 'negated'")).isEmpty();
     }
 
     @Test
