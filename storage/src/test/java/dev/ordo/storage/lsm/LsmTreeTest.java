@@ -90,7 +90,7 @@ class LsmTreeTest {
             }
             try {
                 Random random = new Random(1);
-                for (int count = 750; count > 0; count--) {
+                for (int count = 1500; count > 0; count--) {
                     writeGeneration(random);
                     if (snapshots.remainingCapacity() > 0) {
                         snapshots.add(holdSnapshot());
