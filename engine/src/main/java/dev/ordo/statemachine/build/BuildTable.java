@@ -164,8 +164,13 @@ public final class BuildTable {
                 materialization = build.complete(writer);
             } catch (SqlException e) {
                 // The cause of an internal error may be local, in which case the other sites commit.
-                return new Outcome.Failed(e.state() == SqlState.INTERNAL_ERROR
-                    ? new SqlException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "the outcome of the transaction is unknown: " + e.getMessage(), e) : e);
+                return new Outcome.Failed(
+                        e.state() == SqlState.INTERNAL_ERROR
+                                ? new SqlException(
+                                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                        "the outcome of the transaction is unknown: " + e.getMessage(),
+                                        e)
+                                : e);
             }
             if (expected.keyCount() >= 0 && expected.keyCount() != materialization.getKeyCount()) {
                 return new Outcome.Conflict(

@@ -144,10 +144,13 @@ class GeneratedRequestIdTest {
     void buildWhoseStartIsUnansweredFailsWithoutAnEffect() throws Exception {
         seller.queryRows(LARGE_SALE);
         cluster.getSite(1).isInboundBlocked = true;
-        assertThat(catchError(() -> seller.queryRowsOnWorker("CREATE INDEX CONCURRENTLY negated ON sales ((-id))")).code()).isEqualTo("57P03");
+        assertThat(catchError(() -> seller.queryRowsOnWorker("CREATE INDEX CONCURRENTLY negated ON sales ((-id))"))
+                        .code())
+                .isEqualTo("57P03");
         cluster.getSite(1).isInboundBlocked = false;
         cluster.settle();
-        assertThat(auditor.queryRows("SELECT FROM pg_indexes WHERE indexname = 'negated'")).isEmpty();
+        assertThat(auditor.queryRows("SELECT FROM pg_indexes WHERE indexname = 'negated'"))
+                .isEmpty();
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.TableConstraint;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.CheckConstraint;
@@ -75,8 +76,14 @@ final class SchemaChangeCommands {
         boolean isRepeatedList = start.isForcedOnline()
                 && start.statement() instanceof DdlStatement.AlterTable alter
                 && alter.actions().size() > 1;
+        // No build checks an exclusion constraint, so the lock below would cost a commit latency in vain.
+        boolean addsExclusion = start.statement() instanceof DdlStatement.AlterTable alter
+                && alter.actions().stream()
+                        .anyMatch(action ->
+                                action instanceof AlterTableAction.AddConstraint(TableConstraint.Exclusion _));
         if (name == null
                 || isRepeatedList
+                || addsExclusion
                 || !(context.getCatalog().findRelation(name, context.searchPath) instanceof Table table)
                 || !context.canBuildFrom(table, DdlContext.MAX_TRANSACTIONAL_ROW_COUNT)) {
             return null;

@@ -188,7 +188,8 @@ public final class RowWriter {
     }
 
     void deleteTemporaryFiles() throws IOException {
-        try (var paths = Files.newDirectoryStream(database.directory, path -> path.getFileName().toString().startsWith(TEMPORARY_PREFIX))) {
+        try (var paths = Files.newDirectoryStream(
+                database.directory, path -> path.getFileName().toString().startsWith(TEMPORARY_PREFIX))) {
             for (Path path : paths) {
                 MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
             }
