@@ -1,4 +1,4 @@
-# Prometheus alert rules. They assume the job name "ordo"; docs/operations.md has the scrape configuration.
+# Prometheus alert rules. They assume the job name "ordo"; docs/guides/operations.md has the scrape configuration.
 groups:
   - name: ordo
     rules:

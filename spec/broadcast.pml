@@ -1,5 +1,5 @@
 /*
- * The safety of Ordo's total order broadcast, for spin. docs/invariant.md explains the abstraction.
+ * The safety of Ordo's total order broadcast, for spin. docs/internals/invariant.md explains the abstraction.
  *
  * Three sites, views 1..MAX_VIEW, logs of at most MAX_LENGTH entries, any number of crashes, at most
  * MAX_DISK_LOSSES lost disks, and at most MAX_OFFERS votes that no request preceded.

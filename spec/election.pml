@@ -3,7 +3,7 @@
  * reach that state, because the candidate is then part of every majority that readmits the voter.
  *
  * A view's log has at most two entries of its own: its first entry, and the rejoin entry of site 0. A log is represented by
- * its last position. Site 0 loses its disk once. docs/invariant.md has the argument that this model checks.
+ * its last position. Site 0 loses its disk once. docs/internals/invariant.md has the argument that this model checks.
  *
  * Each BUG_ macro removes one rule of the protocol. The test checks that spin finds a violation for each of them.
  */

@@ -10,6 +10,6 @@ Cause: it read the state at Bind without the row versions that DECLARE uses.
 
 Fix: a locking portal skips the rows that its transaction has changed.
 
-Cost: such a portal becomes a locking cursor, which [is not replayed](../../docs/transactions.md).
+Cost: such a portal becomes a locking cursor, which [is not replayed](../../docs/reference/transactions.md).
 
 Test: `CursorStateTest.lockingPortalSkipsRowsThatItsTransactionHasDeleted`.

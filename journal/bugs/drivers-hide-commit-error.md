@@ -19,7 +19,7 @@ same results on PostgreSQL 15.18 and on three Ordo sites, and stores no row:
 Cause: these calls do not pass on an error that answers COMMIT or Sync. Ordo reports conflicts there, so its clients meet that more often.
 
 Fix: none in Ordo, which sends the error. It cannot report a conflict earlier: only the commit's position in the order decides it, and
-these calls await the statement's result before they commit. [The manual](../../docs/clients.md) names the safe calls.
+these calls await the statement's result before they commit. [The manual](../../docs/reference/clients.md) names the safe calls.
 
 Failed attempts: none.
 

@@ -16,7 +16,7 @@ open transactions must make room for a large commit.
 Failed attempts: expiring it only once the newer ones exceeded the whole bound left 118 MB pinned, and the site still crashed. Without the change
 to `HeapBudget`, it crashed in 1 of 5 runs.
 
-Cost: once the files have reached [their limit](../../docs/storage.md), snapshots that pin large commits expire sooner, with 40001. That can hit
+Cost: once the files have reached [their limit](../../docs/internals/storage.md), snapshots that pin large commits expire sooner, with 40001. That can hit
 a young transaction, since the older ones have used up the files. On a small heap, large open transactions get 53200 sooner. The
 [bound on the heap](concurrent-large-transactions-exhaust-heap.md) remains an estimate.
 

@@ -7,7 +7,7 @@ Found by the check of [the fix for large tables](parallel-restore-leaves-table-e
 Symptom: two jobs build indexes of one table at once, and the second gets 55006. pg_restore prints the statement and goes on. No
 row is missing.
 
-Cause: a table has at most one online schema change, and [other DDL is refused](../../docs/schema-changes.md) meanwhile, where
+Cause: a table has at most one online schema change, and [other DDL is refused](../../docs/reference/schema-changes.md) meanwhile, where
 PostgreSQL waits.
 
 Fix: a statement that can run online waits for the other change, and tries again every 100 ms. `lock_timeout`, `statement_timeout`

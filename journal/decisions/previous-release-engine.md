@@ -36,7 +36,7 @@ The new engine still prepares and describes each statement, so sessions know not
 new engine, but a statement does not know yet whether its transaction will write.
 
 To test the bridge, I founded all test clusters at version 4 and ran the suites of `engine` and `pgwire`. The failures that I examined were features
-of version 5, or the limits that `docs/upgrades.md` lists. Index catch-up and staged loads stay off, because both have the new code
+of version 5, or the limits that `docs/guides/upgrades.md` lists. Index catch-up and staged loads stay off, because both have the new code
 derive and encode catalog objects.
 
 The 19 comparison scripts of 0.3.0, run through psql at an old site and at an upgraded one, gave the same 9,190 lines, apart from the

@@ -31,7 +31,7 @@ reader's seqno, since the reader's generations override everything in between. O
 ## Result
 
 `StoreBenchmark`, release 0.1.0 (d9158f9) and c34d221 alternately, three runs each on a quiet 32-core machine.
-[docs/storage.md](../../docs/storage.md) describes the benchmark. The columns are the writer's rates, and a cache that holds little of the data. Times are in µs.
+[docs/internals/storage.md](../../docs/internals/storage.md) describes the benchmark. The columns are the writer's rates, and a cache that holds little of the data. Times are in µs.
 
 | | 20,000/s, before | after | 100,000/s, before | after | little fits, before | after |
 | --- | --- | --- | --- | --- | --- | --- |

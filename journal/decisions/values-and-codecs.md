@@ -47,4 +47,4 @@ Wrong guesses that it corrected:
   last. `to_char` rounds a float half to even. Base64 input needs its padding.
 
 Most of the rest (552) were `make_interval` overflows, where PostgreSQL 15 wraps around and Ordo raises an error. Those
-and the other remaining differences are named in the test and in `docs/types-and-functions.md`.
+and the other remaining differences are named in the test and in `docs/reference/types-and-functions.md`.

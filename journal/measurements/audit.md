@@ -200,7 +200,7 @@ Only the fault of the state transfer is in 0.1.0.
 | Wrong rows | A query of the catalog before the lock stayed valid after the holder's DDL | The move of the snapshot ignored reads of the catalog | The same |
 | An index lacks a row | A migration builds an index and inserts a key that another site inserts and deletes meanwhile | Catching up with the changed keys dropped the migration's own entry | The migration's version of a row takes precedence |
 | A replay misses rows | A routine runs one filtered statement twice, with different arguments | The second execution counted as the outermost scan too | Only the first does |
-| A restore lacks commits | `--to-time`, when one site's clock was fast | The restore ended at the first later timestamp | [`TimeSearch`](../../docs/archive.md) compares the sites' clocks. It has a unit test only |
+| A restore lacks commits | `--to-time`, when one site's clock was fast | The restore ended at the first later timestamp | [`TimeSearch`](../../docs/guides/archive.md) compares the sites' clocks. It has a unit test only |
 | A damaged archive | The archiver restarts after a failed fsync | It synced the same clean pages again | It writes the last segment again. No test, because lost pages cannot be injected |
 | A damaged store | An fsync fails during a state transfer | It was retried like a network error, and the checksums read the page cache | The download ends. No test, for the same reason |
 | All sites stop | An internal error of the executor, in a predicate read or a migration's new constraint | Only replay caught such errors | They end that transaction. No test, because no such error is known |

@@ -4,7 +4,7 @@
 
 The [earlier runs](../decisions/history-checker.md#reaching-the-peak) had 25 million seats, and three passed only after their fault
 windows had been corrected. These runs used all 40 GB, and a rule for the windows that was written before the first run and
-never changed. They were designed independently of the product's code. [Testing](../../docs/testing.md#nine-machines) has the results of the last run.
+never changed. They were designed independently of the product's code. [Testing](../../docs/internals/testing.md#nine-machines) has the results of the last run.
 
 ## Method
 

@@ -1,6 +1,6 @@
 # Figures on data that fits in the cache, at 601185d
 
-Figures for [the rail benchmark](../../docs/benchmark.md), with the defaults: fsync, checksums and encryption between sites.
+Figures for [the rail benchmark](../../docs/guides/benchmark.md), with the defaults: fsync, checksums and encryption between sites.
 Other entries cover [rejoins and restarts](rejoin-runs.md), [single statements](../decisions/sql-executor.md#time-beside-postgresql) and [faults](../decisions/history-checker.md).
 
 ## Set-up
@@ -82,7 +82,7 @@ With 200,000 reads/s. Each is one run of 15 to 20 s.
 | `first-free`: its 1,000 sales/s | none | 0.6% | 117 | 165; all updates 150 |
 | `client-rmw`: its 4,000 hot sales/s | 65% | 11 for each commit | | Other types 144 to 164 |
 
-`client-rmw` commits 1,407 hot sales a second, because [a value that the client computes cannot be replayed](../../docs/hot-rows.md).
+`client-rmw` commits 1,407 hot sales a second, because [a value that the client computes cannot be replayed](../../docs/guides/hot-rows.md).
 
 ## Capacity
 

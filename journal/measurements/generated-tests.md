@@ -1,7 +1,7 @@
 # Two generated tests, and whether they can fail
 
 Tests of single features had missed most bugs of their combinations. `SerialComparisonTest` and `ShopFailoverTest` combine them on real
-processes. [The manual](../../docs/testing.md#generated-tests) describes both.
+processes. [The manual](../../docs/internals/testing.md#generated-tests) describes both.
 
 ## How the serial comparison learns the order
 

@@ -1,6 +1,6 @@
 # Nine sites on one machine
 
-Does a [local cluster](../../docs/local-cluster.md) carry 20,000 updates/s, how much of its latency is the emulator's,
+Does a [local cluster](../../docs/guides/local-cluster.md) carry 20,000 updates/s, how much of its latency is the emulator's,
 and what does a further site cost?
 
 ## Method

@@ -59,7 +59,7 @@ were offered `peak` at 20,000 updates/s with 8,000 reads/s, by a generator on ea
 | Resident memory | 6.8 to 6.9 GB | 6.8 to 7.0 GB | 7.2 GB |
 | Rows on disk | 6.2 to 6.6 GB | 8.4 to 8.9 GB | 12.5 to 13.0 GB |
 
-Half of the memory's growth is in table indexes and filters, which [grow with the data](../../docs/storage.md#limits).
+Half of the memory's growth is in table indexes and filters, which [grow with the data](../../docs/internals/storage.md#limits).
 
 | the rejoin | |
 | --- | --- |

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Enforces the dependencies of docs/architecture.md, also between components that share a Maven module. */
+/** Enforces the dependencies of docs/internals/architecture.md, also between components that share a Maven module. */
 class ArchitectureTest {
     private static final int MAX_CYCLE_CLASS_COUNT = 8;
     private static final JavaClasses CLASSES = new ClassFileImporter()

@@ -1,4 +1,4 @@
--- Schema of the checkout workload. docs/benchmark.md gives the row counts and the traffic.
+-- Schema of the checkout workload. docs/guides/benchmark.md gives the row counts and the traffic.
 CREATE TABLE customers (id int PRIMARY KEY, email text NOT NULL UNIQUE, points int NOT NULL DEFAULT 0, discount numeric(4,2) NOT NULL DEFAULT 0.1);
 CREATE TABLE legs (id int PRIMARY KEY, capacity int NOT NULL, sold int NOT NULL DEFAULT 0, price numeric(10,2) NOT NULL, updated_at timestamptz,
     CHECK (sold <= capacity));

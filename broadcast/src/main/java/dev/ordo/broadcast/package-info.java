@@ -3,7 +3,7 @@
  *
  * <p>{@link dev.ordo.broadcast.Broadcast} takes the events. Its effects go to a {@link dev.ordo.broadcast.link.Network}, a
  * {@link dev.ordo.broadcast.log.LogStore} and a {@link dev.ordo.broadcast.log.DeliveryListener}. The protocol is described in
- * docs/broadcast.md, and its invariant in docs/invariant.md.
+ * docs/internals/broadcast.md, and its invariant in docs/internals/invariant.md.
  */
 @NullMarked
 package dev.ordo.broadcast;

@@ -1,2 +1,2 @@
-/** The continuous archive of the order, and point-in-time recovery from it. See docs/archive.md. */
+/** The continuous archive of the order, and point-in-time recovery from it. See docs/guides/archive.md. */
 package dev.ordo.archive;

@@ -1,2 +1,2 @@
-/** Carries the order to replicas, and their payloads and progress reports back. See docs/replicas.md. */
+/** Carries the order to replicas, and their payloads and progress reports back. See docs/guides/replicas.md. */
 package dev.ordo.replica;

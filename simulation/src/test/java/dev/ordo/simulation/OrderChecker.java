@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Checks the invariant of docs/invariant.md at every append, sync and delivery. It holds the abstract order, and sees
+ * Checks the invariant of docs/internals/invariant.md at every append, sync and delivery. It holds the abstract order, and sees
  * only the sites' effects. Each failure starts with the name of the violated property.
  */
 final class OrderChecker {

@@ -1,5 +1,5 @@
 /**
  * Deterministic simulation of whole clusters in one thread. The production code runs on a simulated clock, network and
- * disk, and one seed always gives one trace. docs/invariant.md lists the faults and the checks.
+ * disk, and one seed always gives one trace. docs/internals/invariant.md lists the faults and the checks.
  */
 package dev.ordo.simulation;

@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Times the writer at full speed, and then reads beside a paced writer, on data shaped like the rail workload at scale
- * 1. Its arguments are an empty directory, the transactions per second and the cache's size in MiB; docs/storage.md has
+ * 1. Its arguments are an empty directory, the transactions per second and the cache's size in MiB; docs/internals/storage.md has
  * the command. It needs Linux.
  */
 final class StoreBenchmark {

@@ -102,7 +102,7 @@ class ShopFailoverTest {
         resources.register(proxies::close);
         proxies.start(sites, siteIds);
 
-        Matcher documentedUrl = DOCUMENTED_URL.matcher(Files.readString(Path.of("../docs/failover.md")));
+        Matcher documentedUrl = DOCUMENTED_URL.matcher(Files.readString(Path.of("../docs/guides/failover.md")));
         assertThat(documentedUrl.find()).isTrue();
         String parameters = documentedUrl.group(1) + "&sslrootcert=" + directory.resolve("ca.crt");
         openStorefront(

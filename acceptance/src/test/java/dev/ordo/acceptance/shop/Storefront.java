@@ -16,7 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** A shop with one connection pool. It handles errors as docs/request-ids.md says, and has no other guard against a second order. */
+/** A shop with one connection pool. It handles errors as docs/reference/request-ids.md says, and has no other guard against a second order. */
 final class Storefront implements AutoCloseable {
     static final String SCHEMA = """
             CREATE TABLE trips (id int PRIMARY KEY, sold int NOT NULL);

@@ -58,7 +58,7 @@ import org.junit.jupiter.api.Test;
 class PostgresComparisonTest {
     private static final FunctionRegistry REGISTRY = FunctionRegistry.getBuiltin();
     private static final int MAX_CALLS_PER_OVERLOAD = 250;
-    /** The calls whose results are known to differ; docs/types-and-functions.md lists them. */
+    /** The calls whose results are known to differ; docs/reference/types-and-functions.md lists them. */
     private static final Pattern KNOWN_DIFFERENCES = Pattern.compile(String.join(
             "|",
             // The hash values are internal to PostgreSQL.
