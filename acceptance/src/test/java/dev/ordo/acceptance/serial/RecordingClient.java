@@ -148,7 +148,7 @@ final class RecordingClient {
         } else if (!response.getSqlState().equals("40003")) {
             transaction.outcome = Outcome.FAILED;
         }
-        if (response.getSqlState().startsWith("23") && transaction.requests.size() > 1) {
+        if (transaction.requests.size() > 1 && isViolationAtCommit(transaction, response.getSqlState())) {
             // A race on a unique key or with a new constraint fails at COMMIT, on a later state than the reads.
             transaction.responses.removeLast();
         }
@@ -156,6 +156,13 @@ final class RecordingClient {
             session.readResponse();
         }
         return response;
+    }
+
+    private static boolean isViolationAtCommit(Transaction transaction, String sqlState) {
+        boolean altersTable = transaction.requests.stream()
+                .flatMap(List::stream)
+                .anyMatch(statement -> statement.sql().startsWith("ALTER TABLE"));
+        return sqlState.equals("23505") || (altersTable && sqlState.startsWith("23"));
     }
 
     private static Response readResponse(SqlSession session, Transaction transaction) throws IOException {

@@ -56,7 +56,7 @@ class LsmTreeTest {
     private TestTree tree;
 
     private void openTree(boolean flushesDirectly) {
-        tree = new TestTree(directory, 128 << 10, flushesDirectly);
+        tree = new TestTree(directory, 64 << 10, flushesDirectly);
     }
 
     @AfterEach
@@ -139,9 +139,10 @@ class LsmTreeTest {
         }
     }
 
-    @Test
-    void continuesAScanWhoseFilesWereCompactedAndTruncated() throws Exception {
-        openTree(true);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesAScanWhoseFilesWereCompactedAndTruncated(boolean flushesDirectly) throws Exception {
+        openTree(flushesDirectly);
         Random random = new Random(1);
         for (int count = 0; count < 20; count++) {
             writeGeneration(random);
@@ -162,9 +163,10 @@ class LsmTreeTest {
         snapshot.release();
     }
 
-    @Test
-    void readsFromThePageCacheWithoutBlockingAndReportsATruncatedLiveFile() throws Exception {
-        openTree(true);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsFromThePageCacheWithoutBlockingAndReportsATruncatedLiveFile(boolean flushesDirectly) throws Exception {
+        openTree(flushesDirectly);
         byte[] key = createKey(1);
         tree.writeEntry((generation, seqno) -> generation.put(key, seqno, new byte[] {42}));
         tree.flush();
@@ -274,9 +276,13 @@ class LsmTreeTest {
                     .isEqualTo(formatRow(key, snapshot.expected().get(key)));
         }
         byte[] from = createKey(index);
-        byte[] to =
-                random.nextInt(20) == 0 ? null : createKey(index + random.nextInt(random.nextBoolean() ? 10 : 1000));
+        byte[] to = random.nextInt(20) == 0 ? null : createKey(index + random.nextInt(1000));
         boolean reverse = random.nextBoolean();
+        return checkScan(snapshot, from, to, reverse)
+                + checkScan(snapshot, from, createKey(index + index / 7 % 10), reverse);
+    }
+
+    private static int checkScan(HeldSnapshot snapshot, byte[] from, byte[] to, boolean reverse) {
         var range = to == null
                 ? snapshot.expected().tailMap(from, true)
                 : snapshot.expected().subMap(from, true, to, false);

@@ -49,6 +49,8 @@ class RocksStoreTest {
     @TempDir
     Path directory;
 
+    private boolean flushesDirectly = true;
+
     private RocksStore openStore(String name, Duration generationInterval) {
         return openStore(name, generationInterval, Duration.ofMillis(20), 1 << 20);
     }
@@ -66,7 +68,9 @@ class RocksStoreTest {
                         1 << 30,
                         generationInterval,
                         flushInterval));
-        store.enableDirectFlush();
+        if (flushesDirectly) {
+            store.enableDirectFlush();
+        }
         return store;
     }
 
@@ -76,8 +80,10 @@ class RocksStoreTest {
         store.getWriter().publish();
     }
 
-    @Test
-    void neverStoresEntriesPastTheDurableLog() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neverStoresEntriesPastTheDurableLog(boolean flushesDirectly) {
+        this.flushesDirectly = flushesDirectly;
         try (RocksStore store = openStore("store", Duration.ZERO)) {
             for (long seqno = 1; seqno <= 10; seqno++) {
                 writeEntry(store, seqno, new byte[1]);
@@ -133,8 +139,10 @@ class RocksStoreTest {
         }
     }
 
-    @Test
-    void reportsADamagedOrMissingFileAsCorruption() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsADamagedOrMissingFileAsCorruption(boolean flushesDirectly) throws IOException {
+        this.flushesDirectly = flushesDirectly;
         try (RocksStore store = openStore("store", Duration.ZERO)) {
             byte[] value = new byte[100_000];
             new Random(1).nextBytes(value);
