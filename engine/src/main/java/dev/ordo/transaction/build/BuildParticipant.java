@@ -145,8 +145,8 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
             return false;
         }
         inputStorageIds.add(stages.getFirst().sourceStorageId());
-        inputStorageIds.forEach(
-                storageId -> transaction.getCatalogLookups().addKey(CertificationKeys.ofStorage(storageId)));
+        inputStorageIds.forEach(storageId ->
+                transaction.usedCatalog.getCatalogLookups().addKey(CertificationKeys.ofStorage(storageId)));
         TransactionBuild build = new TransactionBuild(
                 coordinator.openBuild(random.nextLong(), client::checkInterrupted),
                 stages,

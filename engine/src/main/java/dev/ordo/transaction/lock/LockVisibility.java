@@ -106,9 +106,9 @@ public final class LockVisibility {
             return true;
         }
         if (!transaction.canMoveSnapshot()
-                || transaction.hasCatalogLookups()
+                || transaction.usedCatalog.hasCatalogLookups()
                 || transaction.hasStreamingResults()
-                || transaction.dependsOnWholeCatalog()) {
+                || transaction.usedCatalog.dependsOnWholeCatalog()) {
             return false;
         }
         Step whole = new Step(null, transaction.getReads(), transaction.getWrites(0, transaction.getWriteCount()));
@@ -124,7 +124,7 @@ public final class LockVisibility {
         return transaction.tryMoveSnapshot(
                 reads,
                 latest -> UsedObjects.areUnchanged(
-                        transaction.copyUsedObjectOids(),
+                        transaction.usedCatalog.copyUsedObjectOids(),
                         transaction.loadCommittedCatalog(),
                         transaction.database.loadCatalog(latest, BlockingMode.BLOCKING),
                         transaction.database.sqlEngine::hasBuiltinFunction),

@@ -54,8 +54,8 @@ public final class CatalogReads {
     public List<Step> narrowSteps(List<Step> steps) {
         isNarrowed = false;
         if (CatalogUse.isSupported(transaction)
-                || transaction.hasCatalogLookups()
-                || transaction.dependsOnWholeCatalog()
+                || transaction.usedCatalog.hasCatalogLookups()
+                || transaction.usedCatalog.dependsOnWholeCatalog()
                 || transaction.hasStructuralWrites()
                 || transaction.database.getClusterVersion() < ClusterVersion.CATALOG_READS
                 || steps.stream().allMatch(step -> step.invocation() != null)) {
@@ -70,7 +70,7 @@ public final class CatalogReads {
         }
         storageIds.remove(-1);
         List<byte[]> keys = CatalogDependencies.listKeys(
-                transaction.loadCommittedCatalog(), storageIds, transaction.copyUsedObjectOids());
+                transaction.loadCommittedCatalog(), storageIds, transaction.usedCatalog.copyUsedObjectOids());
         if (keys == null) {
             return steps;
         }

@@ -67,16 +67,16 @@ public final class CatalogUse {
             return;
         }
         if (transaction.hasStructuralWrites()
-                || transaction.hasCatalogLookups()
-                || transaction.dependsOnWholeCatalog()
+                || transaction.usedCatalog.hasCatalogLookups()
+                || transaction.usedCatalog.dependsOnWholeCatalog()
                 || !transaction.isReplayable()) {
             commit.setSection(CatalogSection.TAG, encodeSection(transaction, steps));
             return;
         }
         PlainUse use = new PlainUse(
                 transaction.loadCommittedCatalog().getVersion(),
-                List.copyOf(transaction.getUsedObjectOids()),
-                transaction.listSearchedSchemaNames(),
+                List.copyOf(transaction.usedCatalog.getUsedObjectOids()),
+                transaction.usedCatalog.listSearchedSchemaNames(),
                 collectReadStorageIds(transaction),
                 collectWrittenStorageIds(transaction));
         commit.setSection(CatalogSection.TAG, sectionsByUse.get(use, _ -> encodeSection(transaction, steps)));
@@ -126,8 +126,8 @@ public final class CatalogUse {
 
     private static boolean isImplied(RecordingTransaction transaction, List<Step> steps) {
         if (steps.size() > MAX_IMPLIED_STEP_COUNT
-                || transaction.dependsOnWholeCatalog()
-                || transaction.hasCatalogLookups()
+                || transaction.usedCatalog.dependsOnWholeCatalog()
+                || transaction.usedCatalog.hasCatalogLookups()
                 || hasCatalogChanged(transaction)) {
             return false;
         }
@@ -137,7 +137,7 @@ public final class CatalogUse {
             }
         }
         Catalog catalog = transaction.loadCommittedCatalog();
-        for (int oid : transaction.getUsedObjectOids()) {
+        for (int oid : transaction.usedCatalog.getUsedObjectOids()) {
             Table table = CatalogInvalidation.findImplyingTable(catalog.findObject(oid), catalog);
             if (table != null && !hasKeyOf(table, steps)) {
                 return false;
@@ -163,15 +163,15 @@ public final class CatalogUse {
     }
 
     private static Set<Long> listReadKeys(RecordingTransaction transaction) {
-        if (transaction.dependsOnWholeCatalog() || !transaction.isRecording()) {
+        if (transaction.usedCatalog.dependsOnWholeCatalog() || !transaction.isRecording()) {
             return new HashSet<>(Set.of(CertificationKeys.ANY_OBJECT));
         }
         CatalogLookups planned = new CatalogLookups();
-        Set<Integer> usedOids = transaction.copyUsedObjectOids();
-        Set<String> schemaNames = transaction.listSearchedSchemaNames();
+        Set<Integer> usedOids = transaction.usedCatalog.copyUsedObjectOids();
+        Set<String> schemaNames = transaction.usedCatalog.listSearchedSchemaNames();
         planned.addUsedObjects(transaction.loadCommittedCatalog(), usedOids, schemaNames);
-        if (transaction.hasCatalogLookups()) {
-            planned.addLookups(transaction.getCatalogLookups(), schemaNames);
+        if (transaction.usedCatalog.hasCatalogLookups()) {
+            planned.addLookups(transaction.usedCatalog.getCatalogLookups(), schemaNames);
         }
         Set<Long> keys = planned.copyKeys();
         // Foreign keys reach tables that no plan names.
@@ -212,7 +212,7 @@ public final class CatalogUse {
             RecordingTransaction transaction, List<Step> steps, Set<Long> readKeys, Set<Long> invalidatedKeys) {
         Catalog catalog = transaction.loadCurrentCatalog();
         Set<Integer> referencedOids =
-                new HashSet<>(transaction.getCatalogLookups().getOids());
+                new HashSet<>(transaction.usedCatalog.getCatalogLookups().getOids());
         for (Write write : Iterables.concat(Lists.transform(steps, Step::writes))) {
             if (!CatalogKeys.isObjectKey(write.key())) {
                 continue;

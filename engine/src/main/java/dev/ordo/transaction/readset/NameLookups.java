@@ -91,7 +91,8 @@ public final class NameLookups implements TransactionParticipant {
 
     /** Makes transaction, whose own changes catalog has, depend on the result of lookup in it. */
     public static void trackLookup(Lookup lookup, Catalog catalog, RecordingTransaction transaction) {
-        var _ = Result.compute(lookup, transaction.getCatalogLookups().trackCatalog(catalog));
+        var _ = Result.compute(
+                lookup, transaction.usedCatalog.getCatalogLookups().trackCatalog(catalog));
     }
 
     /** Records the result of lookup in catalog, a committed one. */
@@ -126,10 +127,10 @@ public final class NameLookups implements TransactionParticipant {
                 trackLookup(result.lookup, catalog, transaction);
             } else if (result.value instanceof Long oid) {
                 TableIndex index = catalog.findIndex(oid.intValue());
-                transaction.recordObjectUse(
+                transaction.usedCatalog.recordObjectUse(
                         List.of(index != null ? index.table().oid() : oid.intValue()));
             } else if (result.value instanceof SqlState || result.lookup instanceof VersionLookup) {
-                transaction.recordWholeCatalogRead(); // No key stands for the absence of a name.
+                transaction.usedCatalog.recordWholeCatalogRead(); // No key stands for the absence of a name.
             }
         }
         transaction.endStep(null, STEP_REASON);

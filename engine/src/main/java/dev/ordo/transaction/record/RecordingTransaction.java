@@ -3,15 +3,11 @@ package dev.ordo.transaction.record;
 import dev.ordo.memory.MemoryOwner;
 import dev.ordo.memory.SiteMemory;
 import dev.ordo.sql.SpillSpace;
-import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
-import dev.ordo.sql.catalog.CatalogLookups;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.trace.StatementTrace;
-import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.BufferedResult;
@@ -21,28 +17,20 @@ import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.participant.Participants;
-import dev.ordo.transaction.retry.StatementRestart;
-import dev.ordo.transaction.snapshot.ComparingReader;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One execution of a transaction at its origin. It records reads and writes by statement, and enforces their limits. A
  * re-execution replaces it by another.
  */
-public class RecordingTransaction extends BufferedTransaction {
+public class RecordingTransaction extends SnapshotTransaction {
     /** Every site applies the writes that are not spilled in one step. These limits keep that step within a lease duration. */
     public static final int MAX_WRITE_COUNT = 1_500_000;
 
@@ -74,9 +62,9 @@ public class RecordingTransaction extends BufferedTransaction {
     /** The heap that the traces of all of its statements may take. */
     private static final int MAX_TRACE_BYTES = 256 << 10;
 
-    public final LocalDatabase database;
     public final TransactionFootprint footprint;
     public final ReadSet readSet;
+    public final UsedCatalog usedCatalog = new UsedCatalog();
 
     /** The cluster version at its start. */
     public final int initialClusterVersion;
@@ -90,29 +78,9 @@ public class RecordingTransaction extends BufferedTransaction {
     private boolean hasReturnedRows;
     private @Nullable String nonReplayableReason;
 
-    private Snapshot snapshot;
-    private StoreReader committedState;
-    private UnaryOperator<StoreReader> stateView = UnaryOperator.identity();
-    private long snapshotSeqno;
-    private boolean isSnapshotPinned;
-    private boolean isSnapshotReleased;
-    private @Nullable Catalog retainedCatalog;
-
-    /** Null, or the state at a lock's grant, to which the snapshot could not move. Later reads must agree with it. */
-    private @Nullable Snapshot grantSnapshot;
-
     private int streamingResultCount;
     private boolean isWriteForbidden;
     private boolean hasStructuralWrites;
-    private boolean dependsOnWholeCatalog;
-    private Collection<Integer> usedObjectOids = List.of();
-    private @Nullable CatalogLookups catalogLookups;
-
-    // The last search path with its role, and the schemas of the earlier ones.
-    private List<String> searchPath = List.of();
-    private String searchRoleName = "";
-    private Set<String> earlierSchemaNames = Set.of();
-
     private @Nullable TransactionSpill spill;
     private boolean isUpdate;
     private boolean isDiscarded;
@@ -141,52 +109,16 @@ public class RecordingTransaction extends BufferedTransaction {
             Snapshot snapshot,
             StoreReader reader,
             boolean isAlwaysReadOnly) {
-        super(reader, BlockingMode.BLOCKING);
-        this.database = database;
+        super(database, snapshot, reader);
         this.initialClusterVersion = database.getClusterVersion();
         this.footprint = new TransactionFootprint(memory, owner, this);
         this.readSet = new ReadSet(this, footprint, isAlwaysReadOnly);
-        this.snapshot = snapshot;
-        this.committedState = reader;
-        this.snapshotSeqno = snapshot.getSeqno();
         this.isWriteForbidden = isAlwaysReadOnly;
-    }
-
-    public Snapshot getSnapshot() {
-        return snapshot;
-    }
-
-    public long getSnapshotSeqno() {
-        return snapshotSeqno;
-    }
-
-    /** Returns the catalog of the snapshot, without a read set entry. */
-    public Catalog loadCommittedCatalog() {
-        return retainedCatalog != null ? retainedCatalog : database.loadCatalog(snapshot, BlockingMode.BLOCKING);
-    }
-
-    /** Returns the catalog with the transaction's own changes, without a read set entry. */
-    public Catalog loadCurrentCatalog() {
-        return database.loadCatalog(ForwardingTransaction.withUnrecordedReads(this));
-    }
-
-    /** Keeps {@link #loadCommittedCatalog} usable after the release of the snapshot, which must no longer move. */
-    public void retainCatalog() {
-        retainedCatalog = loadCommittedCatalog();
-    }
-
-    /** Keeps the snapshot from moving. */
-    public void pinSnapshot() {
-        isSnapshotPinned = true;
-    }
-
-    public boolean isSnapshotPinned() {
-        return isSnapshotPinned;
     }
 
     /** Returns whether the snapshot can move between two statements. */
     public boolean canMoveSnapshot() {
-        return !isSnapshotPinned && isRecording() && getOpenCursorCount() == 0;
+        return !isSnapshotPinned() && isRecording() && getOpenCursorCount() == 0;
     }
 
     /** Moves the snapshot to the latest state if it can move, and the reads so far are unchanged. Returns whether it has. */
@@ -199,55 +131,7 @@ public class RecordingTransaction extends BufferedTransaction {
         if (!canMoveSnapshot() || (streamingResultCount > 0 ? hasEverReadUnrecordedRows : holdsUnrecordedRows)) {
             return false;
         }
-        Snapshot latest = database.store.acquireSnapshot();
-        Snapshot unused = latest;
-        try {
-            if (!equivalentReads.stream().allMatch(read -> read.isUnchanged(latest, snapshotSeqno, mode))
-                    || !condition.test(latest)) {
-                return false;
-            }
-            unused = snapshot;
-            snapshot = latest;
-            snapshotSeqno = latest.getSeqno();
-            setGrantSnapshot(null);
-            return true;
-        } finally {
-            unused.close();
-        }
-    }
-
-    public @Nullable Snapshot getGrantSnapshot() {
-        return grantSnapshot;
-    }
-
-    /** Takes over state. Unless it is null, a later read whose result differs in it throws {@link StatementRestart}. */
-    public void setGrantSnapshot(@Nullable Snapshot state) {
-        if (grantSnapshot != null) {
-            grantSnapshot.close();
-        }
-        grantSnapshot = state;
-        committedState = state == null ? snapshot : new ComparingReader(snapshot, state);
-        setStateView(stateView);
-    }
-
-    /** Makes it read the committed state through view, which adds the outputs of its builds. */
-    public void setStateView(UnaryOperator<StoreReader> view) {
-        stateView = view;
-        setState(view.apply(committedState));
-    }
-
-    /** Returns the snapshot with the outputs of its builds, but without its writes. */
-    public StoreReader getStoredRows() {
-        return stateView.apply(snapshot);
-    }
-
-    public void releaseSnapshot() {
-        if (!isSnapshotReleased) {
-            isSnapshotReleased = true;
-            closeCursors(0);
-            setGrantSnapshot(null);
-            snapshot.close();
-        }
+        return tryMoveToLatest(equivalentReads, condition, mode);
     }
 
     /** Releases the memory, and the resources of the participants. A commit holds them until its outcome is published. */
@@ -288,69 +172,6 @@ public class RecordingTransaction extends BufferedTransaction {
     public boolean hasRead(int fromIndex, int toIndex, byte[] key) {
         return key[0] == CATALOG_PREFIX
                 || getReads().subList(fromIndex, toIndex).stream().anyMatch(read -> Arrays.equals(read.key(), key));
-    }
-
-    /** Notes the use of catalog objects, of which it may read no key. oids must be distinct, and must not change afterwards. */
-    public void recordObjectUse(List<Integer> oids) {
-        if (usedObjectOids.isEmpty()) {
-            usedObjectOids = oids;
-        } else if (!usedObjectOids.containsAll(oids)) {
-            usedObjectOids = usedObjectOids instanceof Set ? usedObjectOids : new LinkedHashSet<>(usedObjectOids);
-            usedObjectOids.addAll(oids);
-        }
-    }
-
-    /** Notes that the names of used objects may have been resolved with path, as roleName. */
-    public void recordSearchPath(List<String> path, String roleName) {
-        if (!path.equals(searchPath) || !roleName.equals(searchRoleName)) {
-            earlierSchemaNames = searchPath.isEmpty() ? earlierSchemaNames : listSearchedSchemaNames();
-            searchPath = path;
-            searchRoleName = roleName;
-        }
-    }
-
-    public Set<String> listSearchedSchemaNames() {
-        Set<String> names = new HashSet<>(earlierSchemaNames);
-        names.addAll(Catalog.expandSearchPath(searchPath, searchRoleName));
-        return names;
-    }
-
-    /** Returns what its DDL has looked up. */
-    public CatalogLookups getCatalogLookups() {
-        catalogLookups = catalogLookups != null ? catalogLookups : new CatalogLookups();
-        return catalogLookups;
-    }
-
-    /** Returns whether it has run DDL, even without an effect. */
-    public boolean hasCatalogLookups() {
-        return catalogLookups != null;
-    }
-
-    /** Returns a view that is valid until the next statement. */
-    public Collection<Integer> getUsedObjectOids() {
-        return usedObjectOids;
-    }
-
-    public int getUsedObjectCount() {
-        return usedObjectOids.size();
-    }
-
-    /** Keeps only the objectCount objects that were used first. */
-    public void truncateUsedObjects(int objectCount) {
-        usedObjectOids = usedObjectOids.stream().limit(objectCount).toList();
-    }
-
-    public Set<Integer> copyUsedObjectOids() {
-        return new TreeSet<>(usedObjectOids);
-    }
-
-    /** Notes that a result may depend on any object of the catalog, and not only on those that its statement uses. */
-    public void recordWholeCatalogRead() {
-        dependsOnWholeCatalog = true;
-    }
-
-    public boolean dependsOnWholeCatalog() {
-        return dependsOnWholeCatalog;
     }
 
     /** Returns whether the transaction may have changed the catalog. */
@@ -512,7 +333,9 @@ public class RecordingTransaction extends BufferedTransaction {
         if (!isRecording() && getWriteCount() == 0) {
             return; // It can never write.
         }
-        limitStepCount(steps.size() + 1, dependsOnWholeCatalog ? MAX_REEXECUTED_STEP_COUNT : MAX_REPLAYED_STEP_COUNT);
+        limitStepCount(
+                steps.size() + 1,
+                usedCatalog.dependsOnWholeCatalog() ? MAX_REEXECUTED_STEP_COUNT : MAX_REPLAYED_STEP_COUNT);
         hasReturnedRows |=
                 statement != null && !statement.result().getBuffered().rows().isEmpty();
         steps.add(new RecordedStep(
@@ -637,19 +460,6 @@ public class RecordingTransaction extends BufferedTransaction {
     private void noteUnrecordedRead(byte[] key) {
         holdsUnrecordedRows |= key[0] != CATALOG_PREFIX;
         hasEverReadUnrecordedRows |= holdsUnrecordedRows;
-    }
-
-    /** Compares the stored row, from which a write of the transaction's own stems too. */
-    private void checkUnchangedAtGrant(Read.Kind kind, byte[] key) {
-        if (grantSnapshot == null) {
-            return;
-        }
-        Read.Kind storedKind = snapshot.get(key, getReadMode()) == null
-                ? Read.Kind.ABSENT
-                : kind == Read.Kind.PRESENT || kind == Read.Kind.OWN_PRESENT ? Read.Kind.PRESENT : Read.Kind.VALUE;
-        if (!Read.ofKey(storedKind, key).isUnchanged(grantSnapshot, snapshotSeqno, getReadMode())) {
-            throw StatementRestart.forOutdatedSnapshot();
-        }
     }
 
     @Override

@@ -94,7 +94,7 @@ public final class StatementAttempt {
         this.readStart = recording == null ? 0 : recording.readSet.getReadCount();
         this.writeStart = recording == null ? 0 : recording.getWriteCount();
         this.cursorCount = recording == null ? 0 : recording.getOpenCursorCount();
-        this.usedObjectCount = recording == null ? 0 : recording.getUsedObjectCount();
+        this.usedObjectCount = recording == null ? 0 : recording.usedCatalog.getUsedObjectCount();
         if (recording != null) {
             recording.beginAttempt(mode);
         }
@@ -208,20 +208,22 @@ public final class StatementAttempt {
     public void recordCatalogQuery() {
         hasQueriedCatalog = true;
         if (recording != null) {
-            recording.recordWholeCatalogRead();
+            recording.usedCatalog.recordWholeCatalogRead();
         }
     }
 
     /** Returns the view of catalog in which DDL makes its lookups. */
     public Catalog trackLookups(Catalog catalog) {
         hasQueriedCatalog = true;
-        return recording == null ? catalog : recording.getCatalogLookups().trackCatalog(catalog);
+        return recording == null
+                ? catalog
+                : recording.usedCatalog.getCatalogLookups().trackCatalog(catalog);
     }
 
     /** Forgets the catalog objects that only this attempt has used, after it has been undone to run again. */
     public void forgetUsedObjects() {
         if (recording != null && statement != null) {
-            recording.truncateUsedObjects(usedObjectCount);
+            recording.usedCatalog.truncateUsedObjects(usedObjectCount);
         }
     }
 
@@ -345,7 +347,7 @@ public final class StatementAttempt {
     /** Ends it as a step without writes. Its reads stay, because the client learns of its error. */
     public void recordFailure(Throwable failure) {
         if (!(failure instanceof SqlException error) || error.mayDependOnAnyObject()) {
-            getRecording().recordWholeCatalogRead();
+            getRecording().usedCatalog.recordWholeCatalogRead();
         }
         undoWrites();
         getRecording().endStep(null, "it has failed");

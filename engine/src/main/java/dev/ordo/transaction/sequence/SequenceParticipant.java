@@ -88,7 +88,7 @@ public final class SequenceParticipant implements TransactionParticipant {
             throw new SqlException(
                     SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute nextval() in a read-only transaction");
         }
-        recording.recordObjectUse(List.of(sequence.oid()));
+        recording.usedCatalog.recordObjectUse(List.of(sequence.oid()));
         saveValues(attempt);
         long value;
         Sequence committed = recording.hasStructuralWrites() ? findInSnapshot(sequence, recording) : sequence;

@@ -484,7 +484,7 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
     public void reportObjectUse(List<Integer> oids) {
         RecordingTransaction recording = getAttempt().findRecording();
         if (recording != null) {
-            recording.recordObjectUse(oids);
+            recording.usedCatalog.recordObjectUse(oids);
         }
     }
 
@@ -492,7 +492,7 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
     public void reportSearchPath(List<String> searchPath, String roleName) {
         RecordingTransaction recording = getAttempt().findRecording();
         if (recording != null) {
-            recording.recordSearchPath(searchPath, roleName);
+            recording.usedCatalog.recordSearchPath(searchPath, roleName);
         }
     }
 

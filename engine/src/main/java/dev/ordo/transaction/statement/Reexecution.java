@@ -43,7 +43,8 @@ public final class Reexecution {
     /** Returns whether any schema change aborts the commit of transaction, although another execution may pass it. */
     public static boolean mayRepeatAfterAbort(RecordingTransaction transaction, OriginContext context) {
         return ((NonReplayableSteps.hasDeniedStatement(transaction)
-                                && (transaction.dependsOnWholeCatalog() || transaction.hasCatalogLookups()))
+                                && (transaction.usedCatalog.dependsOnWholeCatalog()
+                                        || transaction.usedCatalog.hasCatalogLookups()))
                         || hasNameLookups(context))
                 && !transaction.hasStructuralWrites()
                 && !transaction.isLarge();
