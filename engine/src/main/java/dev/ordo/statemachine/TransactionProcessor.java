@@ -23,6 +23,7 @@ import dev.ordo.statemachine.lock.RowLockCertifier;
 import dev.ordo.statemachine.message.BuildSection;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.message.RowDelta;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.statemachine.request.RequestTable;
 import dev.ordo.statemachine.version.ClusterVersion;
@@ -233,6 +234,11 @@ final class TransactionProcessor {
         if (changedReads.findFirstKey() != null) {
             return replay(commit, changedReads);
         }
+        return applyCertified(RowDelta.restoreRows(commit, writer));
+    }
+
+    private Outcome applyCertified(Message.Commit commit) {
+        List<Step> steps = commit.steps();
         Outcome lockConflict = rowLocks.findWriteConflict(commit, steps);
         if (lockConflict != null) {
             return lockConflict;

@@ -40,7 +40,9 @@ public record CommitIntents(
             }
             for (Write write : exposedRows.isEmpty() ? List.<Write>of() : step.writes()) {
                 if (isCovered(write.key(), exposedRows)) {
-                    intents.exposedWrites.add(write);
+                    if (step.deltas().isEmpty()) { // An incomplete row would cause false predictions.
+                        intents.exposedWrites.add(write);
+                    }
                     intents.turnKeys.add(write.key());
                 }
             }

@@ -9,6 +9,7 @@ import dev.ordo.statemachine.message.CommitRowLocks;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.message.RowDelta;
 import dev.ordo.statemachine.message.StatementDefinition;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.storage.BlockingMode;
@@ -181,7 +182,9 @@ public final class ParallelReplay {
                             : !read.isUnchanged(reader, commit.snapshotSeqno(), BlockingMode.BLOCKING));
         }
         if (changedReads.findFirstKey() == null) {
-            commit.steps().forEach(step -> step.writes().forEach(expectedWrites::append));
+            RowDelta.restoreRows(commit, reader)
+                    .steps()
+                    .forEach(step -> step.writes().forEach(expectedWrites::append));
             return null;
         }
         reader.beginRecording(commit.snapshotSeqno());

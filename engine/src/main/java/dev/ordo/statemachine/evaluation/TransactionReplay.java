@@ -13,6 +13,7 @@ import dev.ordo.statemachine.message.Invocation;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.message.ReplayAbortException;
+import dev.ordo.statemachine.message.RowDelta;
 import dev.ordo.statemachine.message.Step;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -86,7 +87,7 @@ final class TransactionReplay {
             int firstWriteIndex = writes.size();
             addRewrittenReads(index, step);
             if (changedReads.findFirstRead(index) == null) {
-                writes.addAll(step.writes());
+                writes.addAll(restoreRows(step, step.writes()));
             } else {
                 stepIndex = index;
                 Invocation invocation = step.invocation();
@@ -129,21 +130,57 @@ final class TransactionReplay {
         if (patch == null) {
             return false;
         }
-        int firstWriteIndex = writes.size();
-        writes.addAll(step.writes());
+        List<Write> stepWrites = new ArrayList<>(step.writes());
         for (TraceInterpreter.PatchedWrite patched : patch.writes()) {
-            Write original = step.writes().get(patched.index());
-            Write write = new Write(patched.key(), patched.value(), null, original.isMove());
+            stepWrites.set(
+                    patched.index(),
+                    new Write(
+                            patched.key(),
+                            patched.value(),
+                            null,
+                            stepWrites.get(patched.index()).isMove()));
+        }
+        if (needsReplacedColumn(step, stepWrites, changedRows)) {
+            return false;
+        }
+        stepWrites = restoreRows(step, stepWrites);
+        writes.addAll(stepWrites);
+        for (TraceInterpreter.PatchedWrite patched : patch.writes()) {
+            Write write = stepWrites.get(patched.index());
             transaction.checkPatchedWrite(write);
-            writes.set(firstWriteIndex + patched.index(), write);
             computedWrites.add(write);
-            addRewrittenKey(original);
+            addRewrittenKey(step.writes().get(patched.index()));
             addRewrittenKey(write);
         }
         if (!patch.resultRows().isEmpty()) {
             results[stepIndex] = BufferedResult.createPatch(patch.resultTypes(), patch.resultRows());
         }
         return true;
+    }
+
+    /** Returns whether step has omitted a column to which it assigns the value in its snapshot, of a row that has changed since. */
+    private static boolean needsReplacedColumn(Step step, List<Write> patchedWrites, BitSet changedRows) {
+        for (RowDelta delta : step.deltas()) {
+            int row = requireNonNull(step.trace()).findInput(step, Read.ofKey(Read.Kind.VALUE, delta.getKey(step)));
+            if (row >= 0 && changedRows.get(row) && !delta.isRestored(patchedWrites)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns stepWrites, the sent or patched writes of the next step, with whole rows. */
+    private List<Write> restoreRows(Step step, List<Write> stepWrites) {
+        List<Write> restored = step.deltas().isEmpty() ? stepWrites : new ArrayList<>(stepWrites);
+        for (RowDelta delta : step.deltas()) {
+            byte[] storedRow = flushWrites().getUnrecorded(delta.getKey(step));
+            if (storedRow == null) {
+                // Only a prediction's state can change after its reads were compared.
+                throw new ReplayAbortException("a pending transaction deletes a row that it updates");
+            }
+            delta.restoreRow(restored, storedRow);
+        }
+        return restored;
     }
 
     private void executeStep(Step step, Invocation invocation) {

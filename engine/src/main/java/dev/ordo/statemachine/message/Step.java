@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param usesRequestId whether it ran DML, even of no row, under a request id. Always false below cluster version 4
  * @param checksum that of the rows that it has read, or null
  * @param trace null unless it allows partial replay
+ * @param deltas the writes whose rows are incomplete
  */
 public record Step(
         @Nullable Invocation invocation,
@@ -22,14 +23,16 @@ public record Step(
         List<Write> writes,
         boolean usesRequestId,
         @Nullable RowChecksum checksum,
-        @Nullable StepTrace trace) {
+        @Nullable StepTrace trace,
+        List<RowDelta> deltas) {
     private static final int HAS_INVOCATION = 1;
     private static final int USES_REQUEST_ID = 2;
     private static final int HAS_CHECKSUM = 4;
     private static final int HAS_TRACE = 8;
+    private static final int HAS_DELTAS = 16;
 
     public Step(@Nullable Invocation invocation, List<Read> reads, List<Write> writes, boolean usesRequestId) {
-        this(invocation, reads, writes, usesRequestId, null, null);
+        this(invocation, reads, writes, usesRequestId, null, null, List.of());
     }
 
     public Step(@Nullable Invocation invocation, List<Read> reads, List<Write> writes) {
@@ -37,7 +40,11 @@ public record Step(
     }
 
     public Step withChecksum(@Nullable RowChecksum newChecksum) {
-        return new Step(invocation, reads, writes, usesRequestId, newChecksum, trace);
+        return new Step(invocation, reads, writes, usesRequestId, newChecksum, trace, deltas);
+    }
+
+    Step withWrites(List<Write> newWrites, List<RowDelta> newDeltas) {
+        return new Step(invocation, reads, newWrites, usesRequestId, checksum, trace, newDeltas);
     }
 
     /** Returns whether the encoded step has a checksum. */
@@ -69,7 +76,8 @@ public record Step(
         out.writeByte((invocation != null ? HAS_INVOCATION : 0)
                 | (usesRequestId ? USES_REQUEST_ID : 0)
                 | (checksum != null ? HAS_CHECKSUM : 0)
-                | (trace != null ? HAS_TRACE : 0));
+                | (trace != null ? HAS_TRACE : 0)
+                | (deltas.isEmpty() ? 0 : HAS_DELTAS));
         if (checksum != null) {
             checksum.encode(out);
         }
@@ -86,6 +94,9 @@ public record Step(
         }
         if (trace != null) {
             trace.encode(out);
+        }
+        if (!deltas.isEmpty()) {
+            RowDelta.encodeDeltas(out, deltas);
         }
     }
 
@@ -122,7 +133,8 @@ public record Step(
                 Arrays.asList(writes),
                 (flags & USES_REQUEST_ID) != 0,
                 checksum,
-                (flags & HAS_TRACE) != 0 ? StepTrace.decode(in) : null);
+                (flags & HAS_TRACE) != 0 ? StepTrace.decode(in) : null,
+                (flags & HAS_DELTAS) != 0 ? RowDelta.decodeDeltas(in) : List.of());
     }
 
     private static @Nullable RowChecksum decodeChecksum(int flags, ByteReader in) {

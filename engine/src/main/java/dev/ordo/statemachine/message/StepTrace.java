@@ -101,7 +101,8 @@ public final class StepTrace {
                         checksums,
                         Ints.toArray(encoded.keyReadIndexes()),
                         Ints.toArray(rangeReadIndexes),
-                        encoded.program()));
+                        encoded.program()),
+                step.deltas());
     }
 
     private static boolean hasWriteIn(List<Step> steps, Read range) {
@@ -206,14 +207,14 @@ public final class StepTrace {
         return new StepTrace(readIndexes, checksums, decodeIndexes(in), decodeIndexes(in), in.readSizedBytes());
     }
 
-    private static void encodeIndexes(ByteWriter out, int[] indexes) {
+    static void encodeIndexes(ByteWriter out, int[] indexes) {
         out.writeVarInt(indexes.length);
         for (int index : indexes) {
             out.writeVarInt(index);
         }
     }
 
-    private static int[] decodeIndexes(ByteReader in) {
+    static int[] decodeIndexes(ByteReader in) {
         int[] indexes = new int[in.readVarInt()];
         for (int i = 0; i < indexes.length; i++) {
             indexes[i] = in.readVarInt();

@@ -70,6 +70,9 @@ public final class ClusterVersion {
 
     /** A step may carry its trace. */
     public static final int PARTIAL_REPLAY = 5;
+
+    /** An update omits the large columns that it keeps. */
+    public static final int ROW_DELTAS = 5;
     /** Each site computes indexes, validations and rewrites from its own rows. */
     public static final int BUILDS = 5;
 

@@ -6,7 +6,9 @@ import dev.ordo.coordinator.contention.ConflictPredictor;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.RowDelta;
 import dev.ordo.statemachine.message.Step;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.participant.CommitBuilder;
 import dev.ordo.transaction.participant.CommitResult;
@@ -84,9 +86,19 @@ public final class Committer {
             chunks = CommitEncoder.encodeChunks(reads, writes, checksums::encodeChunk);
         }
         steps = checksums.addChecksums(steps);
+        steps = omitKeptColumns(transaction, steps);
         Message.Commit message = commit.buildMessage(
                 transaction.getSnapshotSeqno(), steps, chunks.isEmpty() ? 0 : random.nextLong(), chunks.size());
         return new PendingCommit(path, transaction, client, commit, message, chunks).start(predictor, leaseWait);
+    }
+
+    private static List<Step> omitKeptColumns(RecordingTransaction transaction, List<Step> steps) {
+        if (transaction.getWriteByteCount() < RowDelta.MIN_COLUMN_BYTES
+                || !transaction.isReplayable()
+                || transaction.initialClusterVersion < ClusterVersion.ROW_DELTAS) {
+            return steps;
+        }
+        return RowDelta.omitKeptColumns(steps, transaction::findResidentRow);
     }
 
     /** Lets the participants of transaction add to commit, and returns the steps that certify the rest. */

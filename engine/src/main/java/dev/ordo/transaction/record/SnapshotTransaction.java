@@ -2,11 +2,15 @@ package dev.ordo.transaction.record;
 
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
+import dev.ordo.sql.executor.table.RowChanges;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.retry.StatementRestart;
 import dev.ordo.transaction.snapshot.ComparingReader;
 import dev.ordo.transaction.snapshot.LocalDatabase;
@@ -113,6 +117,16 @@ public abstract class SnapshotTransaction extends BufferedTransaction {
     /** Returns the snapshot with the outputs of its builds, but without its writes. */
     public StoreReader getStoredRows() {
         return stateView.apply(snapshot);
+    }
+
+    /** Returns the row of a table at key in the snapshot. Returns null for any other key, or if the row is no longer in memory. */
+    public byte @Nullable [] findResidentRow(byte[] key) {
+        try {
+            VersionedValue row = isSnapshotReleased ? null : snapshot.get(key, BlockingMode.NON_BLOCKING);
+            return row != null && RowChanges.of(loadCommittedCatalog()).isRowKey(key) ? row.value() : null;
+        } catch (WouldBlockException | SnapshotExpiredException _) {
+            return null;
+        }
     }
 
     public void releaseSnapshot() {

@@ -1,6 +1,7 @@
 package dev.ordo.sql.codec;
 
 import dev.ordo.sql.type.SqlType;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -178,6 +179,16 @@ public final class RowCodec {
             int start = tagOffset;
             var _ = seekColumn(columnId);
             out.writeBytes(in.array(), start, tagOffset - start);
+        }
+
+        /** Returns the id of the current column, or {@link #END_ID}. */
+        public int getColumnId() {
+            return tag >> 2;
+        }
+
+        /** Returns a view of the current column's tag and value. */
+        ByteBuffer getColumnBytes() {
+            return ByteBuffer.wrap(in.array(), tagOffset, in.position() - tagOffset);
         }
 
         /** Appends the current column to out. */
