@@ -114,7 +114,8 @@ public final class Report {
     static String formatSecond(int second, Statistics statistics, Statistics reads) {
         return String.format(
                 Locale.ROOT,
-                "%s %4d s  commits %6d  refusals %5d  aborts %5d  failures %5d  p50 %6s ms  p99 %6s ms  reads %6d  p99 %6s ms",
+                "%s %4d s  commits %6d  refusals %5d  aborts %5d  failures %5d  p50 %6s ms  p99 %6s ms  reads %6d  p99 %6s ms"
+ + "  slowest update %6s ms  failed reads %5d",
                 second < 0 ? "warm-up" : "measure",
                 second,
                 statistics.getCount(Counter.COMMIT),
@@ -124,7 +125,9 @@ public final class Report {
                 formatLatency(statistics, 50),
                 formatLatency(statistics, 99),
                 reads.getCount(Counter.COMMIT),
-                formatLatency(reads, 99));
+                formatLatency(reads, 99),
+                formatLatency(statistics, 100),
+                reads.getCount(Counter.FAILURE));
     }
 
     private void add(int site, RequestType type, Statistics statistics) {
