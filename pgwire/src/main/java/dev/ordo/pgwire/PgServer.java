@@ -11,7 +11,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -58,7 +57,7 @@ public final class PgServer implements AutoCloseable {
         HandshakeThrottle throttle = new HandshakeThrottle(isCatchingUp);
         ChannelFuture binding = new ServerBootstrap()
                 .group(queryLoops)
-                .channel(NioServerSocketChannel.class)
+                .channelFactory(ClientChannel.Listener::new)
                 .option(ChannelOption.SO_BACKLOG, LISTEN_BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)

@@ -18,16 +18,22 @@ final class TcpKeepalive {
 
     /** A value of 0 selects the default. */
     static void configureProbes(Channel channel, long idleSeconds, long intervalSeconds, long probeCount) {
+        int resolvedIdleSeconds = resolveValue(idleSeconds, DEFAULT_IDLE_SECONDS, MAX_SECONDS);
+        int resolvedIntervalSeconds = resolveValue(intervalSeconds, DEFAULT_INTERVAL_SECONDS, MAX_SECONDS);
+        int resolvedProbeCount = resolveValue(probeCount, DEFAULT_PROBE_COUNT, MAX_PROBE_COUNT);
         ChannelConfig config = channel.config();
         config.setOption(
                 NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
-                resolveValue(idleSeconds, DEFAULT_IDLE_SECONDS, MAX_SECONDS));
+resolvedIdleSeconds);
         config.setOption(
                 NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
-                resolveValue(intervalSeconds, DEFAULT_INTERVAL_SECONDS, MAX_SECONDS));
+resolvedIntervalSeconds);
         config.setOption(
                 NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
-                resolveValue(probeCount, DEFAULT_PROBE_COUNT, MAX_PROBE_COUNT));
+resolvedProbeCount);
+        if (channel instanceof ClientChannel client) {
+            client.setSilenceTimeout(1000 * (resolvedIdleSeconds + (long) resolvedIntervalSeconds * resolvedProbeCount));
+        }
     }
 
     private static int resolveValue(long value, int defaultValue, int maxValue) {
