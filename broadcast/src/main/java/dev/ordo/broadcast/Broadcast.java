@@ -322,6 +322,7 @@ public final class Broadcast {
         long delayNanos = follower.flush();
         announceConfiguration();
         if (site.getNowNanos() >= nextTimerNanos) {
+            site.starvation.recordTimer(site.getNowNanos());
             nextTimerNanos =
                     site.getNowNanos() + Math.min(site.timeouts.timerIntervalNanos, heartbeats.getIntervalNanos());
             runTimers();

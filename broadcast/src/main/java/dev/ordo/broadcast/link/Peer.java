@@ -140,6 +140,10 @@ public final class Peer {
         return isConnected && getStanding().isVoting() && !hasDiskFailed();
     }
 
+    public boolean isCpuStarved() {
+        return availability != null && availability.isCpuStarved();
+    }
+
     private boolean hasDiskFailed() {
         return availability == null ? getStanding().isDiskStalled() : availability.hasDiskFailed();
     }

@@ -38,6 +38,9 @@ public final class Placement {
     /** When no site last had clearly better links than this one, or this one was not the sequencer. */
     private long wellConnectedNanos;
 
+    /** When this site last had no more reason than most to give up the order for lack of CPU, or was not the sequencer. */
+    private long sufficientCpuNanos;
+
     private long handoverNanos;
     private int successorId;
 
@@ -99,12 +102,26 @@ public final class Placement {
         if (election.getRole() != Role.SEQUENCER) {
             wellPlacedNanos = site.getNowNanos();
         }
+        handOverIfStarved();
         if (!site.isRecent(evaluatedNanos)) {
             evaluatedNanos = site.getNowNanos();
             earlierStableSeqno = sampledStableSeqno;
             sampledStableSeqno = Math.max(log.getStableSeqno(), peers.getHighestStableSeqno());
             evaluate();
         }
+    }
+
+    private void handOverIfStarved() {
+        if (election.getRole() != Role.SEQUENCER || !site.isCpuStarved() || !hasMajorityWithCpu()) {
+            sufficientCpuNanos = site.getNowNanos();
+        } else if (site.getNanosSince(sufficientCpuNanos) >= site.timeouts.starvedSequencerNanos) {
+            site.starvation.recordHandover(site.getNowNanos());
+            handOver(View.Reason.PLACEMENT);
+        }
+    }
+
+    private boolean hasMajorityWithCpu() {
+        return log.isMajority(peers.select(peer -> peer.canAck() && !peer.isCpuStarved()));
     }
 
     /** Asks the best other site to take over. Ordering resumes if it fails to. */
@@ -115,7 +132,7 @@ public final class Placement {
             return;
         }
         // Except for a move to a better site, the successor has to do without this site's acks.
-        Peer successor = findSuccessor(reason == View.Reason.PLACEMENT ? 0 : site.id);
+        Peer successor = findSuccessor(reason == View.Reason.PLACEMENT && !site.isCpuStarved() ? 0 : site.id);
         if (successor != null) {
             handoverNanos = site.getNowNanos();
             sequencer.pause(site.timeouts.handoverNanos);
@@ -142,6 +159,8 @@ public final class Placement {
         Peer successor = sequencer.isOrdering() ? findSuccessor(0) : null;
         long costNanos = computeCostNanos(site.id, 0);
         if (successor == null
+                || successor.isCpuStarved()
+                || site.isCpuStarved() // Its round trips include its waits for a core.
                 || site.congestion.isCongested()
                 || computeCostNanos(successor.id, 0) > costNanos - Math.max(minGainNanos, costNanos / 32)) {
             wellPlacedNanos = site.getNowNanos();
@@ -162,8 +181,8 @@ public final class Placement {
             successorId = 0;
         } else if (successorId == 0
                 || !canSucceed(peers.get(successorId))
-                || computeCostNanos(best.id, site.id)
-                        < computeCostNanos(successorId, site.id) - site.timeouts.minPlacementGainNanos / 2) {
+                || rankSuccessor(best, site.id)
+                        < rankSuccessor(peers.get(successorId), site.id) - site.timeouts.minPlacementGainNanos / 2) {
             successorId = best.id;
         }
     }
@@ -186,7 +205,7 @@ public final class Placement {
         long bestCostNanos = Long.MAX_VALUE;
         for (Peer peer : peers.getAll()) {
             if (canSucceed(peer)) {
-                long costNanos = computeCostNanos(peer.id, absentSiteId);
+                long costNanos = rankSuccessor(peer, absentSiteId);
                 if (costNanos < bestCostNanos) {
                     bestCostNanos = costNanos;
                     successor = peer;
@@ -194,6 +213,11 @@ public final class Placement {
             }
         }
         return successor;
+    }
+
+    /** Returns the peer's cost as the sequencer, with a penalty that ranks a starved site last. */
+    private long rankSuccessor(Peer peer, int absentSiteId) {
+        return computeCostNanos(peer.id, absentSiteId) + (peer.isCpuStarved() ? site.timeouts.failureNanos : 0);
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.ordo.broadcast.site;
 
 import dev.ordo.broadcast.timing.CongestionEstimator;
+import dev.ordo.broadcast.timing.CpuStarvationDetector;
 import dev.ordo.broadcast.timing.ProtocolTimeouts;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -16,6 +17,7 @@ public final class LocalSite {
     public final ProtocolTimeouts timeouts;
     public final RandomGenerator random;
     public final CongestionEstimator congestion;
+    public final CpuStarvationDetector starvation;
 
     /** The last result of {@link dev.ordo.broadcast.link.Peers#isRerouting}. */
     public boolean isRerouting;
@@ -41,6 +43,7 @@ public final class LocalSite {
         this.nanoClock = nanoClock;
         this.random = random;
         this.congestion = new CongestionEstimator(timeouts);
+        this.starvation = new CpuStarvationDetector(timeouts);
         this.incarnation = random.nextLong() | 1;
         this.clockNanos = nanoClock.getAsLong();
     }
@@ -74,6 +77,10 @@ public final class LocalSite {
     /** Returns whether this site has paused within the last durationNanos of elapsed time. */
     public boolean hasPausedWithin(long durationNanos) {
         return elapsedNanos - resumedElapsedNanos < durationNanos;
+    }
+
+    public boolean isCpuStarved() {
+        return starvation.isStarved(nowNanos);
     }
 
     /** Returns the time since start-up, pauses included, for measuring round trips. */

@@ -102,6 +102,15 @@ public final class ProtocolTimeouts {
     /** The least gain in latency that justifies a handover. */
     public final long minPlacementGainNanos = scaleFailureTimeout(1, 100);
 
+    /** The lateness of timers that costs less than a worse placement of the sequencer. */
+    public final long toleratedLatenessNanos = scaleFailureTimeout(1, 20);
+
+    /** How long a site counts as starved of CPU after its timers were last late. */
+    public final long starvationMemoryNanos = scaleFailureTimeout(10, 1);
+
+    /** How long a starved sequencer waits to hear whether most sites are starved too. */
+    public final long starvedSequencerNanos = scaleFailureTimeout(3, 1);
+
     /** How long ordering pauses for a handover. */
     public final long handoverNanos = scaleFailureTimeout(1, 1);
 
