@@ -115,7 +115,7 @@ public final class Report {
         return String.format(
                 Locale.ROOT,
                 "%s %4d s  commits %6d  refusals %5d  aborts %5d  failures %5d  p50 %6s ms  p99 %6s ms  reads %6d  p99 %6s ms"
- + "  slowest update %6s ms  failed reads %5d",
+                        + "  slowest update %6s ms  failed reads %5d",
                 second < 0 ? "warm-up" : "measure",
                 second,
                 statistics.getCount(Counter.COMMIT),

@@ -54,7 +54,8 @@ record TcpInfo(int unansweredCount, long silenceMillis) {
     static int getDescriptor(SocketChannel socket) throws NoSuchFieldException {
         return PlatformDependent.hasUnsafe()
                 ? PlatformDependent.getInt(
-                        socket, PlatformDependent.objectFieldOffset(socket.getClass().getDeclaredField("fdVal")))
+                        socket,
+                        PlatformDependent.objectFieldOffset(socket.getClass().getDeclaredField("fdVal")))
                 : -1;
     }
 }

@@ -22,17 +22,12 @@ final class TcpKeepalive {
         int resolvedIntervalSeconds = resolveValue(intervalSeconds, DEFAULT_INTERVAL_SECONDS, MAX_SECONDS);
         int resolvedProbeCount = resolveValue(probeCount, DEFAULT_PROBE_COUNT, MAX_PROBE_COUNT);
         ChannelConfig config = channel.config();
-        config.setOption(
-                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
-resolvedIdleSeconds);
-        config.setOption(
-                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
-resolvedIntervalSeconds);
-        config.setOption(
-                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
-resolvedProbeCount);
+        config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), resolvedIdleSeconds);
+        config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), resolvedIntervalSeconds);
+        config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), resolvedProbeCount);
         if (channel instanceof ClientChannel client) {
-            client.setSilenceTimeout(1000 * (resolvedIdleSeconds + (long) resolvedIntervalSeconds * resolvedProbeCount));
+            client.setSilenceTimeout(
+                    1000 * (resolvedIdleSeconds + (long) resolvedIntervalSeconds * resolvedProbeCount));
         }
     }
 

@@ -71,11 +71,16 @@ class ClientChannelTest {
 
     private static void dropInboundPackets(SocketChannel socket) throws NoSuchFieldException {
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment program = arena.allocateFrom(JAVA_LONG, 1, arena.allocateFrom(JAVA_LONG, BPF_RETURN_ZERO).address());
+            MemorySegment program = arena.allocateFrom(
+                    JAVA_LONG, 1, arena.allocateFrom(JAVA_LONG, BPF_RETURN_ZERO).address());
             Object result = CLibrary.callFunction(
                     "setsockopt",
                     FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT),
-                    TcpInfo.getDescriptor(socket), SOL_SOCKET, SO_ATTACH_FILTER, program, (int) program.byteSize());
+                    TcpInfo.getDescriptor(socket),
+                    SOL_SOCKET,
+                    SO_ATTACH_FILTER,
+                    program,
+                    (int) program.byteSize());
             assertThat(result).isEqualTo(0);
         }
     }

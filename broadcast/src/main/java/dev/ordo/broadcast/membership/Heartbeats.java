@@ -157,7 +157,11 @@ public final class Heartbeats {
                         log.getLastState().getIncarnation(peer.id),
                         site.settings.ordering(),
                         forks.createExtension(peer.id),
-                        new Availability(disk.hasFailed(), site.isCpuStarved(), placement.getSuccessorId(), peers.listDistantLinks(peer)));
+                        new Availability(
+                                disk.hasFailed(),
+                                site.isCpuStarved(),
+                                placement.getSuccessorId(),
+                                peers.listDistantLinks(peer)));
                 peers.sendHeartbeat(peer, heartbeat);
             }
         }

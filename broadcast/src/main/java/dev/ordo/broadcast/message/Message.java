@@ -66,7 +66,8 @@ public sealed interface Message {
      * @param successorSiteId the site that is to replace the sender as the sequencer if it fails, or 0
      * @param distantLinks those of the sites that the destination does not hear
      */
-    record Availability(boolean hasDiskFailed, boolean isCpuStarved, int successorSiteId, List<LinkReport> distantLinks) {}
+    record Availability(
+            boolean hasDiskFailed, boolean isCpuStarved, int successorSiteId, List<LinkReport> distantLinks) {}
 
     /** The {@link SiteReport#heardSites} of another site than the sender. */
     record LinkReport(int siteId, long heardSites, long ageNanos) {}

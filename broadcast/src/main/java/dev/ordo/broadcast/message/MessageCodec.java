@@ -269,7 +269,9 @@ public final class MessageCodec {
             writer.writeVarLong(extension.forkedIncarnation()).writeVarLong(extension.failureTimeoutNanos());
             Message.Availability availability = heartbeat.availability();
             if (availability != null) {
-                writer.writeBoolean(availability.hasDiskFailed()).writeBoolean(availability.isCpuStarved()).writeVarLong(availability.successorSiteId());
+                writer.writeBoolean(availability.hasDiskFailed())
+                        .writeBoolean(availability.isCpuStarved())
+                        .writeVarLong(availability.successorSiteId());
                 writer.writeList(
                         availability.distantLinks(),
                         (output, links) -> output.writeVarLong(links.siteId())
@@ -291,7 +293,7 @@ public final class MessageCodec {
 
     private static Message.Availability readAvailability(WireReader reader) {
         return new Message.Availability(
-reader.readBoolean(),
+                reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readSiteId(),
                 reader.readList(
