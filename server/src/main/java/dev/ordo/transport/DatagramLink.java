@@ -2,6 +2,8 @@ package dev.ordo.transport;
 
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,7 @@ final class DatagramLink {
 
     private final int localId;
     private final int peerId;
-    private final BiConsumer<byte[], InetSocketAddress> socket;
+    private final BiConsumer<List<byte[]>, InetSocketAddress> socket;
     private final Transport.Receiver receiver;
     private final TransportCounters counters;
     private final DatagramCipher sendCipher;
@@ -26,6 +28,7 @@ final class DatagramLink {
     private final FragmentEncoder encoder = new FragmentEncoder(this::sendBody);
     private final FragmentDecoder decoder = new FragmentDecoder(this::deliverBatch);
     private final ByteBuffer batch = ByteBuffer.allocate(FragmentEncoder.MAX_BATCH_BYTES);
+    private final List<byte[]> unsentDatagrams = new ArrayList<>();
     private @Nullable DatagramCipher receiveCipher;
     private @Nullable InetSocketAddress peerAddress;
     private long nextPacketNumber;
@@ -40,7 +43,7 @@ final class DatagramLink {
             int peerId,
             byte[] sendSecret,
             @Nullable InetSocketAddress peerAddress,
-            BiConsumer<byte[], InetSocketAddress> socket,
+            BiConsumer<List<byte[]>, InetSocketAddress> socket,
             Transport.Receiver receiver,
             DatagramRetransmission.Fallback fallback,
             TransportCounters counters) {
@@ -64,8 +67,11 @@ final class DatagramLink {
     /** Queues {@code message} until {@link #flush}, or returns false if it must take TCP. */
     boolean offerMessage(int topic, byte[] message, long nowNanos) {
         int byteCount = MESSAGE_HEADER_BYTES + message.length;
-        if (byteCount > batch.remaining() || !policy.admitMessage(byteCount, nowNanos)) {
+        if (byteCount > batch.capacity() || !policy.admitMessage(byteCount, nowNanos)) {
             return false;
+        }
+        if (byteCount > batch.remaining()) {
+            flush(nowNanos);
         }
         batch.putChar((char) message.length).put((byte) topic).put(message);
         return true;
@@ -90,6 +96,14 @@ final class DatagramLink {
                     .putLong(missingCount)
                     .array());
         }
+        sendDatagrams();
+    }
+
+    private void sendDatagrams() {
+        if (peerAddress != null && !unsentDatagrams.isEmpty()) {
+            socket.accept(unsentDatagrams, peerAddress);
+            unsentDatagrams.clear();
+        }
     }
 
     private void sendBody(byte[] body) {
@@ -101,7 +115,11 @@ final class DatagramLink {
             }
             counters.sentBytes.add(datagram.length);
             counters.sentDatagramCount.increment();
-            socket.accept(datagram, peerAddress);
+            unsentDatagrams.add(datagram);
+            // A host's queue drops the datagrams of one call together, and parity restores only one of a group.
+            if (policy.needsParity(flushNanos)) {
+                sendDatagrams();
+            }
         }
     }
 

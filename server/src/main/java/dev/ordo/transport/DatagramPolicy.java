@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides, from the receiver's feedback, whether messages to one peer travel as datagrams and with parity.
  *
- * <p>It is a circuit breaker. Datagrams are used only up to a fixed rate, and only while the path shows neither a standing
+ * <p>It is a circuit breaker. Datagrams are used only up to a rate limit, and only while the path shows neither a standing
  * queue nor heavy loss. Everything else takes TCP, whose congestion control shares the path with other traffic. The
  * feedback datagrams keep probing meanwhile, and the suspension lasts until they have seen no congestion for a while.
  */
@@ -20,11 +20,21 @@ final class DatagramPolicy {
     private static final int LOSS_SAMPLE_PACKETS = 256;
     private static final int MAX_LOSSES_PER_SAMPLE = 12;
     private static final int MAX_CONSECUTIVE_PROBE_LOSSES = 1;
-    /** On a path without loss, the excess takes TCP, which needs less CPU time for each byte. */
-    private static final long MAX_BYTES_PER_SECOND = 2_500_000;
+    private static final long MIN_BYTES_PER_SECOND = 2_500_000;
 
-    /** On a path with loss, TCP would stall. This carries one of nine sites' share of 40,000 updates of 2 KB a second. */
-    private static final long MAX_LOSSY_BYTES_PER_SECOND = 12_500_000;
+    /** {@link DatagramRetransmission} keeps the datagrams of one long round trip at this rate. */
+    private static final long MAX_BYTES_PER_SECOND = 20_000_000;
+
+    /**
+     * The rate limit is this multiple of the mean rate, so that the burst after a short stall stays in datagrams. An idle TCP
+     * connection would need several round trips of slow start for it.
+     */
+    private static final int RATE_LIMIT_FACTOR = 8;
+
+    private static final double MEAN_PERIOD_NANOS = 2e9;
+
+    /** On a path with loss, TCP would stall. */
+    private static final long MIN_LOSSY_BYTES_PER_SECOND = 12_500_000;
 
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
@@ -36,6 +46,10 @@ final class DatagramPolicy {
     /** When the bytes that were admitted so far will have been paid for, at the maximum rate. */
     private long budgetNanos;
 
+    /** The admitted bytes, decayed over {@link #MEAN_PERIOD_NANOS} as of {@link #feedbackNanos}. */
+    private double meanBytesPerSecond;
+
+    private long feedbackNanos;
     private long highestPacketNumber = -1;
     private long sampleStartPacketNumber = -1;
     private long sampleStartLossCount;
@@ -45,6 +59,7 @@ final class DatagramPolicy {
         resumptionNanos = nowNanos;
         parityDeadlineNanos = nowNanos;
         budgetNanos = nowNanos;
+        feedbackNanos = nowNanos;
         queueDetector = new PathQueueDetector(nowNanos);
     }
 
@@ -58,6 +73,8 @@ final class DatagramPolicy {
             return;
         }
         highestPacketNumber = packetNumber;
+        meanBytesPerSecond *= Math.exp((double) (feedbackNanos - nowNanos) / MEAN_PERIOD_NANOS);
+        feedbackNanos = nowNanos;
         progressDeadlineNanos = nowNanos + PROGRESS_TIMEOUT_NANOS;
         long sampleLossCount = lossCount - sampleStartLossCount;
         if (sampleLossCount > 0) {
@@ -88,12 +105,13 @@ final class DatagramPolicy {
         if (isSuspended(nowNanos)) {
             return false;
         }
-        long maxBytesPerSecond = needsParity(nowNanos) ? MAX_LOSSY_BYTES_PER_SECOND : MAX_BYTES_PER_SECOND;
+        long maxBytesPerSecond = Math.clamp((long) (RATE_LIMIT_FACTOR * meanBytesPerSecond), needsParity(nowNanos) ? MIN_LOSSY_BYTES_PER_SECOND : MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
         long debtNanos = Math.max(0, budgetNanos - nowNanos) + byteCount * 1_000_000_000L / maxBytesPerSecond;
         if (debtNanos > MAX_BURST_NANOS) {
             return false;
         }
         budgetNanos = nowNanos + debtNanos;
+        meanBytesPerSecond += byteCount * 1e9 / MEAN_PERIOD_NANOS;
         return true;
     }
 

@@ -11,7 +11,6 @@ import io.netty.channel.socket.nio.NioDatagramChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
-import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.security.SecureRandom;
 import java.util.HashMap;
@@ -37,7 +36,7 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
 
     private final int localId;
     private final boolean isProxied;
-    private final DatagramChannel socket;
+    private final DatagramSender sender;
     private final Channel channel;
     private final Transport.Receiver receiver;
     private final DatagramRetransmission.Fallback fallback;
@@ -52,7 +51,7 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
             DatagramRetransmission.Fallback fallback,
             TransportCounters counters) {
         this.localId = localId;
-        this.socket = socket;
+        sender = new DatagramSender(socket);
         this.isProxied = isProxied;
         this.receiver = receiver;
         this.fallback = fallback;
@@ -108,7 +107,7 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
                 ? new InetSocketAddress(peerAddress.getAddress(), peerAddress.getPort() + peerId)
                 : peerAddress;
         DatagramLink link = new DatagramLink(
-                localId, peerId, sendSecret, destination, this::sendDatagram, receiver, fallback, counters);
+                localId, peerId, sendSecret, destination, sender::sendDatagrams, receiver, fallback, counters);
         links.put(peerId, link);
         return link;
     }
@@ -134,15 +133,6 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
         long nowNanos = System.nanoTime();
         for (DatagramLink link : links.values()) {
             link.flush(nowNanos);
-        }
-    }
-
-    /** Bypasses Netty's queue: a datagram that the kernel does not take at once is lost, as on the network. */
-    private void sendDatagram(byte[] datagram, InetSocketAddress destination) {
-        try {
-            socket.send(ByteBuffer.wrap(datagram), destination);
-        } catch (IOException exception) {
-            LOGGER.debug("Cannot send a datagram to {}", destination, exception);
         }
     }
 

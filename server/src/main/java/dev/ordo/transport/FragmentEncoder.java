@@ -20,7 +20,7 @@ final class FragmentEncoder {
     /** With all headers, a parity has 1,280 bytes over IPv6, the least MTU that any IPv6 path must carry. */
     static final int MAX_DATA_BYTES = 1193;
 
-    static final int MAX_BATCH_BYTES = 32 * MAX_DATA_BYTES;
+    static final int MAX_BATCH_BYTES = 52 * MAX_DATA_BYTES;
     private static final int MAX_GROUP_SIZE = 8;
     /** Bounds how long a receiver waits for the parity that repairs a loss. */
     private static final long MAX_GROUP_NANOS = 8_000_000;
@@ -42,10 +42,11 @@ final class FragmentEncoder {
             emitParity();
         }
         int fragmentCount = Math.ceilDiv(length, MAX_DATA_BYTES);
+        // Equal sizes, for the segmentation offload, and because a parity is as long as the longest fragment of its group.
+        int fragmentBytes = Math.ceilDiv(length, fragmentCount);
         for (int index = 0; index < fragmentCount; index++) {
-            // Equal sizes, because a parity is as long as the longest fragment of its group.
-            int offset = length * index / fragmentCount;
-            int dataBytes = length * (index + 1) / fragmentCount - offset;
+            int offset = index * fragmentBytes;
+            int dataBytes = Math.min(fragmentBytes, length - offset);
             byte[] fragment = ByteBuffer.allocate(DATA_OFFSET + dataBytes)
                     .put(FRAGMENT)
                     .putLong(nextNumber++)

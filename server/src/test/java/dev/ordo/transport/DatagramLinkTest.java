@@ -187,6 +187,22 @@ class DatagramLinkTest {
     }
 
     @Test
+    void policyAdmitsASustainedLoadAndItsBurstAfterAStall() {
+        DatagramPolicy policy = new DatagramPolicy(0);
+        int bytesPerMillisecond = 4_000;
+        for (int millis = 0; millis < 4_000; millis++) {
+            policy.recordSent(millis, millis * MILLISECOND);
+            policy.handleFeedback(millis, 0, millis * MILLISECOND);
+            assertThat(policy.admitMessage(bytesPerMillisecond, millis * MILLISECOND) || millis < 1_000).isTrue();
+        }
+        assertThat(policy.admitMessage(100 * bytesPerMillisecond, 4_100 * MILLISECOND)).isTrue();
+
+        policy.recordSent(4_000, 30_000 * MILLISECOND);
+        policy.handleFeedback(4_000, 0, 30_000 * MILLISECOND);
+        assertThat(policy.admitMessage(100 * bytesPerMillisecond, 30_000 * MILLISECOND)).as("on an idle link").isFalse();
+    }
+
+    @Test
     void policyUsesDatagramsOnlyWhileTheyArrive() {
         DatagramPolicy policy = new DatagramPolicy(0);
         assertThat(policy.admitMessage(100, 0)).as("before any feedback").isFalse();

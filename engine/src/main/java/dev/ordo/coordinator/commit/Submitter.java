@@ -28,10 +28,11 @@ import org.jspecify.annotations.Nullable;
  * built on another thread, which only appends to {@link #pendingBatches}.
  */
 public final class Submitter {
-    private static final int MAX_BATCH_BYTES = 128 << 10;
+    /** A batch of small messages fits the datagrams of one message even if it does not compress. */
+    private static final int MAX_BATCH_BYTES = 48 << 10;
 
     /** A larger message might not fit a payload, beside earlier messages and the headers. */
-    private static final int MAX_MESSAGE_BYTES = Payload.MAX_DATA_BYTES - 2 * MAX_BATCH_BYTES;
+    private static final int MAX_MESSAGE_BYTES = Payload.MAX_DATA_BYTES - (256 << 10);
 
     /** A window is sent in at least this many payloads, so that it opens gradually. */
     private static final int MIN_BATCHES_PER_WINDOW = 8;
