@@ -40,6 +40,8 @@
     <dependency>
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
+      <!-- For the previous release's engine. -->
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>dev.ordo</groupId>

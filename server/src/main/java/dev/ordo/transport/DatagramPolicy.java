@@ -105,7 +105,10 @@ final class DatagramPolicy {
         if (isSuspended(nowNanos)) {
             return false;
         }
-        long maxBytesPerSecond = Math.clamp((long) (RATE_LIMIT_FACTOR * meanBytesPerSecond), needsParity(nowNanos) ? MIN_LOSSY_BYTES_PER_SECOND : MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
+        long maxBytesPerSecond = Math.clamp(
+                (long) (RATE_LIMIT_FACTOR * meanBytesPerSecond),
+                needsParity(nowNanos) ? MIN_LOSSY_BYTES_PER_SECOND : MIN_BYTES_PER_SECOND,
+                MAX_BYTES_PER_SECOND);
         long debtNanos = Math.max(0, budgetNanos - nowNanos) + byteCount * 1_000_000_000L / maxBytesPerSecond;
         if (debtNanos > MAX_BURST_NANOS) {
             return false;

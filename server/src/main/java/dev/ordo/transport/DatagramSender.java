@@ -52,7 +52,10 @@ final class DatagramSender {
     private static int findDescriptor(DatagramChannel socket) {
         try {
             return PlatformDependent.hasUnsafe()
-                    ? PlatformDependent.getInt(socket, PlatformDependent.objectFieldOffset(socket.getClass().getDeclaredField("fdVal")))
+                    ? PlatformDependent.getInt(
+                            socket,
+                            PlatformDependent.objectFieldOffset(
+                                    socket.getClass().getDeclaredField("fdVal")))
                     : NO_DESCRIPTOR;
         } catch (NoSuchFieldException _) {
             return NO_DESCRIPTOR;
@@ -109,7 +112,8 @@ final class DatagramSender {
     private boolean trySetSegmentBytes(int byteCount) {
         int result;
         try {
-            result = (int) SET_SOCKET_OPTION.invokeExact(descriptor, SOL_UDP, UDP_SEGMENT, MemorySegment.ofArray(new int[] {byteCount}), Integer.BYTES);
+            result = (int) SET_SOCKET_OPTION.invokeExact(
+                    descriptor, SOL_UDP, UDP_SEGMENT, MemorySegment.ofArray(new int[] {byteCount}), Integer.BYTES);
         } catch (Throwable failure) {
             throw new AssertionError("cannot call setsockopt", failure);
         }

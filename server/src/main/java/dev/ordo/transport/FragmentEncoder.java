@@ -42,7 +42,8 @@ final class FragmentEncoder {
             emitParity();
         }
         int fragmentCount = Math.ceilDiv(length, MAX_DATA_BYTES);
-        // Equal sizes, for the segmentation offload, and because a parity is as long as the longest fragment of its group.
+        // Equal sizes, for the segmentation offload, and because a parity is as long as the longest fragment of its
+        // group.
         int fragmentBytes = Math.ceilDiv(length, fragmentCount);
         for (int index = 0; index < fragmentCount; index++) {
             int offset = index * fragmentBytes;

@@ -193,13 +193,17 @@ class DatagramLinkTest {
         for (int millis = 0; millis < 4_000; millis++) {
             policy.recordSent(millis, millis * MILLISECOND);
             policy.handleFeedback(millis, 0, millis * MILLISECOND);
-            assertThat(policy.admitMessage(bytesPerMillisecond, millis * MILLISECOND) || millis < 1_000).isTrue();
+            assertThat(policy.admitMessage(bytesPerMillisecond, millis * MILLISECOND) || millis < 1_000)
+                    .isTrue();
         }
-        assertThat(policy.admitMessage(100 * bytesPerMillisecond, 4_100 * MILLISECOND)).isTrue();
+        assertThat(policy.admitMessage(100 * bytesPerMillisecond, 4_100 * MILLISECOND))
+                .isTrue();
 
         policy.recordSent(4_000, 30_000 * MILLISECOND);
         policy.handleFeedback(4_000, 0, 30_000 * MILLISECOND);
-        assertThat(policy.admitMessage(100 * bytesPerMillisecond, 30_000 * MILLISECOND)).as("on an idle link").isFalse();
+        assertThat(policy.admitMessage(100 * bytesPerMillisecond, 30_000 * MILLISECOND))
+                .as("on an idle link")
+                .isFalse();
     }
 
     @Test

@@ -4,13 +4,11 @@ import dev.ordo.sql.catalog.IdAllocator;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.version.FormatVersions;
+import dev.ordo.storage.platform.Lz4;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import net.jpountz.lz4.LZ4Compressor;
-import net.jpountz.lz4.LZ4Factory;
-import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
  * The format of payloads. A payload is a version byte, the 8-byte batch id, the varint size of the messages, and the
@@ -77,10 +75,6 @@ public final class MessageCodec {
     private static final int IS_STARTING = 2;
     private static final int HAS_UPTIME = 4;
 
-    private static final LZ4Compressor COMPRESSOR = LZ4Factory.safeInstance().fastCompressor();
-    private static final LZ4SafeDecompressor DECOMPRESSOR =
-            LZ4Factory.safeInstance().safeDecompressor();
-
     private MessageCodec() {}
 
     /** Returns the payload for the concatenated results of {@link #encodeMessage} in messages. */
@@ -109,9 +103,9 @@ public final class MessageCodec {
         int size = messages.size();
         out.writeVarInt(size);
         if (size >= MIN_COMPRESSED_BYTES) {
-            byte[] compressed = new byte[COMPRESSOR.maxCompressedLength(size)];
-            int compressedSize = COMPRESSOR.compress(messages.array(), 0, size, compressed, 0);
-            if (compressedSize < size) {
+            byte[] compressed = new byte[size - 1];
+            int compressedSize = Lz4.compressBlock(messages.array(), size, compressed);
+            if (compressedSize > 0) {
                 return out.writeBytes(compressed, 0, compressedSize).toByteArray();
             }
         }
@@ -130,9 +124,7 @@ public final class MessageCodec {
         }
         int size = in.readVarInt();
         if (in.remaining() < size) {
-            byte[] decompressed = new byte[size];
-            DECOMPRESSOR.decompress(payload, in.position(), in.remaining(), decompressed, 0);
-            in = new ByteReader(decompressed);
+            in = new ByteReader(Lz4.decompressBlock(payload, in.position(), size));
         }
         if (isPacked) {
             in = new ByteReader(HexPacking.unpackRuns(in));
