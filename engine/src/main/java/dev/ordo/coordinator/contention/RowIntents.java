@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,21 +24,18 @@ public final class RowIntents {
     private static final int MAX_TURN_QUEUE_COUNT = 4096;
     private static final byte[] VERSION_KEY = CatalogKeys.getVersionKey();
 
-    /** A write that commits only if its row is unchanged since snapshotSeqno. */
-    private record PendingWrite(Object owner, long snapshotSeqno, Write write) {}
-
     private record Intent(
             @Nullable Object claimOwner,
-            List<PendingWrite> pendingWrites,
+            @Nullable PendingWrites pendingWrites,
             @Nullable TurnQueue turns) {
-        static final Intent NONE = new Intent(null, List.of(), null);
+        static final Intent NONE = new Intent(null, null, null);
 
         Intent withClaimOwner(@Nullable Object owner) {
             return new Intent(owner, pendingWrites, turns);
         }
 
-        Intent withPendingWrites(Stream<PendingWrite> writes) {
-            return new Intent(claimOwner, writes.toList(), turns);
+        Intent withPendingWrites(@Nullable PendingWrites writes) {
+            return new Intent(claimOwner, writes, turns);
         }
 
         Intent withTurns(@Nullable TurnQueue queue) {
@@ -86,11 +82,11 @@ public final class RowIntents {
     /** Registers a commit of this site, whose transaction holds the claims already. */
     public void addLocalCommit(CommitIntents commit, Object owner) {
         for (Write write : commit.exposedWrites()) {
-            PendingWrite added = new PendingWrite(owner, commit.snapshotSeqno(), write);
-            updateIntent(
-                    write.key(),
-                    intent ->
-                            intent.withPendingWrites(Stream.concat(intent.pendingWrites().stream(), Stream.of(added))));
+            updateIntent(write.key(), intent -> {
+                PendingWrites writes = Objects.requireNonNullElseGet(intent.pendingWrites(), PendingWrites::new);
+                writes.addWrite(owner, commit.snapshotSeqno(), write);
+                return intent.withPendingWrites(writes);
+            });
         }
     }
 
@@ -106,10 +102,14 @@ public final class RowIntents {
 
     public void removeCommit(CommitIntents commit, Object owner) {
         for (Write write : commit.exposedWrites()) {
-            updateIntent(
-                    write.key(),
-                    intent -> intent.withPendingWrites(intent.pendingWrites().stream()
-                            .filter(pending -> !pending.owner().equals(owner))));
+            updateIntent(write.key(), intent -> {
+                PendingWrites writes = intent.pendingWrites();
+                if (writes == null) {
+                    return intent;
+                }
+                writes.removeWrite(owner, commit.snapshotSeqno());
+                return writes.isEmpty() ? intent.withPendingWrites(null) : intent;
+            });
         }
         commit.claimedKeys().forEach(key -> releaseClaim(key, owner));
     }
@@ -117,13 +117,13 @@ public final class RowIntents {
     /** Returns row, which is stored at key, after its first pending write that is not bound to abort itself. */
     @Nullable
     VersionedValue predictRow(byte[] key, VersionedValue row) {
-        for (PendingWrite pending : getIntent(key).pendingWrites()) {
-            if (row.seqno() <= pending.snapshotSeqno()) {
-                byte[] value = pending.write().value();
-                return value == null ? null : new VersionedValue(value, Long.MAX_VALUE);
-            }
+        PendingWrites writes = getIntent(key).pendingWrites();
+        Write write = writes == null ? null : writes.findFirstWrite(row.seqno());
+        if (write == null) {
+            return row;
         }
-        return row;
+        byte[] value = write.value();
+        return value == null ? null : new VersionedValue(value, Long.MAX_VALUE);
     }
 
     /** Returns whether another site has the turn on the row at key. */
