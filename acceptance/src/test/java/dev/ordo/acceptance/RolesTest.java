@@ -3,6 +3,7 @@ package dev.ordo.acceptance;
 import static dev.ordo.acceptance.Jdbc.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.ordo.bench.Endpoint;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -74,6 +76,34 @@ class RolesTest {
             assertThat(getErrorState(() -> execute(clerk, "SELECT id FROM notes")))
                     .isEqualTo("42704");
         }
+    }
+
+    @Test
+    void logsLoginsAndDefinitionsWithUserAndAddress() throws Exception {
+        execute(remoteAdministrator, "CREATE USER auditor SUPERUSER PASSWORD 'audit-secret'");
+        assertThat(getErrorState(() -> connect("auditor\nforged", "wrong"))).isEqualTo("28P01");
+        try (Connection auditor = connect("auditor", "audit-secret")) {
+            execute(auditor, "CREATE TABLE audited (id int)");
+            execute(auditor, "GRANT SELECT ON audited TO PUBLIC");
+            execute(auditor, "DROP TABLE audited");
+        }
+        execute(remoteAdministrator, "DROP ROLE auditor");
+
+        Path logFile = cluster.getDirectory().resolve("site-2.log");
+        assertTimeoutPreemptively(Duration.ofSeconds(30), () -> {
+            while (!Files.readString(logFile).contains("DROP ROLE auditor")) {
+                Thread.sleep(20);
+            }
+        });
+        assertThat(Files.readString(logFile).replaceAll(" pid=\\d+,", ""))
+                .containsSubsequence(
+                        "event=ddl, address=127.0.0.1, user=\"ordo\", statement: CREATE USER auditor SUPERUSER PASSWORD $1",
+                        "event=login_failed, address=127.0.0.1, user=\"auditor forged\"",
+                        "event=login, address=127.0.0.1, user=\"auditor\"",
+                        "user=\"auditor\", statement: CREATE TABLE audited",
+                        "user=\"auditor\", statement: GRANT SELECT ON audited",
+                        "user=\"auditor\", statement: DROP TABLE audited")
+                .doesNotContain("audit-secret");
     }
 
     @Test

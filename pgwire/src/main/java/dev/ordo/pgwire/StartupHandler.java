@@ -3,6 +3,7 @@ package dev.ordo.pgwire;
 import static dev.ordo.pgwire.MessageReader.createProtocolError;
 
 import com.ongres.scram.common.util.TlsServerEndpoint;
+import dev.ordo.session.tracking.AuditLog;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import io.netty.channel.Channel;
@@ -21,12 +22,9 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A connection's first phase: TLS negotiation, cancel requests, the start-up packet and authentication. */
 final class StartupHandler extends ConnectionHandler {
-    private static final Logger LOGGER = LoggerFactory.getLogger(StartupHandler.class);
     private static final int PROTOCOL_3_0 = 3 << 16;
     private static final int CANCEL_REQUEST = 80877102;
     private static final int SSL_REQUEST = 80877103;
@@ -178,7 +176,7 @@ final class StartupHandler extends ConnectionHandler {
         // The user may have been replaced, or given another password, since the exchange began.
         if (serverFinalMessage == null || !scram.hasVerifier(server.sessionFactory.findVerifier(userName))) {
             server.authenticationFailureCount.increment();
-            LOGGER.info("password authentication failed for a client at {}", channel.remoteAddress());
+            AuditLog.logFailedLogin(userName, getClientAddress().getHostAddress());
             throw new SqlException(
                     SqlState.INVALID_PASSWORD, "password authentication failed for user \"%s\"".formatted(userName));
         }

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reports one session's statements to {@code pg_stat_activity}, {@code pg_stat_statements} and the slow statement log. */
+/** Reports one session's statements to {@code pg_stat_activity}, {@code pg_stat_statements}, the audit log and the slow statement log. */
 public final class StatementTracker {
     /** A transaction's outcome is counted for this many of its distinct statements. */
     private static final int MAX_TRANSACTION_ENTRY_COUNT = 64;
@@ -50,6 +50,7 @@ public final class StatementTracker {
         this.settings = settings;
         this.statistics = statistics;
         this.slowLog = slowLog;
+        AuditLog.logLogin(activity.identity);
     }
 
     public StatementStatistics.Entry getEntry(PreparedSql sql) {
@@ -57,6 +58,9 @@ public final class StatementTracker {
     }
 
     public void beginStatement(PreparedStatement statement) {
+        if (!statement.isPlainQuery() && statement.sql() != null && AuditLog.isAudited(statement.sql())) {
+            AuditLog.logStatement(activity.identity, statement.text());
+        }
         long nowNanos = System.nanoTime();
         activity.query =
                 !statement.isPlainQuery() && statement.sql() != null && StatementTexts.mayHoldPassword(statement.sql())
