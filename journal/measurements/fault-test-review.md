@@ -94,3 +94,20 @@ A model that wrote none of these changes reviewed them.
 | The chain of nine in `PartitionScenarioTest` | 3,000 ms instead of 7,000 | Stricter |
 | The simulation's `FaultInjector` | 0a3d53b4 allowed fewer disk losses during a takeover | Less strict. 4dd1f98d restored the original, with which `StandbySimulationTest` passes |
 | `checkerFindsLocksThatDoNotExclude` | With locks off, any of the 20 seeds must fail the exclusion check, and not the first seed that fails | As strict for its purpose. That seed now fails `FormerHolderNeverCommits` first, which is right without locks |
+
+## A second review of cc88ac5e to 4703b7e6
+
+Another model that wrote none of the changes confirmed the verdicts above for `SerialEquivalenceTest`, `OnlineMigrationTest`, `SchemaChangeFairnessTest`,
+`SetvalRollbackTest`, `checkerFindsLocksThatDoNotExclude`, `commitsAtEverySiteOfChain`, the checker and `FaultTestRun`. It also reviewed these.
+c7e5fd2c has the restorations.
+
+| File | Change | Verdict |
+| --- | --- | --- |
+| `LsmTreeTest` | A memtable of 128 KiB instead of 64, and half of the scans were short | Less strict. The 64 KiB and the long scans are restored, the short scans are additional, and it passes |
+| Its two tests of truncated files, `neverStoresEntriesPastTheDurableLog`, `reportsADamagedOrMissingFileAsCorruption` | They ran only with direct flushes, which an unfinalized cluster does not use | Less strict. They now pass in both flush modes |
+| The serial comparison's `RecordingClient` | It ignored any constraint violation in the last request of any transaction with several | Less strict than its reason needs. Apart from 23505, it now does so only for a transaction with `ALTER TABLE` |
+| Its `Response` | 23505 matches any error of PostgreSQL, and a `SKIP LOCKED` query may return a subset | Justified by the documented race on a unique key. Both sides must still fail, and only the new job queues have optional rows |
+| `WideningMigrationTest` | A rewrite now commits beside a writer | As strict. The storage id shows the rewrite instead of 40001, and the writer's value must survive |
+| `ConflictScopeTest` | The client has the default search path | As strict, with the same expected outcomes |
+| `GeneratedRequestIdTest` | An exclusion constraint instead of an index, which is now a build | As strict. It is still a change in steps, and the original statement has a test of its own |
+| The scenarios of `ordo fault-test` | Five more scenarios, and the slow copy also within a region | Stricter |
