@@ -53,6 +53,8 @@
 - [The write path: one memtable, flushed directly](direct-flush.md)
 - [Lookups beyond the caches, and data beyond memory](lookups.md)
 - [Storing only the changed parts of large rows](row-patches.md)
+- [Sending only the changed columns of wide rows](row-deltas.md)
+- [The pending writes of a hot row](pending-writes.md)
 - [The memory overlay over RocksDB](storage-overlay.md)
 - [The range cache, and the cost of a written row](range-cache.md)
 - [Reading table files without RocksDB](table-reader.md)

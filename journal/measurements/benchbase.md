@@ -33,3 +33,14 @@ A first alternating run of TPC-C was void: both workloads have a table named `cu
 
 TPC-C as above, in single runs of 15 s. `ad6e011f` completed 320 transactions a second at a load average of 19. `30d94009`, at a load average of 71, completed 63 with the default
 `ordo.row_locks`, 34 with `wait` and 259 with `off`. NewOrder locks about ten stock rows in separate statements, and each takes one commit latency. SEATS was not repeated.
+
+At `ff408d97`, all 20 terminals were at site 1 of three, so these rates do not compare with those above. The runs took 15 s, those of TPC-C alternately, at load averages of 6 to 57. The steal was not recorded.
+
+| | Transactions a second | NewOrder's mean, ms | Payment's mean, ms |
+| --- | --- | --- | --- |
+| TPC-C, default | 40, 39, 44 | 965, 1,040, 997 | 95, 97, 82 |
+| TPC-C, `off` | 248, 265, 206 | 92, 84, 111 | 77, 72, 91 |
+| SEATS, default | 582, 607, 604 | | |
+
+NewOrder's round trips explain the loss; only 7% of its attempts were retried in the second run. The client sends each `FOR UPDATE` after the previous result, and may act on that result,
+so exclusion needs a grant before each. Only locks that a site can grant locally, such as leases on key ranges, would avoid that. They were not built.
