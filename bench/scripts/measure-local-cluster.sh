@@ -26,14 +26,14 @@ start_cluster() {
   run_quietly ./ordo cluster start --data-dir "$data_directory" --base-port "$base_port" --sites "${SITE_COUNT:-$1}" "${@:2}"
 }
 
-# Prints "id group ticks" for the clock, the steal, each site and each of its threads. A tick is 10 ms.
+# Prints "id group ticks" for the clock, the steal, the idle time, each site, its kernel time and each of its threads. A tick is 10 ms.
 sample_ticks() {
   local pid_file pid
   awk '{ printf "clock clock %.0f\n", $1 * 100 }' /proc/uptime
-  awk '$1 == "cpu" { print "steal steal", $9 }' /proc/stat
+  awk '$1 == "cpu" { print "steal steal", $9; print "idle idle", $5 + $6 }' /proc/stat
   for pid_file in "$data_directory"/site-*.pid; do
     read -r pid _ <"$pid_file" || true
-    awk '{ print "process-" $1, "sites", $14 + $15 }' "/proc/$pid/stat"
+    awk '{ print "process-" $1, "sites", $14 + $15; print "kernel-" $1, "kernel", $15 }' "/proc/$pid/stat"
     { cat /proc/"$pid"/task/*/stat 2>/dev/null || true; } |
       awk -F '[()]' '{ split($NF, fields, " "); gsub(/[^A-Za-z]|ordo/, "", $2); print $1, $2, fields[12] + fields[13] }'
   done
@@ -46,8 +46,8 @@ print_cpu_time() {
     { ticks[$2] += $3 - before[$1] }
     END {
       clock = ticks["clock"]
-      printf "%s: %.2f cores, steal %.2f", label, ticks["sites"] / clock, ticks["steal"] / clock
-      delete ticks["clock"]; delete ticks["steal"]
+      printf "%s: %.2f cores, steal %.2f, idle %.1f", label, ticks["sites"] / clock, ticks["steal"] / clock, ticks["idle"] / clock
+      delete ticks["clock"]; delete ticks["steal"]; delete ticks["idle"]
       for (rank = 0; rate > 0 && rank < group_count; rank++) {
         largest = ""
         for (group in ticks) if (largest == "" || ticks[group] > ticks[largest]) largest = group
@@ -76,7 +76,8 @@ run_workload() {
     $0 ~ pattern {
       print " ", $(NF - 10), $(NF - 8) "/s, refused", $(NF - 7) ", aborts", $(NF - 6) ", failed", $(NF - 5) ", p50", $(NF - 3) ", p99", $(NF - 2)
     }
-    /^generator/ { print "  generator", $5, "cores, lateness p99", $14 }
+    /^(warm-up|measure) / && $2 % 3 == 0 { timeline = timeline " " $16 "/" ($19 ? $21 : "none") }
+    /^generator/ { print "  generator", $5, "cores, lateness p99", $14 ", queued", $18; print "  p99 of updates/reads, every third second:" timeline }
     /^moves to/ { print "  unconfirmed payments", $NF }
     / x ANOMALY/ || (/ x error/ && !error_count++) { $1 = $1; print " ", substr($0, 1, 90) }' "$directory/report"
 }
@@ -142,7 +143,7 @@ case $scenario in
     run_workload update 'all updates' 10000 0 38 12 --first-seat 0
     ;;
   peak)
-    thread_group_count=10
+    thread_group_count=16
     start_cluster 9 "$@"
     run_quietly run_bench load --scale "$scale"
     run_quietly run_bench load-shop --trains 300 --customers 50000

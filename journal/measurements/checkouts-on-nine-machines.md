@@ -27,3 +27,31 @@ load's failure was seen only after all runs. It cost 31 core-hours, of which abo
 
 A site refused connections in both slow checkout runs. A later run with that symptom logged a null pointer in `IndexLayout.encodeEntry`, which its source cannot produce, and then
 differing digests. `91cdf6aa` avoids the JIT pass that we suspect. These runs were not repeated after it.
+
+## Why reads fail on one machine
+
+We suspected the generator, and gave it loops for each site. **The peak still fails, and the sites take more CPU time than in `ad6e011f`.**
+These are three alternating runs of the same script without the shop's data, on an otherwise idle AMD EPYC machine of 32 cores.
+Each measured 15 s after a warm-up of 25 s, with the generator of `4703b7e6`. Every data check passed.
+
+| | `ad6e011f` | `4703b7e6` |
+| --- | --- | --- |
+| Update p99, ms | 304, 323, 241 | infinite, 516, 300 |
+| Failed updates, of 300,000 | 0, 0, 0 | 7,173, 1,288, 0 |
+| Failed reads, of 3 million | 622,560, 889,452, 9,640 | 951,647, 546,494, 501,518 |
+| Cores of the sites | 17.1, 16.5, 16.8 | 19.8, 18.3, 18.8 |
+| Cores of the generator | 9.1, 9.0, 9.8 | 7.8, 8.5, 8.4 |
+| Idle cores; steal | 4.6, 4.9, 4.4; 0.45, 1.64, 0.01 | 3.7, 4.2, 3.9; 0.13, 0.18, 0.02 |
+| `client-io`, µs an offered request | 26.5, 26.6, 31.0 | 18.3, 22.0, 21.8 |
+| `client-update` | 13.5, 13.3, 13.0 | 12.8, 12.9, 13.1 |
+| The C2 compiler | 5.6, 5.5, 5.1 | 17.0, 10.2, 12.0 |
+| `protocol` | 7.6, 6.9, 7.6 | 7.6, 7.1, 7.5 |
+| All threads, and their kernel time | 77.5, 75.2, 76.2; 23.7, 20.7, 23.3 | 89.8, 83.3, 85.6; 17.6, 20.4, 20.2 |
+
+The machine is over 84% busy or stolen, and the generator notices arrivals 18 to 38 ms late at the p99. Over 90% of the arrivals wait for a
+connection. That queue forms in the first seconds of the warm-up and never drains, so reads reach their deadline of 5 s in the generator.
+The times are divided by the offered requests, so they understate the cost of an answered read.
+
+The nine compilers still take 2.2 to 3.7 cores after 25 s of load, against 1.2 before, so the run measures code that is not fully compiled.
+The 14 largest thread groups leave 14 µs of the total unexplained in the first run of `4703b7e6` and about 10 in the others, against 1 to 2 in `ad6e011f`.
+Threads that end between the two samples are missing from the groups. We did not determine which threads those are, nor why there is more to compile.
