@@ -6,7 +6,7 @@
 # BACKUP names a backup with the rail data, whose password is ORDO_PASSWORD. With KEEP_DIRECTORY, the logs are copied there.
 set -euo pipefail
 : "${1:?FAULT:SITE}" "${SITE_COUNT:=9}" "${STANDBY_COUNT:=1}" "${BASE_PORT:=5440}" "${SCALE:=0.5}" "${RATE:=20000}" "${READ_RATE:=200000}"
-: "${WARM_UP_SECONDS:=30}" "${SLOW_SECONDS:=60}" "${OUTAGE_SECONDS:=5}" "${CLUSTER_OPTIONS:=}"
+: "${WARM_UP_SECONDS:=10}" "${SLOW_SECONDS:=60}" "${OUTAGE_SECONDS:=5}" "${CLUSTER_OPTIONS:=}"
 script_directory=$(dirname "$0")
 directory=$(mktemp -d)
 data_directory=$directory/cluster
@@ -65,11 +65,16 @@ start_generators() {
   done
 }
 
+# Succeeds if each region has committed most of its rate, with a p99 under 300 ms, in each of its last five seconds.
+is_load_steady() {
+  tail -qn5 "$directory"/region-*.log | awk -v rate=$((RATE / SITE_COUNT)) '$1 != "measure" || $5 < 0.8 * rate || $11 > 0 || $16 > 300 { exit 1 }'
+}
+
 # Ends the region's sessions at other sites within about 2 s, as a pool's maximum lifetime would later.
 return_clients() {
   local site
   for ((site = 1; site <= SITE_COUNT + STANDBY_COUNT; site++)); do
-    ((site == $1)) || run_sql $site "SELECT pg_terminate_backend(pid), pg_sleep(0.004)
+    ((site == $1)) || wait_until 60 run_sql $site "SELECT pg_terminate_backend(pid), pg_sleep(0.004)
       FROM pg_stat_activity WHERE application_name = 'bench-$1'" >/dev/null
   done
 }
@@ -122,7 +127,7 @@ inject_fault() {
 recover_site() {
   kill -0 "$(get_pid "$1")" 2>/dev/null || run_cluster restart "$1"
   wait_until 900 fetch_page "$1" health/ready
-  (($1 > STANDBY_COUNT)) || run_sql "$1" "SELECT ordo_promote_standby($1)" >/dev/null
+  (($1 > STANDBY_COUNT)) || wait_until 60 run_sql "$1" "SELECT ordo_promote_standby($1)" >/dev/null
   return_clients "$(get_region "$1")"
   wait_until 15 is_sequencer 1 2>/dev/null || true # Among few sites, another one can be as good.
   sleep 2
@@ -136,6 +141,15 @@ ORDO_PASSWORD=$(<"$data_directory/password")
 export ORDO_PASSWORD
 [[ -n ${BACKUP:-} ]] || ./ordo bench load --data-dir "$data_directory" --scale "$SCALE" >"$directory/load.log" 2>&1
 start_generators
+# Until the code is compiled, requests time out, queue, and move their connections to other regions.
+wait_until 180 is_load_steady
+return_pids=()
+for region in $(seq "$SITE_COUNT"); do
+  return_clients "$region" &
+  return_pids+=($!)
+done
+wait "${return_pids[@]}"
+sleep 60 # The other sites detach these clients.
 start_seconds=$SECONDS start_steal_ticks=$(awk '$1 == "cpu" { print $9 }' /proc/stat)
 for argument in "$@"; do
   fault=${argument%:*} site=${argument#*:}

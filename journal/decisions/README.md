@@ -8,6 +8,7 @@
 ## Broadcast, log and transport
 
 - [Delivery ahead of the local log](slow-disks.md)
+- [A sequencer that is starved of CPU](slow-cpus.md)
 - [A designated successor, and a timeout of 100 ms](designated-successor.md)
 - [Utilization of slow links, bridges and chains](slow-links.md)
 - [The broadcast protocol: where it departs from the starting design](broadcast-protocol.md)

@@ -27,7 +27,14 @@ The floor is the former site's lease of 1.5 s, for which the first commit at the
 **A direct driver misses 2 s for a paused site.** I had expected 1.6 s from `socketTimeout=1`. The likely cause of the further second is that the JDK
 waits for that timeout again when it closes a TLS socket; I did not confirm it. libpq has no read timeout.
 
-## Not done
+## A client that dies with an unacknowledged answer
 
-`TCP_USER_TIMEOUT` would also bound the life of a client that dies with an unacknowledged answer. Java's sockets lack it, and it also closes the
-connection of a live client that stops reading for that long.
+Keepalive probes do not cover it, and the kernel retransmits for 15 minutes.
+
+| Option | Verdict |
+| --- | --- |
+| `TCP_USER_TIMEOUT` | It also closes the connection of a live client that stops reading, such as a dump into a blocked pipe |
+| Scan `/proc/net/tcp` | It formats every socket of the machine, and lacks the time of the last acknowledgement |
+| Read each connection's `TCP_INFO` every 5 s | Chosen. A connection closes after 25 s of silence with two unanswered packets |
+
+The cost is 10,000 system calls a second at 50,000 connections, which was not measured. `ClientChannelTest` makes a client deaf with a socket filter.

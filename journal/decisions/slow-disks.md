@@ -33,8 +33,3 @@ to the slowest commit anywhere.
 
 Three sites on a crowded machine, 12,000 updates a second, syncs of 2 s at site 1 for a minute, one run: no failure, and no change of state or view.
 The p99 was 510 ms there and 369 and 402 ms elsewhere, but single seconds had up to 720 ms before the fault, so that run says nothing about latency.
-
-## Slow CPUs
-
-Nothing was changed in the broadcast. Its buffers are bounded, a site that lags is neither a candidate nor a successor, and any site's pauses lengthen
-the [sequencer's timeout](designated-successor.md). A sequencer that is slow without pausing or lagging is not replaced, because placement uses minimum round trips.
