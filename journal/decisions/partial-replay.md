@@ -59,8 +59,20 @@ In µs a checkout:
 | | 3 | 83, 69, 91, 94, 81, 66, 70 | 32 to 38 | 90 to 107 |
 
 It halves the serial CPU time for 80% more in all. Without idle cores, it gains about a tenth of the wall time on a long backlog, and loses as much on a short one.
-**Its gain with idle cores has not been measured**; `measure-local-cluster.sh replay` does that. It stays on, because it starts only where the alternative is a
-saturated thread. Partial replay is better in both respects, and comes first.
+
+With idle cores it gains. `ff408d97` ran alternately without and with workers, as three sites and their generator on an idle machine of 32 cores. These are two phases of
+`measure-local-cluster.sh replay`, each 6 s at 20,000/s without reads:
+
+| | No workers | Four workers |
+| --- | --- | --- |
+| Full replay: commits/s | 7,542, 8,323, 5,331 | 8,989, 11,455, 11,677 |
+| Cores of all sites | 13.7, 12.2, 13.1 | 22.3, 23.0, 23.5 |
+| Steal, cores | 0.15, 0.01, 0.03 | 0.34, 0.45, 0.03 |
+| Partial replay: p99, ms | 108, 124, 80 | 346, 81, 83 |
+| Steal, cores | 5.1, 4.7, 0.1 | 7.6, 0.1, 1.2 |
+
+The median rises by half, for three more cores at each site. It stays on, because it starts only where the alternative is a saturated thread. Partial replay is
+better in both respects, and comes first.
 
 ## The oracle
 

@@ -41,6 +41,8 @@ At `ff408d97`, all 20 terminals were at site 1 of three, so these rates do not c
 | TPC-C, default | 40, 39, 44 | 965, 1,040, 997 | 95, 97, 82 |
 | TPC-C, `off` | 248, 265, 206 | 92, 84, 111 | 77, 72, 91 |
 | SEATS, default | 582, 607, 604 | | |
+| TPC-C at `ad6e011f`, afterwards | 285, 273, 264 | | |
+| SEATS at `ad6e011f`, at a load average of 170 | 458, 543, 527 | | |
 
 NewOrder's round trips explain the loss; only 7% of its attempts were retried in the second run. The client sends each `FOR UPDATE` after the previous result, and may act on that result,
 so exclusion needs a grant before each. Only locks that a site can grant locally, such as leases on key ranges, would avoid that. They were not built.
