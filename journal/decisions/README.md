@@ -83,6 +83,7 @@
 
 ## Clients
 
+- [The audit log](audit-log.md)
 - [Queries without a transaction, and the rest of a request's CPU time](autocommit-queries.md)
 - [Overlapping the commits of pipelined statements](pipelined-commits.md)
 - [When a site gives up its clients](readiness.md)

@@ -26,3 +26,4 @@
 - [An independent check of locks and request ids](independent-check-of-locks-and-request-ids.md)
 - [The CPU cost of the restructuring](cost-of-the-restructuring.md)
 - [A baseline for `checkout` and `opening`](checkout-and-opening-baseline.md)
+- [The first run of checkouts on nine machines](first-run-of-checkouts-on-nine-machines.md)
