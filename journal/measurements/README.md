@@ -5,6 +5,7 @@
 - [Fault runs at 40 GB](fault-runs-at-full-size.md)
 - [Can the checks fail?](planted-bugs.md)
 - [Two generated tests, and whether they can fail](generated-tests.md)
+- [An independent check of row deltas, failover and the upgrade](independent-check-of-row-deltas.md)
 - [An independent check of partial replay, failover, storage and builds](independent-check-of-replay-failover-and-builds.md)
 - [PostgreSQL's regression suite](postgres-regression-suite.md)
 - [Audit of durability, determinism and privileges](audit.md)
