@@ -3,6 +3,7 @@
 ## Checks
 
 - [Fault runs at 40 GB](fault-runs-at-full-size.md)
+- [What a fault costs its region and the others](faults-by-region.md)
 - [Can the checks fail?](planted-bugs.md)
 - [Two generated tests, and whether they can fail](generated-tests.md)
 - [An independent check of row deltas, failover and the upgrade](independent-check-of-row-deltas.md)
