@@ -50,6 +50,7 @@ They ran at the same time, at a load average of up to 158.
 | The stream has each commit whole, with its final values | 226,774 | 0 |
 
 The three late answers came in the first seconds of the load on five new sites, before any fault. The two that were examined took 3.4 s.
+A control with the same layout and seed, at a load average of up to 39, passed all checks with 56,159 attempts and 7 faults.
 
 ## Every earlier failed run
 
@@ -80,7 +81,7 @@ their error was not logged. With `stop_at_ddl 'off'`, every later run received a
 | Partitions | Two drafts | 4,150; 1,464 | **A detached partition kept its parent's row triggers** |
 
 The draft of `COMMIT` in procedures **lost and duplicated commits**. Of two pipelined calls, the second resumed the first one's continuation instead of running: 173 of 840 calls were
-wrong, and none without pipelining. 4681343c contains none of these drafts.
+wrong, and none without pipelining. 4681343c contains none of these drafts. Both bugs are fixed in a later draft, on which their scripts pass.
 
 The audit log showed no password and no forged line for 11 statements and 2 logins that tried to cause one. The 55000 of a `CREATE INDEX` across a finalization was already fixed:
 `SchemaChangeDriver` restarts the steps, and `OnlineChangeAcrossUpgradeTest` finalizes at each of them. That was reviewed, but not repeated on processes.
