@@ -44,6 +44,9 @@ public final class SiteServer implements AutoCloseable {
     private static final long MIN_FREE_BYTES = 128 << 20;
     private static final Duration STORE_RETRY_DELAY = Duration.ofSeconds(2);
 
+    /** A site that has just started, or is in a view change, knows no sequencer although a majority works. */
+    private static final int MIN_CHECKS_WITHOUT_SEQUENCER = 3;
+
     private final LibraryPreloader preloader = new LibraryPreloader();
     private final SiteConfiguration configuration;
     private final DataDirectory directory;
@@ -309,8 +312,17 @@ public final class SiteServer implements AutoCloseable {
     /** Read errors of shared storage can quarantine a majority, which then has no donor. */
     private void watchUnreadableStore() {
         UnreadableStore store = new UnreadableStore(directory);
+        Node previousSite = null;
+        int checkCount = 0;
         while (!isClosed) {
-            if (site != null && getStatus().sequencerId() == 0 && store.canEndQuarantine()) {
+            Node current = site;
+            if (current == null || current.getStatus().sequencerId() != 0) {
+                checkCount = 0;
+            } else {
+                checkCount = current.equals(previousSite) ? checkCount + 1 : 1;
+            }
+            previousSite = current;
+            if (checkCount >= MIN_CHECKS_WITHOUT_SEQUENCER && store.canEndQuarantine()) {
                 endQuarantine(store);
                 restartSite("the store is readable again");
             }

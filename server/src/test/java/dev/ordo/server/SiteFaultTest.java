@@ -199,6 +199,19 @@ class SiteFaultTest {
     }
 
     @Test
+    void keepsQuarantineWhileSiteConnectsToWorkingMajority() throws Exception {
+        startSites(3);
+        sites.stopSite(3);
+        executeWithRetries(1, "INSERT INTO seats VALUES (1)");
+        try (DataDirectory data = DataDirectory.open(sites.getConfiguration(3))) {
+            new UnreadableStore(data).beginQuarantine("test");
+        }
+        sites.startSite(3);
+        sites.waitForState(3, SiteState.ACTIVE);
+        waitUntil(() -> Files.exists(getDataDirectory(3).resolve("discarded")));
+    }
+
+    @Test
     void returnsToReadableStoreIfNoMajorityWorks() throws Exception {
         startSites(1);
         sites.stopSite(1);
