@@ -180,7 +180,10 @@ public final class TableBuilder implements Materialization {
 
     private void catchUp(Snapshot previous, StoreReader state) {
         backlog.drainKeys(previous.getSeqno(), KeyBacklog.getSeqno(state), key -> applyChange(key, previous, state));
-        List.copyOf(errorsByRowKey.keySet()).forEach(key -> addRow(key, state));
+        // Rows past MAX_DISTINCT_ERROR_COUNT share the first error, which must not be one of an earlier state.
+        List<byte[]> failedKeys = List.copyOf(errorsByRowKey.keySet());
+        errorsByRowKey.clear();
+        failedKeys.forEach(key -> addRow(key, state));
         missingParentKeys.removeIf(key -> !isDangling(key, state));
     }
 

@@ -113,6 +113,19 @@ class TableBuildTest {
         assertThat(client.run("SELECT id FROM bookings WHERE code = 'c7'")).containsExactly("0");
     }
 
+    /** A stale error of another row would turn an internal error, whose outcome is unknown, into a definite abort. */
+    @Test
+    void remainingViolationKeepsItsOwnErrorAfterManyOthersAreRemoved() {
+        client.execute("CREATE UNIQUE INDEX ON bookings (code, (100 / price))");
+        other.run("INSERT INTO bookings SELECT 2000 + n, 1, 'c' || n, 100 FROM generate_series(1, 200) n");
+        cluster.runFor(Duration.ofSeconds(1));
+        other.run("INSERT INTO bookings VALUES (0, 1, 'c0', 0)");
+        cluster.runFor(Duration.ofSeconds(1));
+        other.run("DELETE FROM bookings WHERE id <= 200 AND id > 0");
+
+        assertThat(catchError(client::commit).code()).isEqualTo("22012");
+    }
+
     @Test
     void buildSeesTheEarlierWritesOfItsTransaction() {
         client.run("INSERT INTO bookings VALUES (0, 99, 'c7', 1)");
