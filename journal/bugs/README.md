@@ -254,6 +254,7 @@
 - [A staged COPY refused its own last part](staged-copy-refuses-its-last-part.md)
 - [A staged COPY saw a new snapshot and time in each part](staged-copy-is-not-serializable.md)
 - [A start before the archive's volume was mounted left a silent gap](archive-silent-gap-after-restart.md)
+- [A starting site ended the quarantine of its unreadable store](starting-site-ends-quarantine.md)
 - [A strict read after Parse and Flush was outdated](strict-read-after-prepare-is-outdated.md)
 - [A subquery of equal text removed a view's filter](rows-equal-subquery-text-drops-filter.md)
 - [A subquery with a MATERIALIZED query evaluated its unused columns](materialized-query-evaluates-unused-column.md)

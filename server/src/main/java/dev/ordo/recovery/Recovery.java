@@ -10,6 +10,7 @@ import dev.ordo.recovery.api.AdminFunction;
 import dev.ordo.recovery.api.MemberList;
 import dev.ordo.recovery.api.RecoveryHost;
 import dev.ordo.recovery.backup.Backup;
+import dev.ordo.recovery.backup.BackupSchedule;
 import dev.ordo.recovery.backup.LastBackupFile;
 import dev.ordo.recovery.files.Lineage;
 import dev.ordo.recovery.files.SkippedEntries;
@@ -43,6 +44,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +74,7 @@ public final class Recovery implements AutoCloseable {
             Thread.ofPlatform().name("ordo-recovery-timer").daemon().unstarted(this::runTimers);
     private final Donor donor;
     private final ContinuousVerifier continuousVerifier;
+    private final Optional<BackupSchedule> backupSchedule;
     private volatile @Nullable Engine engine;
 
     public Recovery(SiteConfiguration configuration, RocksStore store, BulkTransport transport, RecoveryHost host)
@@ -108,6 +111,12 @@ public final class Recovery implements AutoCloseable {
                         return StoredOrderState.readState(snapshot).getConfiguration();
                     }
                 });
+        this.backupSchedule = configuration
+                .get(Setting.BACKUP_INTERVAL)
+                .map(interval -> new BackupSchedule(configuration, interval, directory -> {
+                    awaitCheckpointSeqno(orderCommand(new Command.Barrier()));
+                    store.createCheckpoint(directory);
+                }));
     }
 
     /** Returns the SQL functions for administrators. Each blocks its caller until it is done, and returns text. */
@@ -169,6 +178,7 @@ public final class Recovery implements AutoCloseable {
         continuousVerifier.start();
         transport.setBulkHandler(donor);
         timerThread.start();
+        backupSchedule.ifPresent(BackupSchedule::start);
     }
 
     private void runTimers() {
@@ -219,15 +229,7 @@ public final class Recovery implements AutoCloseable {
                     "a backup's name is 1 to 100 letters, digits, '_', '.' or '-', and starts with a letter or digit;"
                             + " the setting backup.directory says where it is written");
         }
-        long barrierSeqno = isStale ? store.getPublishedSeqno() : orderCommand(new Command.Barrier());
-        long deadlineNanos = System.nanoTime() + Command.TIMEOUT.toNanos();
-        while (store.getCheckpointSeqno() < barrierSeqno) {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new IOException("the store did not reach seqno=%d within %d s"
-                        .formatted(barrierSeqno, Command.TIMEOUT.toSeconds()));
-            }
-            Thread.sleep(POLL_INTERVAL);
-        }
+        awaitCheckpointSeqno(isStale ? store.getPublishedSeqno() : orderCommand(new Command.Barrier()));
         Path directory = configuration
                 .getFile()
                 .resolveSibling(configuration.get(Setting.BACKUP_DIRECTORY))
@@ -237,6 +239,17 @@ public final class Recovery implements AutoCloseable {
                 Backup.create(directory, 1, store::createCheckpoint).getSummary();
         LastBackupFile.recordBackup(directories.dataDirectory(), backup);
         return backup;
+    }
+
+    private void awaitCheckpointSeqno(long seqno) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + Command.TIMEOUT.toNanos();
+        while (store.getCheckpointSeqno() < seqno) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IOException(
+                        "the store did not reach seqno=%d within %d s".formatted(seqno, Command.TIMEOUT.toSeconds()));
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
     }
 
     /** Returns the seqno of {@code command}, once this site has applied it. */
@@ -258,6 +271,7 @@ public final class Recovery implements AutoCloseable {
     public void close() {
         timerThread.interrupt();
         Uninterruptibles.joinUninterruptibly(timerThread);
+        backupSchedule.ifPresent(BackupSchedule::close);
         joiner.close();
         verifier.close();
         continuousVerifier.close();

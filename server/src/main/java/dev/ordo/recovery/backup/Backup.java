@@ -124,8 +124,16 @@ public final class Backup {
                 CheckpointFile.describeDirectory(store));
     }
 
+    static Path getManifestFile(Path directory) {
+        return directory.resolve(MANIFEST_FILE);
+    }
+
+    static Path getStoreDirectory(Path directory) {
+        return directory.resolve(STORE_DIRECTORY);
+    }
+
     private void writeManifest() throws IOException {
-        Path manifestFile = directory.resolve(MANIFEST_FILE);
+        Path manifestFile = getManifestFile(directory);
         Files.write(manifestFile, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(manifest));
         StateFile.syncPath(manifestFile);
         StateFile.syncPath(directory);
@@ -134,7 +142,7 @@ public final class Backup {
 
     /** Reads the manifest in {@code directory}, and checks every byte of the backup against its checksums. */
     public static Backup openVerified(Path directory) throws IOException {
-        Path manifestFile = directory.resolve(MANIFEST_FILE);
+        Path manifestFile = getManifestFile(directory);
         if (!Files.isRegularFile(manifestFile)) {
             throw new IOException(
                     "directory=%s is not a complete backup: it has no %s".formatted(directory, MANIFEST_FILE));

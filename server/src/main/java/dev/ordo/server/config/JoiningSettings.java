@@ -45,6 +45,8 @@ public record JoiningSettings(Map<String, String> values, Map<String, String> om
             Path path = Path.of(value).normalize();
             return !path.isAbsolute() && !path.startsWith("..");
         }
-        return setting.equals(Setting.ARCHIVE_DIRECTORY) ? !address.isReplica() : !MEMBER_SETTINGS.contains(setting);
+        return Setting.NON_REPLICA_SETTINGS.contains(setting)
+                ? !address.isReplica()
+                : !MEMBER_SETTINGS.contains(setting);
     }
 }

@@ -116,6 +116,16 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "backups",
             "Receives backups. A relative path starts at this file.",
             Setting::parsePath);
+    public static final Setting<Optional<Duration>> BACKUP_INTERVAL = define(
+            "backup.interval",
+            "none",
+            "The time between the backups that this site takes by itself, or none. Put backup.directory on another disk.",
+            allowNone(text -> parseDuration(text, Duration.ofSeconds(1))));
+    public static final Setting<Integer> BACKUP_RETENTION_COUNT = define(
+            "backup.retention_count",
+            "7",
+            "How many of its scheduled backups this site keeps.",
+            text -> parseInteger(text, 1, 10_000));
     public static final Setting<Optional<Duration>> BACKUP_MAX_AGE = define(
             "backup.max_age",
             "26h",
@@ -126,6 +136,8 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "none",
             "Receives every entry that this site applies, for point-in-time recovery. A relative path starts at this file.",
             allowNone(Setting::parsePath));
+    static final List<Setting<? extends Optional<?>>> NON_REPLICA_SETTINGS =
+            List.of(ARCHIVE_DIRECTORY, BACKUP_INTERVAL);
     public static final Setting<Optional<Long>> VERIFICATION_RATE = define(
             "verification.rate",
             "4MB",

@@ -70,8 +70,10 @@ public final class SiteConfiguration {
                 .findAny()
                 .orElseThrow(() -> new ConfigurationException(
                         "site.id is %d, but the key 'site.%d' is missing".formatted(siteId, siteId)));
-        if (localSite.isReplica() && get(Setting.ARCHIVE_DIRECTORY).isPresent()) {
-            throw new ConfigurationException("archive.directory applies to sites, but this is a replica");
+        for (Setting<? extends Optional<?>> setting : Setting.NON_REPLICA_SETTINGS) {
+            if (localSite.isReplica() && get(setting).isPresent()) {
+                throw new ConfigurationException(setting.key() + " applies to sites, but this is a replica");
+            }
         }
         int upstreamId = get(Setting.REPLICA_UPSTREAM);
         if (localSite.isReplica()

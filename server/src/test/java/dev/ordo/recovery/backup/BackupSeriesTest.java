@@ -1,0 +1,101 @@
+package dev.ordo.recovery.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ordo.recovery.TestStores;
+import dev.ordo.recovery.files.CheckpointFile;
+import dev.ordo.recovery.files.StoreDirectories;
+import dev.ordo.storage.persistent.RocksStore;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupSeriesTest {
+    private static final long BYTES_PER_SECOND = 1L << 40;
+
+    @TempDir
+    Path directory;
+
+    private Path seriesDirectory;
+    private RocksStore store;
+    private BackupSeries series;
+
+    @BeforeEach
+    void createSeries() {
+        seriesDirectory = directory.resolve("series");
+        store = TestStores.createStore(directory.resolve("store"));
+        series = new BackupSeries(seriesDirectory, 2, BYTES_PER_SECOND, 0);
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
+
+    @Test
+    void sharesUnchangedFilesAndKeepsNewestBackups() throws IOException {
+        Path first = addBackup();
+        Path second = addBackup();
+        Path file = first.relativize(findLargestFile(first));
+        assertThat(Files.isSameFile(first.resolve(file), second.resolve(file))).isTrue();
+        assertThat(Files.isSameFile(first.resolve(file), directory.resolve(file)))
+                .isFalse();
+
+        Path third = addBackup();
+        assertThat(CheckpointFile.listDirectory(seriesDirectory)).containsExactly(second, third);
+        StoreDirectories.deleteRecursively(second);
+        Backup.openVerified(third).copyStore(directory.resolve("copy"), false);
+        try (RocksStore copy = TestStores.openStore(directory.resolve("copy"))) {
+            assertThat(TestStores.computeChecksum(copy)).isEqualTo(TestStores.computeChecksum(store));
+        }
+    }
+
+    @Test
+    void copiesAllFilesAfterSharedOneWasDamaged() throws IOException {
+        Path first = addBackup();
+        try (RandomAccessFile file = new RandomAccessFile(findLargestFile(first).toFile(), "rw")) {
+            file.seek(100_000);
+            file.writeLong(0);
+        }
+        assertThatThrownBy(this::addBackup).hasMessageContaining("damaged");
+        assertThat(Backup.openVerified(addBackup()).getSummary().seqno()).isEqualTo(TestStores.ENTRY_COUNT);
+    }
+
+    @Test
+    void deletesOnlyItsOwnIncompleteDirectories() throws IOException {
+        Path incomplete = Files.createDirectories(seriesDirectory.resolve("000000001-2027-01-01T00-00-00Z"));
+        Files.createFile(Backup.getManifestFile(incomplete));
+        Path foreign = Files.createDirectory(seriesDirectory.resolve("monday"));
+        assertThat(series.findLatestTime()).isNull();
+        Path backup = addBackup();
+        assertThat(CheckpointFile.listDirectory(seriesDirectory)).containsExactly(backup, foreign);
+    }
+
+    @Test
+    void keepsLastBackupIfDiskIsTooFull() throws IOException {
+        Path first = addBackup();
+        series = new BackupSeries(seriesDirectory, 1, BYTES_PER_SECOND, Long.MAX_VALUE);
+        assertThatThrownBy(this::addBackup).hasMessageContaining("MB free");
+        assertThat(CheckpointFile.listDirectory(seriesDirectory)).containsExactly(first);
+    }
+
+    private Path addBackup() throws IOException {
+        Path checkpoint = directory.resolve("checkpoint");
+        StoreDirectories.deleteRecursively(checkpoint);
+        store.createCheckpoint(checkpoint);
+        return Path.of(series.addBackup(checkpoint).directory());
+    }
+
+    private static Path findLargestFile(Path backup) throws IOException {
+        return CheckpointFile.listDirectory(Backup.getStoreDirectory(backup)).stream()
+                .max(Comparator.comparingLong(file -> file.toFile().length()))
+                .orElseThrow();
+    }
+}
