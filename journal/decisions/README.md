@@ -97,7 +97,7 @@
 ## Recovery, replicas and the change stream
 
 - [Regional standbys](regional-standbys.md)
-- [A warm-up before a site is ready](warm-up.md)
+- [Removed: a warm-up before a site is ready](warm-up.md)
 - [State transfer](state-transfer.md)
 - [Restarting a site under load](cold-start.md)
 - [A rolling restart under load](rolling-restart.md)

@@ -1,4 +1,6 @@
-# A warm-up before a site is ready
+# Removed: a warm-up before a site is ready
+
+Commit `4f3c30ba` has it, as `startup.warm_up`. It was removed because it showed no gain, lengthened a restart by 9 s, and needed an administrator login outside the catalog.
 
 **Problem.** A restarted site had needed 17 s until its reads were normal. [An earlier warm-up](cold-start.md#removed-a-warm-up-before-the-sql-port-opens) competed with the
 catch-up, and used a database of its own. This one starts after the catch-up, and queries the site's own tables through its real client port, with TLS and a login that exists only in memory.
@@ -23,7 +25,7 @@ its standby, and back to the restarted voter. No request failed.
 | Worst second's read p99, ms | 61, 13, 1,368 | 68, 25, 34 |
 
 **With spare cores, the gain is within the noise, and a restart takes 9 s longer.** The gradual drain and the standby give most of the result. The one bad run had a cold standby and the most
-steal. The warm-up ran about 75,000 statements, and always reached its 10 s. A machine that its load saturates is the case for which it exists, and was not measured. If it gains nothing there either, it should go.
+steal. The warm-up ran about 75,000 statements, and always reached its 10 s. A machine that its load saturates is the case for which it exists, and was not measured.
 
 ## The retained log
 

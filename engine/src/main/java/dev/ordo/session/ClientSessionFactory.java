@@ -14,21 +14,16 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.transaction.activity.SessionActivity;
 import java.net.InetSocketAddress;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up the users of one site and opens their sessions. Thread-safe. */
 public final class ClientSessionFactory {
-    /** Credentials that exist only in this process's memory, and log in as an administrator. */
-    public record InternalLogin(String userName, ScramVerifier verifier) {}
-
     private final Engine engine;
     private final OutcomeListener outcomes;
     private final LongAdder statementCount = new LongAdder();
     private final SlowStatementLog slowLog = new SlowStatementLog();
-    private volatile @Nullable InternalLogin internalLogin;
 
     public ClientSessionFactory(Engine engine, OutcomeListener outcomes) {
         this.outcomes = outcomes;
@@ -44,10 +39,6 @@ public final class ClientSessionFactory {
         if (engine.getAppliedSeqno() == 0) {
             throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "this site has no rows until its state transfer ends")
                     .withHint("Use another site.");
-        }
-        InternalLogin login = internalLogin;
-        if (login != null && login.userName().equals(userName)) {
-            return login.verifier();
         }
         Role role = engine.getCatalog().findRole(userName);
         return role == null || !role.canLogin() || role.passwordVerifier() == null
@@ -81,7 +72,7 @@ public final class ClientSessionFactory {
                     .withHint("The only database is \"%s\".".formatted(Catalog.DATABASE_NAME));
         }
         boolean isCurrent = engine.isCurrent();
-        Role user = getUser(parameters.getOrDefault("user", ""));
+        Role user = engine.getCatalog().getRole(parameters.getOrDefault("user", ""));
         SessionActivity activity = new SessionActivity(
                 new SessionActivity.Identity(
                         processId,
@@ -104,22 +95,6 @@ public final class ClientSessionFactory {
     public boolean awaitsFirstCatchUp(Map<String, String> parameters) {
         return !engine.hasCaughtUp()
                 && !"stale".equals(StartupOptions.extractSettings(parameters).get("ordo.read_mode"));
-    }
-
-    /** Null revokes the login. */
-    public void setInternalLogin(@Nullable InternalLogin login) {
-        internalLogin = login;
-    }
-
-    private Role getUser(String userName) {
-        InternalLogin login = internalLogin;
-        Catalog catalog = engine.getCatalog();
-        return login != null && login.userName().equals(userName)
-                ? catalog.getObjects(Role.class).stream()
-                        .filter(Role::isSuperuser)
-                        .min(Comparator.comparingInt(Role::oid))
-                        .orElseThrow()
-                : catalog.getRole(userName);
     }
 
     public int getSiteId() {

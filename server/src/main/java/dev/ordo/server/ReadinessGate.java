@@ -17,6 +17,9 @@ final class ReadinessGate {
     /** A site that stays slow is reported ready after this many samples with a lease. */
     private static final int MAX_DELAY_SAMPLE_COUNT = 100;
 
+    /** A lease that lapses again within this many samples is unsteady until it has lasted for as many. */
+    private static final int STEADY_LEASE_SAMPLE_COUNT = 30;
+
     /** A condition under which other sites serve better than this one. A load balancer gets time to notice it before the sessions end. */
     enum Fault {
         /** The failure timeout has already passed at its first sample. A change of routes ends before its last. */
@@ -63,7 +66,9 @@ final class ReadinessGate {
     private int requiredSampleCount;
     private int leasedSampleCount;
     private int recoverySampleCount;
-    private boolean isWarmingUp;
+    private boolean hadLease;
+    private int samplesUntilSteady;
+    private volatile boolean isLeaseUnsteady;
     private volatile boolean isOpen;
     private volatile boolean hasOpened;
     private volatile @Nullable Fault evictionCause;
@@ -77,6 +82,11 @@ final class ReadinessGate {
         return hasOpened;
     }
 
+    /** Returns whether the lease comes and goes. Clients are served whenever it is present, but the reported state should not follow it. */
+    boolean isLeaseUnsteady() {
+        return isLeaseUnsteady;
+    }
+
     /** Returns the fault for which the site ends its sessions, or null. */
     @Nullable
     Fault getEvictionCause() {
@@ -86,10 +96,6 @@ final class ReadinessGate {
     /** Returns whether the site ends its sessions because it is cut off, so that nothing should wait for the order. */
     boolean isIsolated() {
         return evictionCause == Fault.CUT_OFF;
-    }
-
-    void setWarmingUp(boolean isWarmingUp) {
-        this.isWarmingUp = isWarmingUp;
     }
 
     void recordSample(Sample sample) {
@@ -108,6 +114,18 @@ final class ReadinessGate {
         }
         evictionCause = cause;
         recordPace(sample);
+        recordLease(sample.hasLease());
+    }
+
+    private void recordLease(boolean hasLease) {
+        if (hasLease || !isOpen) {
+            samplesUntilSteady = isOpen ? Math.max(0, samplesUntilSteady - 1) : 0;
+            isLeaseUnsteady = isLeaseUnsteady && samplesUntilSteady > 0;
+        } else {
+            isLeaseUnsteady = isLeaseUnsteady || (hadLease && samplesUntilSteady > 0);
+            samplesUntilSteady = STEADY_LEASE_SAMPLE_COUNT;
+        }
+        hadLease = hasLease;
     }
 
     private boolean isPresent(Fault fault, Sample sample) {
@@ -136,11 +154,7 @@ final class ReadinessGate {
         boolean lags = sample.appliedSeqno() < previousStableSeqno;
         previousStableSeqno = sample.clusterStableSeqno();
         requiredSampleCount = Math.clamp(requiredSampleCount + (lags ? 1L : -1L), 0, MAX_REQUIRED_SAMPLE_COUNT);
-        if (sample.hasLease()
-                && !sample.hasLocalDiskShortage()
-                && recoverySampleCount == 0
-                && !isWarmingUp
-                && !isOpen) {
+        if (sample.hasLease() && !sample.hasLocalDiskShortage() && recoverySampleCount == 0 && !isOpen) {
             boolean opens = requiredSampleCount == 0 || ++leasedSampleCount >= MAX_DELAY_SAMPLE_COUNT;
             hasOpened = hasOpened || opens;
             isOpen = opens;

@@ -14,7 +14,6 @@ final class ReadinessMonitor implements AutoCloseable {
     private final int siteId;
     private final ReadinessGate gate;
     private final Supplier<ReadinessGate.Sample> sampler;
-    private final WarmUp warmUp;
     private final PgServer clientListener;
     private final long intervalNanos;
     private final SystemScheduler scheduler;
@@ -24,13 +23,11 @@ final class ReadinessMonitor implements AutoCloseable {
             SiteConfiguration configuration,
             ReadinessGate gate,
             Supplier<ReadinessGate.Sample> sampler,
-            WarmUp warmUp,
             PgServer clientListener,
             SiteThreads threads) {
         this.siteId = configuration.getSiteId();
         this.gate = gate;
         this.sampler = sampler;
-        this.warmUp = warmUp;
         this.clientListener = clientListener;
         intervalNanos = Math.max(
                 ReadinessGate.SAMPLE_INTERVAL.toNanos(),
@@ -41,7 +38,6 @@ final class ReadinessMonitor implements AutoCloseable {
 
     private void recordSample() {
         ReadinessGate.Fault previousCause = gate.getEvictionCause();
-        gate.setWarmingUp(warmUp.isRunning());
         gate.recordSample(sampler.get());
         ReadinessGate.Fault cause = gate.getEvictionCause();
         if (cause != previousCause && cause == null) {

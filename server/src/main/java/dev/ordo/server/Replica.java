@@ -184,13 +184,11 @@ final class Replica implements Node, Follower.Listener {
         } finally {
             closer.register(engine::close);
         }
-        WarmUp warmUp = new WarmUp(configuration, store, engine, sessions, cluster);
-        closer.register(warmUp::close);
         SystemScheduler monitor = new SystemScheduler("monitor", threads);
         closer.register(monitor::close);
         sampleMetrics(metrics, monitor);
-        closer.register(new ReadinessMonitor(
-                configuration, readiness, this::sampleReadiness, warmUp, clientListener, threads)::close);
+        closer.register(
+                new ReadinessMonitor(configuration, readiness, this::sampleReadiness, clientListener, threads)::close);
         protection = new ProtectionMonitor(configuration, store, this, metrics, threads);
         closer.register(protection::close);
         protection.start();
@@ -259,7 +257,7 @@ final class Replica implements Node, Follower.Listener {
             return SiteState.DISK_FAILED;
         } else if (transfer.isRunning()) {
             return SiteState.STATE_TRANSFER;
-        } else if (engine.isReady()) {
+        } else if (engine.isReady() && !readiness.isLeaseUnsteady()) {
             return SiteState.ACTIVE;
         }
         return cluster.hasMajority() ? SiteState.CATCHING_UP : SiteState.CUT_OFF;

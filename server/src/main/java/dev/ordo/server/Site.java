@@ -252,10 +252,8 @@ final class Site implements Node, SiteMonitor.Source {
         }
         closer.register(monitor::close);
         monitor.start();
-        WarmUp warmUp = new WarmUp(configuration, store, engine, sessions, cluster);
-        closer.register(warmUp::close);
         closer.register(new ReadinessMonitor(
-                configuration, readiness, monitor::sampleReadiness, warmUp, clientListener, threads)::close);
+                configuration, readiness, monitor::sampleReadiness, clientListener, threads)::close);
         closer.register(protection::close);
         protection.start();
     }

@@ -183,10 +183,10 @@ final class SiteMonitor implements AutoCloseable {
         if (state == SiteState.ACTIVE && !readiness.isOpen() && diskSpace.hasLocalShortage()) {
             return SiteState.DISK_FAILED;
         }
-        return state == SiteState.ACTIVE
-                        && !(readiness.isOpen() && source.getEngineStatistics().isCurrent())
-                ? SiteState.CATCHING_UP
-                : state;
+        boolean keepsPace = readiness.isOpen()
+                && !readiness.isLeaseUnsteady()
+                && source.getEngineStatistics().isCurrent();
+        return state == SiteState.ACTIVE && !keepsPace ? SiteState.CATCHING_UP : state;
     }
 
     private static SiteState getProtocolState(Participation participation, boolean hasDiskFailed) {

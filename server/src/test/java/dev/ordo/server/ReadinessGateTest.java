@@ -79,6 +79,22 @@ class ReadinessGateTest {
     }
 
     @Test
+    void reportsUnsteadyLeaseFromSecondLapseUntilItLasts() {
+        recordSamples(HEALTHY, 50);
+        recordSamples(BEHIND, 5);
+        recordSamples(HEALTHY, 5);
+        assertThat(gate.isLeaseUnsteady()).isFalse();
+        for (int lapse = 0; lapse < 20; lapse++) {
+            recordSamples(BEHIND, 1);
+            recordSamples(HEALTHY, 1 + lapse);
+            assertThat(gate.isLeaseUnsteady()).isTrue();
+        }
+        recordSamples(HEALTHY, 10);
+        assertThat(gate.isLeaseUnsteady()).isFalse();
+        assertThat(gate.isOpen()).isTrue();
+    }
+
+    @Test
     void keepsSessionsDuringFirstCatchUp() {
         recordSamples(BEHIND, 600);
         assertThat(gate.getEvictionCause()).isNull();

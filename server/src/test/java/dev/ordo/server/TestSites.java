@@ -13,9 +13,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -122,13 +120,6 @@ public final class TestSites implements AutoCloseable {
                 .filter(configuration -> configuration.getSiteId() == siteId)
                 .findFirst()
                 .orElseThrow();
-    }
-
-    /** Adds a line to the site's file, for its next start. */
-    public void appendSetting(int siteId, String line) throws IOException {
-        SiteConfiguration previous = getConfiguration(siteId);
-        Files.writeString(previous.getFile(), line + "\n", StandardOpenOption.APPEND);
-        configurations.set(configurations.indexOf(previous), SiteConfiguration.load(previous.getFile()));
     }
 
     public SiteServer getServer(int siteId) {

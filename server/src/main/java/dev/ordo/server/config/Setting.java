@@ -148,11 +148,6 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "30s",
             "The delay before each pass of that comparison over all rows.",
             text -> parseDuration(text, Duration.ofMillis(100)));
-    public static final Setting<Optional<Duration>> WARM_UP = define(
-            "startup.warm_up",
-            AUTOMATIC,
-            "The longest time for which a started site runs queries before it is ready; auto is 10s from 256MB of rows.",
-            allowAutomatic(text -> parseDuration(text, Duration.ZERO)));
     public static final Setting<Duration> DRAIN_TIMEOUT = define(
             "shutdown.drain_timeout",
             "10s",
