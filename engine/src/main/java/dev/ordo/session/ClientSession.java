@@ -409,7 +409,7 @@ public final class ClientSession implements AutoCloseable {
         return block.findWritingTransaction() != null || isCopyingIn();
     }
 
-    /** Returns whether most of the recent transactions have submitted writes. */
+    /** Returns whether most of the recent transactions were updates, whatever their outcome. */
     public boolean runsMostlyUpdates() {
         return context.tracker.transactionMix.isMostlyUpdates();
     }

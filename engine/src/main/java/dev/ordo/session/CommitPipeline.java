@@ -201,7 +201,7 @@ public final class CommitPipeline {
         context.tracker.recordSubmittedUpdate(
                 entry.statement, result.getRowCount(), entry.startNanos, entry.submissionNanos);
         context.tracker.endCommit(outcome instanceof CommitResult.Success, outcome instanceof CommitResult.Replayed);
-        context.tracker.endTransaction();
+        context.tracker.endTransaction(true);
         answerPreparation(entry, result);
         if (outcome instanceof CommitResult.Unknown unknown) {
             throw unknown.error();

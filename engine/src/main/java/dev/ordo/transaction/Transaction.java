@@ -174,6 +174,11 @@ public final class Transaction {
         return state.hasAdmittedUpdate;
     }
 
+    /** Returns whether a statement has begun that may write, or that locks rows. */
+    public boolean hasAttemptedUpdate() {
+        return state.hasAdmittedUpdate || state.findRowLocks() != null;
+    }
+
     /** Takes the request id that the running statement has set. No exception handler of that statement can catch a refusal. */
     public void setRequestIdInStatement(@Nullable String requestId) {
         TransactionOptions options = state.options;

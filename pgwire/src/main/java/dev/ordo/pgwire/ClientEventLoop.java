@@ -4,10 +4,13 @@ import dev.ordo.storage.platform.ThreadPriority;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop on which updates overtake queries and batches. These run at once only during the first time slice
@@ -16,11 +19,16 @@ import java.util.concurrent.TimeUnit;
 final class ClientEventLoop extends SingleThreadIoEventLoop {
     private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
     private static final int MIN_URGENT_LOGIN_COUNT = 8;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final LoopCountController controller;
-    private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+    private final FairQueue deferredTasks = new FairQueue();
     private final Queue<Runnable> loginTasks = new ArrayDeque<>();
+    /** Null unless this is a loop for updates. */
+    private @Nullable PriorityBudget priorityBudget;
+
     private boolean hasRaisedPriority;
+    private long reportedCpuNanos;
     private boolean hasSliceStarted;
     private long sliceStartNanos;
     private long reportStartNanos = System.nanoTime();
@@ -33,6 +41,21 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
             LoopCountController controller) {
         super(parent, executor, handlerFactory);
         this.controller = controller;
+    }
+
+    /** Raises this loop's priority within a {@link PriorityBudget}. Call it on this loop. */
+    void enablePriority() {
+        priorityBudget = new PriorityBudget();
+        setPriority(true);
+    }
+
+    private void setPriority(boolean isRaised) {
+        if (isRaised && !hasRaisedPriority) {
+            ThreadPriority.raisePriority();
+        } else if (!isRaised && hasRaisedPriority) {
+            ThreadPriority.restorePriority();
+        }
+        hasRaisedPriority = isRaised;
     }
 
     /** Starts the current poll's time slice, unless it has started. */
@@ -51,9 +74,9 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
         return !deferredTasks.isEmpty();
     }
 
-    /** Runs {@code task} after those deferred earlier. Call it on this loop. */
-    void deferTask(Runnable task) {
-        deferredTasks.add(task);
+    /** Runs {@code task} in its turn among the deferred tasks. Call it on this loop. */
+    void deferTask(FairQueue.Task task) {
+        deferredTasks.addTask(task);
     }
 
     /**
@@ -63,17 +86,15 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
     void deferLogin(Runnable task, boolean mayRaisePriority) {
         loginTasks.add(task);
         // The sessions that have already moved to a loop for updates would otherwise starve the remaining logins.
-        if (mayRaisePriority && loginTasks.size() >= MIN_URGENT_LOGIN_COUNT && !hasRaisedPriority) {
-            hasRaisedPriority = true;
-            ThreadPriority.raisePriority();
+        if (mayRaisePriority && loginTasks.size() >= MIN_URGENT_LOGIN_COUNT) {
+            setPriority(true);
         }
     }
 
     private void runNextLogin() {
         safeExecute(loginTasks.remove());
-        if (loginTasks.isEmpty() && hasRaisedPriority) {
-            hasRaisedPriority = false;
-            ThreadPriority.restorePriority();
+        if (loginTasks.isEmpty()) {
+            setPriority(false);
         }
     }
 
@@ -104,10 +125,19 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
         long nowNanos = System.nanoTime();
         busyNanos += hasSliceStarted ? nowNanos - workStartNanos : 0;
         if (nowNanos - reportStartNanos >= LoopCountController.REPORT_INTERVAL_NANOS) {
-            controller.reportLoad(busyNanos, nowNanos - reportStartNanos, nowNanos);
-            reportStartNanos = nowNanos;
-            busyNanos = 0;
+            reportLoad(nowNanos);
         }
+    }
+
+    private void reportLoad(long nowNanos) {
+        controller.reportLoad(busyNanos, nowNanos - reportStartNanos, nowNanos);
+        if (priorityBudget != null) {
+            long cpuNanos = THREADS.getCurrentThreadCpuTime();
+            setPriority(priorityBudget.chargeTime(cpuNanos - reportedCpuNanos, nowNanos - reportStartNanos));
+            reportedCpuNanos = cpuNanos;
+        }
+        reportStartNanos = nowNanos;
+        busyNanos = 0;
     }
 
     /** Deferred tasks get as much time as the other work of this poll took, so that updates cannot starve them. */
@@ -116,8 +146,10 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
         long deadlineNanos = nowNanos + Math.max(SLICE_NANOS, nowNanos - sliceStartNanos);
         do {
             sliceStartNanos = nowNanos;
-            safeExecute(deferredTasks.remove());
+            FairQueue.Task task = deferredTasks.removeTask();
+            safeExecute(task.action);
             nowNanos = System.nanoTime();
+            task.recordTurn(nowNanos - sliceStartNanos);
         } while (hasDeferredTasks() && nowNanos - deadlineNanos < 0);
     }
 }

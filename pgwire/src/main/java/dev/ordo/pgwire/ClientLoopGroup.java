@@ -22,6 +22,11 @@ final class ClientLoopGroup extends MultiThreadIoEventLoopGroup {
         this.controller = sharedController;
     }
 
+    /** As {@link ClientEventLoop#enablePriority}, for each loop. */
+    void enablePriority() {
+        loops.forEach(loop -> loop.execute(loop::enablePriority));
+    }
+
     /** Returns the loop that should now serve the session with {@code processId}. */
     ClientEventLoop selectLoop(int processId) {
         return loops.get(processId % controller.getLoopCount());

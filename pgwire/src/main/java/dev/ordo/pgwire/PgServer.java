@@ -4,7 +4,6 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.session.ClientSessionFactory;
-import dev.ordo.storage.platform.ThreadPriority;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -48,7 +47,7 @@ public final class PgServer implements AutoCloseable {
             throws IOException {
         queryLoops = new ClientLoopGroup(config.ioThreadCount(), new DefaultThreadFactory("client-io"));
         updateLoops = new ClientLoopGroup(config.ioThreadCount(), new DefaultThreadFactory("client-update"));
-        updateLoops.forEach(loop -> loop.execute(ThreadPriority::raisePriority));
+        updateLoops.enablePriority();
         eventLoopMonitor = new EventLoopMonitor(Iterables.concat(queryLoops, updateLoops));
         workers = new WorkerPool(config.workerThreadCount(), WorkerPool.DEFAULT_QUEUE_TIMEOUT);
         long resizeIntervalMillis = WorkerPool.RESIZE_INTERVAL.toMillis();

@@ -57,6 +57,8 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
             new UploadTimeout(reader, server.config.uploadTimeout(), this::submitTask, this::terminate);
     private final @Nullable Eviction evictionAtLogin = server.eviction;
 
+    private final FairQueue.Task continuation = new FairQueue.Task(this::continueSession);
+
     private State state = State.READY;
     private volatile boolean isDraining;
     private boolean isReadingPaused;
@@ -204,7 +206,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         try {
             while (pipeline.acceptsRequest() && PipelineLookahead.offerNextRequest(reader, pipeline)) {
                 if (eventLoop.isSliceOver()) {
-                    eventLoop.deferTask(() -> submitTask(this::submitPipelinedRequests));
+                    eventLoop.deferTask(new FairQueue.Task(() -> submitTask(this::submitPipelinedRequests)));
                     break;
                 }
             }
@@ -387,7 +389,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     private void scheduleContinuation() {
         state = State.AWAITING_CALLBACK;
         isDeferred = true;
-        eventLoop.deferTask(this::continueSession);
+        eventLoop.deferTask(continuation);
     }
 
     private void resumeOnWorker() {

@@ -24,6 +24,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order in which an event loop serves its sessions, and their moves between loops. */
 class EventLoopSchedulingTest {
@@ -48,7 +50,7 @@ class EventLoopSchedulingTest {
         startServer(1);
         try (WireClient reader = connect();
                 WireClient updater = connect()) {
-            updater.queryRows("CREATE TABLE events (occurred_at timestamptz)");
+            runInNewSession("CREATE TABLE events (occurred_at timestamptz)");
             acceptPermit.acquire();
             try (var _ = new WireClient(server.getAddress())) {
                 await().until(acceptPermit::hasQueuedThreads);
@@ -78,7 +80,7 @@ class EventLoopSchedulingTest {
         startServer(1);
         try (WireClient loader = connect();
                 WireClient updater = connect()) {
-            updater.queryRows("CREATE TABLE events (source text, occurred_at timestamptz)");
+            runInNewSession("CREATE TABLE events (source text, occurred_at timestamptz)");
             loader.parse("s", "INSERT INTO events SELECT 'batch', max(clock_timestamp()) FROM generate_series(1, 300)")
                     .sync();
             acceptPermit.acquire();
@@ -118,6 +120,38 @@ class EventLoopSchedulingTest {
             for (int index = 0; index < 8; index++) {
                 assertThat(client.queryRows("SELECT count(*) FROM numbers")).containsExactly("5");
             }
+            client.queryRows("INSERT INTO numbers VALUES (3)");
+            assertThat(committingThread.get().getName()).startsWith("client-io");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO numbers VALUES (1)",
+                "UPDATE numbers SET number = 2 WHERE false",
+                "INSERT INTO numbers VALUES (NULL)",
+                "BEGIN; SELECT * FROM numbers FOR UPDATE SKIP LOCKED; SELECT * FROM numbers; ROLLBACK"
+            })
+    void firstUpdateMovesASessionOffTheQueryLoopWhateverItsOutcome(String sql) throws Exception {
+        startServer(1);
+        runInNewSession("CREATE TABLE numbers (number integer NOT NULL)");
+        try (WireClient client = connect()) {
+            client.query("SET application_name = 'pool'");
+            client.query(sql);
+            client.queryRows("INSERT INTO numbers VALUES (3)");
+            assertThat(committingThread.get().getName()).startsWith("client-update");
+        }
+    }
+
+    @Test
+    void volatileFunctionThatOnlyReadsStaysOnTheQueryLoop() throws Exception {
+        startServer(1);
+        runInNewSession("CREATE TABLE numbers (number integer)");
+        runInNewSession("CREATE FUNCTION count_numbers() RETURNS bigint LANGUAGE plpgsql AS"
+                + " 'BEGIN RETURN (SELECT count(*) FROM numbers); END'");
+        try (WireClient client = connect()) {
+            client.queryRows("SELECT count_numbers()");
             client.queryRows("INSERT INTO numbers VALUES (3)");
             assertThat(committingThread.get().getName()).startsWith("client-io");
         }
@@ -195,6 +229,13 @@ class EventLoopSchedulingTest {
             if (loopCount == 1) {
                 group.controller.reportLoad(0, 1, futureNanos + TimeUnit.HOURS.toNanos(1));
             }
+        }
+    }
+
+    /** An update would move a session of the test to another loop. */
+    private void runInNewSession(String sql) throws IOException {
+        try (WireClient client = connect()) {
+            client.queryRows(sql);
         }
     }
 

@@ -624,7 +624,9 @@ public final class TransactionBlock {
                 : context.settings.getValues().get(Setting.REQUEST_ID);
         context.settings.endTransaction(isCommit);
         context.requestIdScope.endTransaction();
-        context.tracker.endTransaction();
+        // An update that is refused as overload, or a locking query that is rolled back, has written nothing.
+        context.tracker.endTransaction(
+                transaction != null && (transaction.hasRunUpdate() || (!isCommit && transaction.hasAttemptedUpdate())));
 
         if (consumesRequestId && requestId != null) {
             context.settings.consumeRequestId(requestId);

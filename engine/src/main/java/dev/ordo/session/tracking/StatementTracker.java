@@ -158,9 +158,11 @@ public final class StatementTracker {
         requestStartNanos = 0;
     }
 
-    public void endTransaction() {
-        if (activity.transactionStartNanos != 0) {
-            transactionMix.recordTransaction(commitStartNanos != 0);
+    /** A transaction that has submitted a commit counts as an update even without {@code isUpdate}. */
+    public void endTransaction(boolean isUpdate) {
+        // Session commands, such as a driver's initial SET, have no entry and do not count.
+        if (activity.transactionStartNanos != 0 && (isUpdate || firstEntry != null)) {
+            transactionMix.recordTransaction(isUpdate || commitStartNanos != 0);
         }
         requestStartNanos = 0;
         activity.transactionStartNanos = 0;
