@@ -19,7 +19,8 @@ SECOND_PATTERN = re.compile(
 def read_timeline(path):
     text = path.read_text()
     origin = float(re.search(r"second 0 is at epoch (\S+)", text)[1])
-    # The final timeline replaces the progress lines, which lack the late answers.
+    # The final timeline replaces the progress lines, which lack the late answers. In it, nan means that no request arrived.
+    text = text.replace(" nan ms", " 0 ms")
     return {index: Second(origin + int(index), int(failed_updates) + int(failed_reads), float(p99), float(slowest), float(read_p99))
             for index, failed_updates, p99, read_p99, slowest, failed_reads in SECOND_PATTERN.findall(text)}.values()
 

@@ -171,7 +171,11 @@ public final class Report {
                 formatLatency(statistics, 100));
     }
 
+    /** Without an outcome there is no latency: the requests are still waiting, or none has arrived. */
     private static String formatLatency(Statistics statistics, double percentile) {
+        if (statistics.getRequestCount() == 0) {
+            return "nan";
+        }
         double millis = statistics.getLatencyMillis(percentile);
         return Double.isInfinite(millis) ? "inf" : String.format(Locale.ROOT, millis < 10 ? "%.2f" : "%.1f", millis);
     }

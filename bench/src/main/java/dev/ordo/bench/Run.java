@@ -13,10 +13,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** The clock and the records that all workers of one run share. Times count from the start of the warm-up. */
 final class Run {
     private static final int MAX_DISTINCT_ERROR_COUNT = 100;
+    private static final Pattern VARIABLE_PART = Pattern.compile("(?<=request_id=)\\S+|\\d+");
 
     final RunSettings settings;
     final Ledger acknowledged = new Ledger();
@@ -113,10 +115,14 @@ final class Run {
     }
 
     void recordError(SQLException exception) {
-        String message =
-                String.valueOf(exception.getMessage()).replaceAll("\\d+", "N").replace('\n', ' ');
+        String message = generalizeMessage(String.valueOf(exception.getMessage()));
         String key = exception.getSQLState() + (errorCounts.size() < MAX_DISTINCT_ERROR_COUNT ? " " + message : "");
         errorCounts.merge(key, 1L, Long::sum);
+    }
+
+    /** Replaces the request id and all numbers, so that the errors of one cause share a line. */
+    static String generalizeMessage(String message) {
+        return VARIABLE_PART.matcher(message).replaceAll("N").replace('\n', ' ');
     }
 
     void recordAnomaly(String description) {

@@ -26,6 +26,19 @@ class MeasurementTest {
     }
 
     @Test
+    void secondWithoutAnswersHasNoLatency() {
+        assertThat(Report.formatSecond(3, new Statistics(), new Statistics()))
+                .containsPattern("p99 +nan ms +reads +0 +p99 +nan ms")
+                .doesNotContain("0.00");
+    }
+
+    @Test
+    void errorsThatDifferInTheirRequestIdShareALine() {
+        assertThat(Run.generalizeMessage("site 3 is silent\nDetail: request_id=019f3a-7c2e\nHint: resolve it"))
+                .isEqualTo("site N is silent Detail: request_id=N Hint: resolve it");
+    }
+
+    @Test
     void schedulesTheRampTheRateAndTheBurst() {
         var burst = new RunSettings.Burst(1, 1, 3);
         var settings = new RunSettings(List.of(), 1, 1, Workload.PEAK, 0, 0, burst, 2, 3, 0, 0, 300, 1, false, false);
