@@ -160,7 +160,8 @@ final class CongestionController {
         elapsedNanos = Math.clamp(nowNanos - sampleNanos, SAMPLE_INTERVAL_NANOS, maxElapsedNanos);
         long stallNanos = nowNanos - sampleNanos - elapsedNanos;
         sampleNanos = nowNanos;
-        long linkDelayNanos = links.estimateDelayNanos(payloads, sample.applyDelayNanos(), windowBytes, nowNanos);
+        long linkDelayNanos = links.estimateDelayNanos(
+                payloads, sample.applyDelayNanos(), windowBytes, overload.isCongested() || linksLimitClients, nowNanos);
         localDelayNanos = linkDelayNanos + sample.applyDelayNanos();
         long queueDelayNanos =
                 Math.max(payloads.minLatencyNanos() - links.getBaseLatencyNanos(), sample.majorityDelayNanos());
@@ -218,10 +219,15 @@ final class CongestionController {
         if (remainingHeadroomNanos <= 0) {
             return hasQueue ? scaleWindow(sample, delayNanos) : growWindow(sample);
         }
+        // The base latency can be far below the latency that remains without the queue: under load, or on a longer
+        // route.
+        long unqueuedLatencyNanos = Math.max(
+                links.getBaseLatencyNanos(),
+                sample.payloads().minLatencyNanos() - Math.max(localDelayNanos, delayNanos));
         return delayNanos > SATURATION_NANOS
                 ? Math.min(
                         scaleWindow(sample, delayNanos),
-                        HEADROOM_UTILIZATION * links.getBaseLatencyNanos() * rateBytes / rateNanos)
+                        HEADROOM_UTILIZATION * unqueuedLatencyNanos * rateBytes / rateNanos)
                 : (double) windowBytes;
     }
 
@@ -229,8 +235,9 @@ final class CongestionController {
         return Math.max(GROWTH_FACTOR * sample.payloads().maxInFlightBytes(), windowBytes * UNUSED_WINDOW_DECAY);
     }
 
+    /** A site that already sends less than the others gives no headroom. Otherwise it would give up more for each queue that they cause. */
     private void updateHeadroom(Sample sample) {
-        if (!isOverloaded() || !sample.isPeerLagging()) {
+        if (!isOverloaded() || !sample.isPeerLagging() || sample.share().relativeRate() < HEADROOM_UTILIZATION) {
             remainingHeadroomNanos = 0;
         } else if (sample.majorityDelayNanos() > SATURATION_NANOS) {
             remainingHeadroomNanos = HEADROOM_NANOS;
@@ -241,7 +248,7 @@ final class CongestionController {
 
     private double scaleWindow(Sample sample, long delayNanos) {
         long latencyNanos = sample.payloads().minLatencyNanos();
-        double targetNanos = TARGET_DELAY_NANOS * sample.share().targetFactor();
+        double targetNanos = TARGET_DELAY_NANOS * sample.share().getTargetFactor();
         double gain = 1
                 + (targetNanos - delayNanos)
                         / Math.max(

@@ -8,10 +8,14 @@ final class TrafficShare {
      * A site's part of the order.
      *
      * @param fraction its messages over those of all sites
-     * @param targetFactor scales its target delay. The order passes one site's queue on to all, and a site that sends less
-     *     than others is probably not the cause
+     * @param relativeRate its rate over the sites' mean rate weighted by rate, in which idle sites do not count
      */
-    record Share(double fraction, double targetFactor) {}
+    record Share(double fraction, double relativeRate) {
+        /** Scales its target delay. The order passes one site's queue on to all, and a site that sends less than others is probably not the cause. */
+        double getTargetFactor() {
+            return Math.clamp(1 + SHARE_GAIN * (1 - relativeRate), 0.4, 2);
+        }
+    }
 
     private static final double DECAY = 0.9;
 
@@ -41,8 +45,6 @@ final class TrafficShare {
         if (sum < 1) {
             return new Share(0, 1);
         }
-        // This site's rate over the mean rate weighted by rate, in which idle sites do not count.
-        double ratio = messageCountBySite[siteId] * sum / squareSum;
-        return new Share(messageCountBySite[siteId] / sum, Math.clamp(1 + SHARE_GAIN * (1 - ratio), 0.4, 2));
+        return new Share(messageCountBySite[siteId] / sum, messageCountBySite[siteId] * sum / squareSum);
     }
 }

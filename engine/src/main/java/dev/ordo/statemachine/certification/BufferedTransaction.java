@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * order. Only the origin's subclass records the reads.
  */
 public class BufferedTransaction implements KeyValueTransaction {
+    /** Scanning this many bytes of a large row counts as scanning another row. */
+    protected static final int BYTES_PER_SCANNED_ROW = 2048;
+
     private StoreReader state;
     private final WriteBuffer buffer = new WriteBuffer();
     private final ArrayList<MergeCursor> openCursors = new ArrayList<>();
@@ -133,6 +136,23 @@ public class BufferedTransaction implements KeyValueTransaction {
         return openCursor(start, end, reverse, false);
     }
 
+    /** Returns the cursor of {@link #rescanMatches} without a filter. */
+    @SuppressWarnings("ReferenceEquality")
+    protected final KeyValueCursor openMatches(KeyValueCursor firstScan, byte[] start, byte[] end, boolean reverse) {
+        if (firstScan instanceof MergeCursor first
+                && first.matches != null
+                && first.isExhausted
+                && first.scannedState == state
+                && Arrays.equals(first.start, start)
+                && Arrays.equals(first.end, end)) {
+            ScanMatches matches = first.matches;
+            first.matches = null;
+            matches.setRowCount(first.passedStoredRowCount);
+            return matches;
+        }
+        return scan(start, end, reverse);
+    }
+
     private KeyValueCursor openCursor(byte[] start, byte[] end, boolean reverse, boolean isRecorded) {
         byte[] orderedEnd = Arrays.compareUnsigned(start, end) < 0 ? end : start;
         MergeCursor cursor = new MergeCursor(start, orderedEnd, reverse, isRecorded);
@@ -238,7 +258,11 @@ public class BufferedTransaction implements KeyValueTransaction {
         private final byte[] end;
         private final boolean reverse;
         private final boolean isRecorded;
+        private final StoreReader scannedState = state;
         private final Cursor storedRows;
+
+        /** Null unless they can replace a second scan. That must see the transaction's own writes, and is charged for large rows. */
+        private @Nullable ScanMatches matches;
 
         /** The key that storedRows is at, if the merge has not passed it yet. */
         private byte @Nullable [] pendingStoredKey;
@@ -259,6 +283,7 @@ public class BufferedTransaction implements KeyValueTransaction {
             this.reverse = reverse;
             this.isRecorded = isRecorded;
             this.storedRows = state.scan(start, end, reverse, readMode);
+            this.matches = isRecorded || reverse ? null : new ScanMatches(BufferedTransaction.this, start, end);
         }
 
         @Override
@@ -286,6 +311,9 @@ public class BufferedTransaction implements KeyValueTransaction {
                 position = key;
                 Write ownWrite = buffer.find(key);
                 byte[] visibleValue = ownWrite != null ? ownWrite.value() : isStored ? storedRows.getValue() : null;
+                if (ownWrite != null || (visibleValue != null && visibleValue.length >= BYTES_PER_SCANNED_ROW)) {
+                    matches = null;
+                }
                 if (visibleValue != null) {
                     if (isRecorded) {
                         checkValueRead(visibleValue.length);
@@ -329,6 +357,13 @@ public class BufferedTransaction implements KeyValueTransaction {
         @Override
         public byte[] getValue() {
             return value;
+        }
+
+        @Override
+        public void markMatch() {
+            if (matches != null && !matches.tryAddMatch(getKey(), value, passedStoredRowCount - 1)) {
+                matches = null;
+            }
         }
 
         @Override

@@ -51,9 +51,6 @@ public class RecordingTransaction extends SnapshotTransaction {
             "the transaction exceeds maxKeyCount=" + LARGE_ELEMENT_COUNT + " or maxByteCount=" + LARGE_BYTE_COUNT;
     private static final byte CATALOG_PREFIX = 1;
 
-    /** Scanning this many bytes of a large row counts as scanning another row. */
-    private static final int BYTES_PER_SCANNED_ROW = 2048;
-
     /** Beyond this total, the point reads of large rows are recorded as ranges, which the origin validates. */
     private static final int MAX_POINT_READ_BYTES = 64 << 20;
 

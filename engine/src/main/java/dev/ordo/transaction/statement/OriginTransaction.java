@@ -48,7 +48,17 @@ final class OriginTransaction extends RecordingTransaction {
 
     @Override
     public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {
-        KeyValueCursor entries = scan(start, end, reverse);
+        return applyFilter(scan(start, end, reverse), start, filter);
+    }
+
+    @Override
+    public KeyValueCursor rescanMatches(
+            KeyValueCursor firstScan, byte[] start, byte[] end, boolean reverse, @Nullable RowFilter filter) {
+        KeyValueCursor entries = openMatches(firstScan, start, end, reverse);
+        return filter == null ? entries : applyFilter(entries, start, filter);
+    }
+
+    private KeyValueCursor applyFilter(KeyValueCursor entries, byte[] start, RowFilter filter) {
         BuildParticipant builds = participants.find(BuildParticipant.class);
         if (builds != null && (builds.isOutput(start) || builds.isOutput(filter.getTablePrefix()))) {
             return entries;

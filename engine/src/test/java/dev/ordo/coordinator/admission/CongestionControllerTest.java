@@ -113,6 +113,30 @@ class CongestionControllerTest {
         assertThat(overloadMajority(10_000)).isBetween(fullCount / 2, fullCount * 9 / 10);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1000, 6000})
+    void limitsTheHeadroomAfterTheRouteHasBecomeLonger(long calmMillis) {
+        baseLatencyMillis = 2;
+        offerMessages(1, 1000);
+        baseLatencyMillis = 120;
+        offerMessages(1, calmMillis);
+        capacityPerSecond = 1200;
+        overloadMajority(5000);
+        isPeerLagging = true;
+
+        assertThat(overloadMajority(10_000)).isBetween(1200L * 10 * 6 / 10, 1200L * 10 * 9 / 10);
+    }
+
+    @Test
+    void takesASteadyLatencyForTheDistance() {
+        baseLatencyMillis = 2;
+        offerMessages(1, 1000);
+        baseLatencyMillis = 170;
+        offerMessages(1, 6000);
+
+        assertThat(controller.getDelayNanos()).isZero();
+    }
+
     /** Reports the bottleneck's queue as the majority's delay, and returns the number of completed messages. */
     private long overloadMajority(long durationMillis) {
         long completedCount = 0;

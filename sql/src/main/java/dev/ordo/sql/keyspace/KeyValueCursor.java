@@ -18,7 +18,7 @@ public interface KeyValueCursor extends AutoCloseable {
     @Override
     void close();
 
-    /** Reports that the current entry of {@link KeyValueTransaction#scanFiltered} satisfies the condition. */
+    /** Reports that the current entry of {@link KeyValueTransaction#scanFiltered} or {@link KeyValueTransaction#scanUnrecorded} satisfies the condition. */
     default void markMatch() {}
 
     /** Reports that no result depends on the entries of the range remaining there, so that only new entries are a conflict. */

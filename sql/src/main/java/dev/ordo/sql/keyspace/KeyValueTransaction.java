@@ -56,6 +56,15 @@ public interface KeyValueTransaction {
     /** As {@link #scan}, without a read set entry. Used only to find candidates for SKIP LOCKED. */
     KeyValueCursor scanUnrecorded(byte[] start, byte[] end, boolean reverse);
 
+    /**
+     * As {@link #scanFiltered}, or as {@link #scan} if filter is null, for a range that firstScan, a result of {@link #scanUnrecorded}, has
+     * read. The result may omit the entries on which firstScan has got no {@link KeyValueCursor#markMatch}.
+     */
+    default KeyValueCursor rescanMatches(
+            KeyValueCursor firstScan, byte[] start, byte[] end, boolean reverse, @Nullable RowFilter filter) {
+        return filter == null ? scan(start, end, reverse) : scanFiltered(start, end, reverse, filter);
+    }
+
     /** Returns a marker of the current write set, for PL/pgSQL exception blocks. It needs no release. */
     int createSavepoint();
 

@@ -334,9 +334,12 @@ public final class TableScan implements Operator {
                     RowLocker.KeyRange bounds =
                             isSecondary ? null : frame.getCandidateReads().findBounds(output.keySlot);
                     RowLocker.KeyRange range = new RowLocker.KeyRange(start, end).intersect(bounds);
-                    entries = frame.reader.scanUnrecorded(range.start(), range.end(), mode.isReverse);
+                    KeyValueCursor candidates = frame.reader.scanUnrecorded(range.start(), range.end(), mode.isReverse);
+                    entries = candidates;
                     frame.getCandidateReads()
-                            .addRead(output.keySlot, skippedKeys -> recordRangeExcept(start, end, skippedKeys));
+                            .addRead(
+                                    output.keySlot,
+                                    skippedKeys -> recordRangeExcept(candidates, start, end, skippedKeys));
                 } else {
                     // If the first execution ran out of rows, it has recorded which ones replay can omit.
                     entries = !isSecondary && takeFilteredScan()
@@ -358,11 +361,14 @@ public final class TableScan implements Operator {
         }
 
         /** Adds to the read set what a recorded scan of the range would, without the skipped rows unless it is large. It evaluates no filter with side effects. */
-        private void recordRangeExcept(byte[] start, byte[] end, Set<ByteBuffer> skippedKeys) {
+        private void recordRangeExcept(
+                KeyValueCursor candidates, byte[] start, byte[] end, Set<ByteBuffer> skippedKeys) {
             boolean isFiltered = (skippedKeys.isEmpty() || entryCount > MAX_SPLIT_ROW_COUNT) && takeFilteredScan();
 
             int gapCount = 0;
-            try (KeyValueCursor range = scanRecorded(start, end, isFiltered)) {
+            try (KeyValueCursor range = isSecondary
+                    ? scanRecorded(start, end, isFiltered)
+                    : frame.reader.rescanMatches(candidates, start, end, mode.isReverse, isFiltered ? this : null)) {
                 while (range.next()) {
                     byte[] rowKey = decodeRowKey(range.getKey(), range.getValue());
                     if (!isFiltered && skippedKeys.contains(ByteBuffer.wrap(rowKey))) {
@@ -418,7 +424,12 @@ public final class TableScan implements Operator {
         public boolean acceptsRow(byte[] rowKey, byte[] rowValue) {
             frame.execution.chargeRows(0); // Releases the values that were computed for the previous row.
             decodeRow(requireNonNull(output.rowDecoder), rowKey, rowValue, frame);
-            return condition.conjuncts.stream().allMatch(conjunct -> conjunct.isTrue(frame));
+            for (Scalar conjunct : condition.conjuncts) {
+                if (!conjunct.isTrue(frame)) {
+                    return false;
+                }
+            }
+            return true;
         }
 
         @Override
