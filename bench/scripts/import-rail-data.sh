@@ -3,7 +3,7 @@
 set -euo pipefail
 scale=${1:?scale}
 backup_directory=${2:?backup directory}
-ordo=$(dirname "${BASH_SOURCE[0]}")/../../ordo
+ordo=${ORDO:-$(dirname "${BASH_SOURCE[0]}")/../../ordo}
 
 generate() { ORDO_JAVA_OPTIONS=-Xmx1g "$ordo" bench generate --scale "$scale" "$1"; }
 
