@@ -62,11 +62,13 @@ import_data() {
   done >"$work_directory/sites.csv"
   "$ordo" restore --hard-links --sites "$work_directory/sites.csv" --set "client.listen_address=${LISTEN_ADDRESS:-0.0.0.0}" "${@:2}" \
     --output-dir "$cluster" "$work_directory/backup" >/dev/null
+  # Only the backup's table files are the same at all sites.
+  (cd "$cluster/site-1" && find data -name '*.sst' -links +1) >"$work_directory/table-files"
   cp --archive --link "$cluster/site-1/data" "$export_directory"
   for id in $(seq ${#hosts[@]}); do
-    tar --create --directory "$cluster" --exclude '*.sst' "site-$id" | export_file "site-$id.tar"
+    tar --create --directory "$cluster" --exclude-from "$work_directory/table-files" "site-$id" | export_file "site-$id.tar"
   done
-  (cd "$export_directory" && find data -name '*.sst') | export_file table-files
+  export_file table-files <"$work_directory/table-files"
   rm -rf "$work_directory/backup" "$cluster"
 }
 
