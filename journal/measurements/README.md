@@ -29,3 +29,4 @@
 - [The CPU cost of the restructuring](cost-of-the-restructuring.md)
 - [A baseline for `checkout` and `opening`](checkout-and-opening-baseline.md)
 - [The first run of checkouts on nine machines](first-run-of-checkouts-on-nine-machines.md)
+- [Release 0.4.0 at 40 GB on nine machines](release-on-nine-machines.md)
