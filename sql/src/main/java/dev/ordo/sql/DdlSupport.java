@@ -116,6 +116,12 @@ public interface DdlSupport {
     /** Checks foreignKey on all rows of table. The referenced table is table itself or is in catalog. */
     void validateForeignKey(Catalog catalog, Table table, ForeignKey foreignKey);
 
+    /** Raises 23514 if a row of partition is outside its bounds or those of an ancestor. */
+    void validatePartitionBounds(Catalog catalog, Table partition);
+
+    /** Raises 23503 if foreignKey, which refers to an ancestor of partition, refers to one of its rows. */
+    void checkUnreferenced(Catalog catalog, Table partition, ForeignKey foreignKey);
+
     /** Deletes all rows or index entries stored under storageId. */
     void deleteStorage(int storageId);
 

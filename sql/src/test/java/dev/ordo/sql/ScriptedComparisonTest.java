@@ -36,6 +36,7 @@ class ScriptedComparisonTest {
                 "triggers",
                 "deferrable_keys",
                 "ranges",
+                "partitions",
                 "stored_definitions",
                 "printed_definitions",
                 "volatile_evaluation",

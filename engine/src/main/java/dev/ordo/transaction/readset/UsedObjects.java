@@ -2,6 +2,7 @@ package dev.ordo.transaction.readset;
 
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogObject;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
@@ -27,6 +28,7 @@ public final class UsedObjects {
         for (int oid : oids) {
             CatalogObject object = before.findObject(oid);
             if (!Objects.equals(object, after.findObject(oid))
+                    || (object instanceof Table table && !Partitions.isHierarchyUnchanged(table, before, after))
                     || (object instanceof Table
                             && !before.getReferencingKeys(oid).equals(after.getReferencingKeys(oid)))) {
                 return false;

@@ -85,7 +85,9 @@ final class FromAnalyzer {
                 return analyzeSiteRelation(relation, alias);
             }
         }
-        return analyzeRelation(analyzer.resolveRelation(name), alias);
+        Relation relation = analyzer.resolveRelation(name);
+        TargetTables.checkOnly(relation, name);
+        return analyzeRelation(relation, alias);
     }
 
     From analyzeRelation(Relation relation, FromItem.@Nullable Alias alias) {

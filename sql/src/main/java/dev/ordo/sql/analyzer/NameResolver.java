@@ -8,6 +8,7 @@ import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -46,6 +47,21 @@ record NameResolver(Analyzer analyzer, Scope scope) {
         }
         if (range != null && isFunctionColumn(range, reference.name())) {
             return range.columns().getFirst().value();
+        }
+        if (reference.name().equals("tableoid")) {
+            List<RangeVariable> tables = (range != null ? List.of(range) : scope.variables)
+                    .stream()
+                            .filter(other -> other.table() != null
+                                    && other.rangeId() != BoundExpression.ColumnReference.TABLE_RANGE_ID
+                                    && !other.name().equals("excluded"))
+                            .toList();
+            if (tables.size() > 1) {
+                throw Scope.createAmbiguity(reference);
+            }
+            if (tables.size() == 1) {
+                return new BoundExpression.ColumnReference(
+                        tables.getFirst().rangeId(), 0, BoundExpression.ColumnReference.TABLE_OID_COLUMN_ID, Types.OID);
+            }
         }
         if (Column.SYSTEM_NAMES.contains(reference.name()) && !scope.variables.isEmpty()) {
             throw SqlException.unsupported("the system column " + reference.name());

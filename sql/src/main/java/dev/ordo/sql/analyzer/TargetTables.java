@@ -19,6 +19,7 @@ public final class TargetTables {
 
     /** Returns relation, which a statement calls name, or throws if its rows cannot be changed. */
     public static Table getTable(Relation relation, QualifiedName name) {
+        checkOnly(relation, name);
         return switch (relation) {
             case Table table -> table;
             case View _ -> throw SqlException.unsupported("changing the rows of the view \"" + name + "\"");
@@ -27,6 +28,12 @@ public final class TargetTables {
             case SystemRelation _ ->
                 throw SqlException.format(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table %s", name);
         };
+    }
+
+    static void checkOnly(Relation relation, QualifiedName name) {
+        if (name.isOnly() && relation instanceof Table table && table.isPartitioned()) {
+            throw SqlException.unsupported("ONLY with the rows of a partitioned table");
+        }
     }
 
     /** Returns the columns of relation called columnNames, or all that are not generated if the list is empty. */

@@ -18,6 +18,9 @@ public sealed interface DdlStatement extends Statement {
             QualifiedName name, boolean ifNotExists, List<String> columnNames, Query query, boolean withData)
             implements DdlStatement {}
 
+    /** A statement on partitions. */
+    record ChangePartitions(PartitionCommand command) implements DdlStatement {}
+
     /** CREATE INDEX. */
     record CreateIndex(
             @Nullable String name,

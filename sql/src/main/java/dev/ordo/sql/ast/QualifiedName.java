@@ -2,8 +2,12 @@ package dev.ordo.sql.ast;
 
 import org.jspecify.annotations.Nullable;
 
-/** The name of a schema object. Without {@code schema}, the search path resolves it. */
-public record QualifiedName(@Nullable String schema, String name, SourcePosition position) {
+/** The name of a schema object. Without {@code schema}, the search path resolves it. {@code isOnly} tells whether ONLY precedes it. */
+public record QualifiedName(@Nullable String schema, String name, SourcePosition position, boolean isOnly) {
+    public QualifiedName(@Nullable String schema, String name, SourcePosition position) {
+        this(schema, name, position, false);
+    }
+
     public QualifiedName(@Nullable String schema, String name) {
         this(schema, name, SourcePosition.NONE);
     }

@@ -66,6 +66,9 @@ public sealed interface BoundExpression {
 
         /** The columnId of xmax in the RETURNING list of INSERT. Its relationOid is 0. */
         public static final int XMAX_COLUMN_ID = -2;
+
+        /** The columnId of tableoid. Its relationOid is 0. */
+        public static final int TABLE_OID_COLUMN_ID = -6;
     }
 
     /** The row of the range with rangeId. It is null where an outer join has extended the range with nulls. */

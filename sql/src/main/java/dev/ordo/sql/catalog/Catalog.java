@@ -17,7 +17,9 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,8 @@ public final class Catalog {
     final CatalogSizes sizes;
 
     private final Supplier<Catalog> listedCatalog = Suppliers.memoize(this::removePendingMembers);
+
+    private final Map<Integer, PartitionMap> partitionMapsByOid = new ConcurrentHashMap<>();
 
     Catalog(CatalogVersion version, ObjectIndex objects) {
         this(version, objects, CatalogSizes.EMPTY);
@@ -226,6 +230,11 @@ public final class Catalog {
                 .flatMap(table -> table.foreignKeys().stream())
                 .filter(key -> key.referencedTableOid() == tableOid)
                 .toList();
+    }
+
+    /** Returns the partitions of the partitioned table with tableOid. */
+    public PartitionMap getPartitionMap(int tableOid) {
+        return partitionMapsByOid.computeIfAbsent(tableOid, _ -> new PartitionMap(this, getTable(tableOid)));
     }
 
     /** Returns the sequences that are OWNED BY the column. */

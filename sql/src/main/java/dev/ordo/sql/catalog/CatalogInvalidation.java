@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ public final class CatalogInvalidation {
         addLookups(oldLookups, newLookups, before);
         addLookups(newLookups, oldLookups, after);
         for (ForeignKey key : Sets.symmetricDifference(listForeignKeys(oldObject), listForeignKeys(newObject))) {
-            addStorage(before.findObject(key.referencedTableOid()), CertificationKeys::ofWriteRules);
+            addTreeStorage(before.findObject(key.referencedTableOid()), CertificationKeys::ofWriteRules);
         }
         for (CatalogObject object : Arrays.asList(oldObject, newObject)) {
             if (object instanceof Table table) {
@@ -48,6 +49,7 @@ public final class CatalogInvalidation {
         }
         addStorage(oldObject, CertificationKeys::ofStorage);
         addStorage(newObject, CertificationKeys::ofStorage);
+        addPartitionChange(oldObject, newObject);
         if (newObject instanceof SchemaObject named
                 && !(oldObject instanceof SchemaObject old
                         && old.schemaOid() == named.schemaOid()
@@ -68,6 +70,27 @@ public final class CatalogInvalidation {
             }
             case SchemaObject object when oldObject != null -> addImpliedUsers(object);
             case null, default -> {}
+        }
+    }
+
+    /** The parent's definition does not change, so the users of its other partitions are not affected. */
+    private void addPartitionChange(@Nullable CatalogObject oldObject, @Nullable CatalogObject newObject) {
+        Partition oldPartition = oldObject instanceof Table table ? table.partition() : null;
+        Partition newPartition = newObject instanceof Table table ? table.partition() : null;
+        if (Objects.equals(oldPartition, newPartition)) {
+            return;
+        }
+        addTreeStorage(oldObject, CertificationKeys::ofStorage);
+        if (newPartition != null && before.findObject(newPartition.parentOid()) instanceof Table parent) {
+            // A statement whose result a new partition could change has read a key of the parent's empty storage.
+            addStorage(parent, CertificationKeys::ofStorage);
+            addTreeStorage(Partitions.findDefault(before, parent), CertificationKeys::ofWriteRules);
+        }
+    }
+
+    private void addTreeStorage(@Nullable CatalogObject oldObject, IntToLongFunction keyFunction) {
+        if (oldObject instanceof Table table) {
+            Partitions.listTree(before, table).forEach(member -> addStorage(member, keyFunction));
         }
     }
 
@@ -134,7 +157,7 @@ public final class CatalogInvalidation {
                 && newVersion != null
                 && oldVersion.operations().equals(newVersion.operations());
         for (int oid : hasSameOperations ? Sets.symmetricDifference(oldOids, newOids) : Sets.union(oldOids, newOids)) {
-            addStorage(before.findObject(oid), CertificationKeys::ofWriteRules);
+            addTreeStorage(before.findObject(oid), CertificationKeys::ofWriteRules);
         }
     }
 

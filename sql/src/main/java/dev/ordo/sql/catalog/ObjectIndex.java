@@ -96,6 +96,9 @@ final class ObjectIndex {
                 keys.add(new NameKey(Index.class, table.schemaOid(), index.name()));
                 keys.add(new MemberKey(index.oid()));
             }
+            if (table.partition() != null) {
+                keys.add(new ReferenceKey(Partition.class, table.partition().parentOid(), 0));
+            }
             table.triggers().forEach(trigger -> keys.add(new MemberKey(trigger.oid())));
             table.getConstraints().forEach(constraint -> keys.add(new MemberKey(constraint.oid())));
             table.foreignKeys().forEach(key -> keys.add(new ReferenceKey(Table.class, key.referencedTableOid(), 0)));

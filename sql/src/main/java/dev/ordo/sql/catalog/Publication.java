@@ -38,14 +38,24 @@ public record Publication(
 
     public static List<Publication> listByTable(Catalog catalog, int tableOid) {
         return catalog.getObjects(Publication.class).stream()
-                .filter(publication -> publication.hasAllTables || publication.tableOids.contains(tableOid))
+                .filter(publication -> publication.hasAllTables
+                        || publication.tableOids.contains(tableOid)
+                        || (catalog.findObject(tableOid) instanceof Table table
+                                && Partitions.listPathToRoot(catalog, table).stream()
+                                        .anyMatch(ancestor -> publication.tableOids.contains(ancestor.oid()))))
                 .toList();
     }
 
+    /** Returns the tables whose changes it carries. A partitioned table stands for its partitions. */
     public List<Table> listTables(Catalog catalog) {
         return hasAllTables
-                ? catalog.getObjects(Table.class)
-                : tableOids.stream().map(catalog::getTable).toList();
+                ? catalog.getObjects(Table.class).stream()
+                        .filter(table -> !table.isPartitioned())
+                        .toList()
+                : tableOids.stream()
+                        .flatMap(oid -> Partitions.listLeaves(catalog, catalog.getTable(oid)).stream())
+                        .distinct()
+                        .toList();
     }
 
     public Publication withNameAndOwner(String newName, int newOwnerOid) {

@@ -36,9 +36,7 @@ public record PublishedTable(String schemaName, Table table, List<Membership> me
             List<Membership> memberships = publication.operations().stream()
                     .map(operation -> new Membership(publication.name(), operation))
                     .toList();
-            List<Integer> oids = publication.hasAllTables()
-                    ? Lists.transform(catalog.getObjects(Table.class), Table::oid)
-                    : publication.tableOids();
+            List<Integer> oids = Lists.transform(publication.listTables(catalog), Table::oid);
             oids.forEach(oid -> membershipsByOid
                     .computeIfAbsent(oid, _ -> new ArrayList<>())
                     .addAll(memberships));

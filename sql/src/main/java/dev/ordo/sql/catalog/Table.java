@@ -33,8 +33,45 @@ public record Table(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasFullIdentity,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Trigger> triggers)
+        List<Trigger> triggers,
+
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionKey partitionKey,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Partition partition)
         implements Relation {
+    /** Returns whether its rows are stored in partitions. */
+    public boolean isPartitioned() {
+        return partitionKey != null;
+    }
+
+    public Table withPartitionKey(PartitionKey newKey) {
+        return new Table(
+                header,
+                storageId,
+                lastColumnId,
+                columns,
+                indexes,
+                checks,
+                foreignKeys,
+                hasFullIdentity,
+                triggers,
+                newKey,
+                partition);
+    }
+
+    public Table withPartition(@Nullable Partition newPartition) {
+        return new Table(
+                header,
+                storageId,
+                lastColumnId,
+                columns,
+                indexes,
+                checks,
+                foreignKeys,
+                hasFullIdentity,
+                triggers,
+                partitionKey,
+                newPartition);
+    }
 
     /** Returns the index whose key is the key of the rows, or null if that is a hidden row id. */
     public @Nullable Index findClusteredIndex() {
@@ -78,7 +115,18 @@ public record Table(
     }
 
     public Table withFullIdentity(boolean isFull) {
-        return new Table(header, storageId, lastColumnId, columns, indexes, checks, foreignKeys, isFull, triggers);
+        return new Table(
+                header,
+                storageId,
+                lastColumnId,
+                columns,
+                indexes,
+                checks,
+                foreignKeys,
+                isFull,
+                triggers,
+                partitionKey,
+                partition);
     }
 
     /** Returns the constraints: primary key and unique indexes, checks, then foreign keys. */
@@ -140,7 +188,8 @@ public record Table(
                         columns.stream().map(Column::generation),
                         checks.stream().map(CheckConstraint::condition),
                         indexes.stream().flatMap(index -> index.getExpressions().stream()),
-                        triggers.stream().map(Trigger::condition))
+                        triggers.stream().map(Trigger::condition),
+                        Stream.ofNullable(partitionKey).flatMap(key -> key.listExpressions().stream()))
                 .flatMap(trees -> trees)
                 .filter(Objects::nonNull)
                 .toList();
@@ -188,7 +237,17 @@ public record Table(
     @Override
     public Table withHeader(ObjectHeader newHeader) {
         return new Table(
-                newHeader, storageId, lastColumnId, columns, indexes, checks, foreignKeys, hasFullIdentity, triggers);
+                newHeader,
+                storageId,
+                lastColumnId,
+                columns,
+                indexes,
+                checks,
+                foreignKeys,
+                hasFullIdentity,
+                triggers,
+                partitionKey,
+                partition);
     }
 
     public Table withStorage(int newStorageId, List<Index> newIndexes) {
@@ -201,7 +260,9 @@ public record Table(
                 checks,
                 foreignKeys,
                 hasFullIdentity,
-                triggers);
+                triggers,
+                partitionKey,
+                partition);
     }
 
     public Table withColumns(List<Column> newColumns) {
@@ -217,7 +278,9 @@ public record Table(
                 checks,
                 foreignKeys,
                 hasFullIdentity,
-                triggers);
+                triggers,
+                partitionKey,
+                partition);
     }
 
     public Table withIndexes(List<Index> newIndexes) {
@@ -226,12 +289,32 @@ public record Table(
 
     public Table withChecks(List<CheckConstraint> newChecks) {
         return new Table(
-                header, storageId, lastColumnId, columns, indexes, newChecks, foreignKeys, hasFullIdentity, triggers);
+                header,
+                storageId,
+                lastColumnId,
+                columns,
+                indexes,
+                newChecks,
+                foreignKeys,
+                hasFullIdentity,
+                triggers,
+                partitionKey,
+                partition);
     }
 
     public Table withForeignKeys(List<ForeignKey> newForeignKeys) {
         return new Table(
-                header, storageId, lastColumnId, columns, indexes, checks, newForeignKeys, hasFullIdentity, triggers);
+                header,
+                storageId,
+                lastColumnId,
+                columns,
+                indexes,
+                checks,
+                newForeignKeys,
+                hasFullIdentity,
+                triggers,
+                partitionKey,
+                partition);
     }
 
     /** Returns the trigger called {@code triggerName}, or null. */
@@ -267,6 +350,8 @@ public record Table(
                 checks,
                 foreignKeys,
                 hasFullIdentity,
-                newTriggers.toList());
+                newTriggers.toList(),
+                partitionKey,
+                partition);
     }
 }

@@ -48,6 +48,15 @@ public record TableBuild(
                 reduceToLayout(source), ofMembers(target, members, notNullColumns).target, conversions, filter);
     }
 
+    /** Returns the build that checks whether the rows of partition are within its bounds and those of its ancestors. */
+    public static TableBuild ofPartitionBounds(Table partition) {
+        return new TableBuild(
+                reduceToLayout(partition),
+                reduceToLayout(partition).withPartition(partition.partition()),
+                Map.of(),
+                null);
+    }
+
     /** Returns table with only what the encoding of its rows depends on. */
     private static Table reduceToLayout(Table table) {
         return new Table(
@@ -62,7 +71,9 @@ public record TableBuild(
                 List.of(),
                 List.of(),
                 false,
-                List.of());
+                List.of(),
+                null,
+                null);
     }
 
     public boolean copiesRows() {
@@ -81,9 +92,10 @@ public record TableBuild(
     /** Returns the storage ids of the unique indexes that its foreign keys refer to. */
     public List<Integer> listParentStorageIds(Catalog catalog) {
         return target.foreignKeys().stream()
-                .map(key -> catalog.getTable(key.referencedTableOid())
-                        .getIndex(key.referencedIndexOid())
-                        .storageId())
+                .flatMap(key -> Partitions.listTree(catalog, catalog.getTable(key.referencedTableOid())).stream()
+                        .map(table -> Partitions.getInheritedIndex(
+                                        catalog, table, key.referencedTableOid(), key.referencedIndexOid())
+                                .storageId()))
                 .toList();
     }
 
@@ -100,7 +112,11 @@ public record TableBuild(
                         target.foreignKeys().stream())
                 .map(TableMember::name)
                 .toList();
-        return copiesRows() ? "rows of " + target.name() : names.isEmpty() ? "NOT NULL" : String.join(", ", names);
+        return copiesRows()
+                ? "rows of " + target.name()
+                : target.partition() != null
+                        ? "partition bounds"
+                        : names.isEmpty() ? "NOT NULL" : String.join(", ", names);
     }
 
     public byte[] encode() {

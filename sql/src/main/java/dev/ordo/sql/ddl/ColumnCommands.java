@@ -197,7 +197,7 @@ final class ColumnCommands {
     }
 
     /** Gives the existing rows a value in the last column of {@code newTable}. Returns whether all got the same one. */
-    private boolean fillNewColumn(Table table, Table newTable) {
+    boolean fillNewColumn(Table table, Table newTable) {
         Column column = newTable.columns().getLast();
         StoredTree source = column.generation() != null ? column.generation() : column.defaultValue();
         RowExpression expression = source == null ? null : context.compile(newTable, source);

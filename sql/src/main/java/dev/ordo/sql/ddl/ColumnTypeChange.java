@@ -173,7 +173,8 @@ final class ColumnTypeChange {
         for (ForeignKey key : keys) {
             Table referencing = new SchemaChangeCommands(context).requireNoChange(context.getTable(key.tableOid()));
             new ForeignKeyBuilder(context).checkTypes(key);
-            if (valuesChanged && key.isValidated()) {
+            // The partitions of a referenced table are converted later.
+            if (valuesChanged && key.isValidated() && !table.isPartitioned()) {
                 context.validateForeignKey(referencing, key);
             }
         }

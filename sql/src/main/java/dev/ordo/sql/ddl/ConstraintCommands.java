@@ -63,7 +63,10 @@ final class ConstraintCommands {
     }
 
     void addConstraint(Table table, TableConstraint constraint) {
-        TableMember member = defineConstraint(table, constraint);
+        addMember(table, defineConstraint(table, constraint), needsCompletion(constraint));
+    }
+
+    void addMember(Table table, TableMember member, boolean needsCompletion) {
         if (member instanceof Index index && index.kind() == Index.Kind.PRIMARY_KEY) {
             if (!index.isReadable() && !index.isDeferrable()) {
                 cluster(context.getTable(table.oid()), index);
@@ -74,7 +77,7 @@ final class ConstraintCommands {
                 new ColumnCommands(context).setNotNull(current, current.getColumn(columnId), true);
             }
         }
-        if (needsCompletion(constraint)) {
+        if (needsCompletion) {
             completeMember(context.getTable(table.oid()), member);
         } else {
             context.editor.put(context.getTable(table.oid()).withMember(member));

@@ -66,6 +66,7 @@ public final class DdlExecutor {
             case DdlStatement.CreateExtension create -> new SchemaCommands(context).createExtension(create.name());
             case DdlStatement.CreateTable create -> new TableCommands(context).createTable(create);
             case DdlStatement.CreateTableAs create -> commandTag = new TableCommands(context).createTableAs(create);
+            case DdlStatement.ChangePartitions change -> new PartitionCommands(context).execute(change.command());
             case DdlStatement.AlterTable alter -> new TableCommands(context).alterTable(alter);
             case DdlStatement.Truncate truncate -> new TableCommands(context).truncate(truncate);
             case DdlStatement.Maintenance maintenance -> new TableCommands(context).checkTables(maintenance);
@@ -99,6 +100,13 @@ public final class DdlExecutor {
                 commandTag = new SchemaChangeCommands(context).startRebuild(rebuild.indexOid(), rebuild.isAutomatic());
             case DdlStatement.CancelSchemaChange cancel -> new SchemaChangeCommands(context).cancel(cancel.oid());
         }
+        new InheritedMembers(context)
+                .propagateChanges(
+                        oldCatalog,
+                        (statement instanceof DdlStatement.AlterTable alter
+                                        && alter.name().isOnly())
+                                || (statement instanceof DdlStatement.CreateIndex create
+                                        && create.table().isOnly()));
         if (context.editor.getChangedOids().stream()
                 .anyMatch(oid -> context.getCatalog().findObject(oid) instanceof Routine)) {
             context.support.checkAmbiguousBodies(oldCatalog, context.getCatalog());
@@ -119,6 +127,7 @@ public final class DdlExecutor {
             case DdlStatement.CreateExtension _ -> "CREATE EXTENSION";
             case DdlStatement.CreateTable _ -> "CREATE TABLE";
             case DdlStatement.CreateTableAs _ -> "CREATE TABLE AS";
+            case DdlStatement.ChangePartitions change -> change.command().getCommandTag();
             case DdlStatement.AlterTable _ -> "ALTER TABLE";
             case DdlStatement.Truncate _ -> "TRUNCATE TABLE";
             case DdlStatement.Maintenance maintenance -> maintenance.commandTag();

@@ -8,6 +8,7 @@ import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.EnumDefinition;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.StoredTree;
@@ -62,7 +63,11 @@ final class DependencyFinder {
                 dependents.add(new DependentObject(other));
             }
         }
-        for (ForeignKey key : catalog.getReferencingKeys(object.oid())) {
+        for (ForeignKey key : object instanceof Table table
+                ? Partitions.listPathToRoot(catalog, table).stream()
+                        .flatMap(ancestor -> catalog.getReferencingKeys(ancestor.oid()).stream())
+                        .toList()
+                : List.<ForeignKey>of()) {
             if (key.tableOid() != object.oid()) {
                 dependents.add(new DependentMember(catalog.getTable(key.tableOid()), key));
             }
@@ -89,6 +94,11 @@ final class DependencyFinder {
     /** Adds the parts of table that have a dependent tree, or the type or trigger function with referencedOid. */
     private static void addTableParts(
             Table table, int referencedOid, Predicate<StoredTree> isDependent, List<Dependent> dependents) {
+        if (table.oid() != referencedOid
+                && table.partitionKey() != null
+                && table.partitionKey().listExpressions().stream().anyMatch(isDependent)) {
+            dependents.add(new DependentObject(table));
+        }
         for (Column column : table.columns()) {
             if (column.type().scalarType().oid() == referencedOid
                     || (column.generation() != null && isDependent.test(column.generation()))) {

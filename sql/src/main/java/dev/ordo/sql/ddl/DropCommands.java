@@ -9,6 +9,7 @@ import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Comment;
 import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Schema;
@@ -109,6 +110,13 @@ final class DropCommands {
         if (!visitedOids.add(object.oid())) {
             return;
         }
+        if (object instanceof Table table) {
+            List<Table> partitions = Partitions.listChildren(context.getCatalog(), table);
+            if (!partitions.isEmpty()) {
+                Partitions.listTree(context.getCatalog(), table).forEach(member -> requestedOids.add(member.oid()));
+                partitions.forEach(this::dropObject);
+            }
+        }
         dropDependents(describe(object), new DependencyFinder(context).findDependents(object));
         if (object instanceof Table) {
             new SchemaChangeCommands(context).cancelChangesOn(object.oid());
@@ -168,6 +176,7 @@ final class DropCommands {
         if (table.findColumn(column.name()) == null) {
             return;
         }
+        InheritedColumns.checkNotInKey(table, column);
         dropColumnUsers(table, column);
         table = context.getTable(tableOid);
         context.editor.put(table.withColumns(table.columns().stream()
@@ -197,12 +206,12 @@ final class DropCommands {
         }
     }
 
-    private void dropTrigger(int tableOid, Trigger trigger) {
+    void dropTrigger(int tableOid, Trigger trigger) {
         context.editor.put(context.getTable(tableOid).withoutTrigger(trigger.oid()));
         dropComment(trigger.oid(), 0);
     }
 
-    private void dropMember(int tableOid, TableMember member) {
+    void dropMember(int tableOid, TableMember member) {
         new SchemaChangeCommands(context).cancelChangesOn(tableOid);
         Table table = context.getTable(tableOid);
         if (table.findMember(member.oid()) == null) {

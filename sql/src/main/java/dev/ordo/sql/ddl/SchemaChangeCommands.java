@@ -109,6 +109,9 @@ final class SchemaChangeCommands {
             return DdlExecutor.execute(statement, context);
         }
         Table table = context.getTableForChange(name);
+        if (table.isPartitioned()) {
+            return DdlExecutor.execute(statement, context);
+        }
         if (!start.isForcedOnline()
                 && !context.support
                         .withUnrecordedReads()

@@ -10,6 +10,7 @@ import dev.ordo.sql.ast.TableConstraint;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ForeignKey;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Schema;
@@ -19,6 +20,7 @@ import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +28,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE TABLE, ALTER TABLE and TRUNCATE. */
@@ -42,10 +45,12 @@ final class TableCommands {
         this.constraints = new ConstraintCommands(context);
     }
 
-    void createTable(DdlStatement.CreateTable statement) {
+    /** Returns null if IF NOT EXISTS skips the table. */
+    @Nullable
+    Table createTable(DdlStatement.CreateTable statement) {
         Schema schema = context.getCreationSchema(statement.name());
         if (!context.checkRelationName(schema.oid(), statement.name().name(), statement.ifNotExists())) {
-            return;
+            return null;
         }
         List<Column> plainColumns = new ArrayList<>();
         for (ColumnDefinition definition : statement.columns()) {
@@ -68,6 +73,7 @@ final class TableCommands {
                 constraints.addConstraint(context.getTable(tableOid), constraint);
             }
         }
+        return context.getTable(tableOid);
     }
 
     private static int getCreationRank(TableConstraint constraint) {
@@ -78,7 +84,7 @@ final class TableCommands {
         };
     }
 
-    private Table putEmptyTable(Schema schema, String name, List<Column> tableColumns) {
+    Table putEmptyTable(Schema schema, String name, List<Column> tableColumns) {
         ColumnCommands.checkColumns(tableColumns);
         tableColumns.forEach(column -> ColumnCommands.checkColumnName(column.name()));
         Table table = new Table(
@@ -90,7 +96,9 @@ final class TableCommands {
                 List.of(),
                 List.of(),
                 false,
-                List.of());
+                List.of(),
+                null,
+                null);
         context.editor.put(table);
         return table;
     }
@@ -135,10 +143,34 @@ final class TableCommands {
             throw SqlException.unsupported("this form of ALTER TABLE on the view \"" + statement.name() + "\"");
         }
         Table oldTable = context.getTableForChange(statement.name());
+        InheritedColumns inheritedColumns = new InheritedColumns(context);
+        statement
+                .actions()
+                .forEach(action -> inheritedColumns.checkAction(
+                        oldTable, action, statement.name().isOnly()));
+        // The rows of partitions get the default of ADD COLUMN, and not one that a later action sets.
+        for (List<AlterTableAction> actions : oldTable.isPartitioned()
+                ? splitAtNewDefaults(oldTable, statement.actions())
+                : List.of(statement.actions())) {
+            Table table = context.getTable(oldTable.oid());
+            applyActions(table, actions);
+            inheritedColumns.alterPartitions(table, actions, statement.name().isOnly());
+        }
+    }
+
+    private static Collection<List<AlterTableAction>> splitAtNewDefaults(Table table, List<AlterTableAction> actions) {
+        return actions.stream()
+                .collect(Collectors.partitioningBy(action -> (action instanceof AlterTableAction.SetDefault
+                                || action instanceof AlterTableAction.SetExpression)
+                        && getActionRank(action, table, Set.of()) > 0))
+                .values();
+    }
+
+    void applyActions(Table oldTable, List<AlterTableAction> actions) {
         int tableOid = oldTable.oid();
 
         Set<String> conversionInputs = new HashSet<>();
-        for (AlterTableAction action : statement.actions()) {
+        for (AlterTableAction action : actions) {
             if (action instanceof AlterTableAction.SetType set && set.conversion() != null) {
                 DdlContext.getColumnNames(set.conversion()).stream()
                         .filter(name -> !name.equals(set.column()))
@@ -149,7 +181,7 @@ final class TableCommands {
         // As in PostgreSQL, drops come first, then type changes, and new constraints can use new columns.
         for (int rank = 0; rank <= LAST_ACTION_RANK; rank++) {
             List<ColumnTypeChange> typeChanges = new ArrayList<>();
-            for (AlterTableAction action : statement.actions()) {
+            for (AlterTableAction action : actions) {
                 if (getActionRank(action, oldTable, conversionInputs) == rank) {
                     applyAction(context.getTable(tableOid), action, typeChanges);
                 } else if (rank == 0 && action instanceof AlterTableAction.DropColumn drop) {
@@ -162,7 +194,7 @@ final class TableCommands {
             }
         }
         EscrowCommands.checkColumns(context.getTable(tableOid));
-        EscrowCommands.reportBounds(context, context.getTable(tableOid), statement.actions());
+        EscrowCommands.reportBounds(context, context.getTable(tableOid), actions);
     }
 
     /** @param conversionInputs the columns that a USING clause reads, which are dropped only after it has run */
@@ -212,11 +244,15 @@ final class TableCommands {
 
     void truncate(DdlStatement.Truncate statement) {
         List<Integer> tableOids = new ArrayList<>(statement.tables().stream()
-                .map(name -> context.getTable(name).oid())
+                .flatMap(name -> listTruncatedTables(name).stream())
+                .map(Table::oid)
                 .distinct()
                 .toList());
         for (int position = 0; position < tableOids.size(); position++) {
-            for (ForeignKey key : context.getCatalog().getReferencingKeys(tableOids.get(position))) {
+            for (ForeignKey key :
+                    Partitions.listPathToRoot(context.getCatalog(), context.getTable(tableOids.get(position))).stream()
+                            .flatMap(table -> context.getCatalog().getReferencingKeys(table.oid()).stream())
+                            .toList()) {
                 if (!tableOids.contains(key.tableOid())) {
                     String referencingName = context.getTable(key.tableOid()).name();
                     if (!statement.cascade()) {
@@ -262,6 +298,14 @@ final class TableCommands {
             }
         }
         tablesWithTriggers.forEach(table -> context.support.fireTruncateTriggers(table, TriggerTiming.AFTER));
+    }
+
+    private List<Table> listTruncatedTables(QualifiedName name) {
+        Table table = context.getTable(name);
+        if (name.isOnly() && table.isPartitioned()) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table");
+        }
+        return Partitions.listTree(context.getCatalog(), table);
     }
 
     void checkTables(DdlStatement.Maintenance statement) {

@@ -33,6 +33,7 @@ final class TableCopy {
                 && select.from().getFirst() instanceof FromItem.Relation from
                 && (from.alias() == null || from.alias().columnNames().isEmpty())
                 && catalog.findRelation(from.name(), context.searchPath) instanceof Table source
+                && !source.isPartitioned()
                 && context.access.hasPrivilege(source, Privilege.SELECT)
                 && context.canBuildFrom(source, DdlContext.MAX_TRANSACTIONAL_ROW_COUNT))) {
             return null;

@@ -59,6 +59,13 @@ public final class Deparser {
         });
     }
 
+    /** Prints a constant without a cast. */
+    public String formatLiteral(StoredTree constant) {
+        return format(
+                constant,
+                (context, tree) -> new ConstantPrinter(context).formatLiteral((BoundExpression.Constant) tree));
+    }
+
     /** Prints an index key, which needs parentheses unless it has the syntax of a call. */
     public String formatIndexKey(Table table, StoredTree expression) {
         String text = formatExpression(table, expression);

@@ -213,7 +213,10 @@ final class RangeNames {
         }
         Range range = getRange(column.rangeId());
         return (column.rangeId() == unqualifiedRangeId ? "" : Identifiers.quote(range.name) + ".")
-                + Identifiers.quote(range.getColumnName(column.columnId()));
+                + Identifiers.quote(
+                        column.columnId() == BoundExpression.ColumnReference.TABLE_OID_COLUMN_ID
+                                ? "tableoid"
+                                : range.getColumnName(column.columnId()));
     }
 
     boolean isEmpty() {

@@ -22,6 +22,7 @@ import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableBuild;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -244,7 +245,7 @@ final class DdlServices implements DdlSupport {
 
     @Override
     public Consumer<@Nullable Object[]> openRowWriter(Catalog catalog, Table table) {
-        TableWriter writer = TableCompiler.compileWriter(getEnvironment(catalog), table, false);
+        TableWriter writer = TableCompiler.compileWriter(getEnvironment(catalog), table.withPartition(null), false);
         return row -> runAsTableOwner(
                 catalog, table, () -> writer.insertRow(writer.checkRow(Frame.forRow(execution, row.clone()))));
     }
@@ -285,6 +286,24 @@ final class DdlServices implements DdlSupport {
     @Override
     public void validateForeignKey(Catalog catalog, Table table, ForeignKey foreignKey) {
         scanRows(catalog, table, openForeignKeyChecker(catalog, table, foreignKey));
+    }
+
+    @Override
+    public void validatePartitionBounds(Catalog catalog, Table partition) {
+        TableWriter writer = TableCompiler.compileWriter(
+                getEnvironment(catalog), TableBuild.ofPartitionBounds(partition).target(), false);
+        scanRows(
+                catalog,
+                partition,
+                row -> runAsTableOwner(catalog, partition, () -> writer.checkRow(Frame.forRow(execution, row))));
+    }
+
+    @Override
+    public void checkUnreferenced(Catalog catalog, Table partition, ForeignKey foreignKey) {
+        execution.reloadCatalog();
+        ForeignKeyLink link =
+                new ForeignKeyLink(catalog, foreignKey, catalog.getTable(foreignKey.tableOid()), partition);
+        scanRows(catalog, partition, row -> link.checkUnreferenced(row, execution));
     }
 
     @Override

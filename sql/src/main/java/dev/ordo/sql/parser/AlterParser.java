@@ -45,6 +45,9 @@ final class AlterParser {
         if (tokens.isAtStatementEnd()) {
             throw tokens.createSyntaxError();
         }
+        if ((kind == Kind.TABLE || kind == Kind.INDEX) && tokens.isAtAny("attach", "detach")) {
+            return new PartitionParser(parser).parseAlter(object, ifExists);
+        }
         return switch (kind) {
             case TABLE -> new DdlStatement.AlterTable(object.name(), ifExists, parseTableActions());
             case SEQUENCE ->
@@ -123,18 +126,7 @@ final class AlterParser {
                     tokens.expectAny("default", "full").equals("full"));
         }
         tokens.rejectAny(
-                "ALTER TABLE ... ",
-                "enable",
-                "disable",
-                "force",
-                "no",
-                "cluster",
-                "set",
-                "inherit",
-                "attach",
-                "detach",
-                "of",
-                "owner");
+                "ALTER TABLE ... ", "enable", "disable", "force", "no", "cluster", "set", "inherit", "of", "owner");
         tokens.reject("alter", "constraint");
         return switch (tokens.expectAny("add", "drop", "alter", "validate")) {
             case "add" -> parseAdd();

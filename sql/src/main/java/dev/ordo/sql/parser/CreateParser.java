@@ -3,6 +3,7 @@ package dev.ordo.sql.parser;
 import dev.ordo.sql.ast.ColumnDefinition;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DdlStatement.IndexElement;
+import dev.ordo.sql.ast.PartitionCommand;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.ast.SortKey;
@@ -84,7 +85,12 @@ final class CreateParser {
     private Statement parseCreateTable() {
         boolean ifNotExists = parseIfNotExists();
         QualifiedName name = tokens.expectQualifiedName();
-        tokens.rejectAny("CREATE TABLE ... ", "of", "partition");
+        tokens.rejectAny("CREATE TABLE ... ", "of");
+        if (tokens.accept("partition", "of")) {
+            PartitionCommand command = new PartitionParser(parser).parseCreatePartition(name, ifNotExists);
+            skipTableOptions();
+            return new DdlStatement.ChangePartitions(command);
+        }
         if (!tokens.isAt("(")
                 || (tokens.peek(1).isIdentifier()
                         && (tokens.peek(2).is(",") || tokens.peek(2).is(")")))) {
@@ -105,9 +111,12 @@ final class CreateParser {
             } while (tokens.accept(","));
         }
         tokens.expect(")");
-        tokens.rejectAny("CREATE TABLE ... ", "inherits", "partition");
+        tokens.rejectAny("CREATE TABLE ... ", "inherits");
+        PartitionCommand.Key key = new PartitionParser(parser).parseOptionalKey();
         skipTableOptions();
-        return new DdlStatement.CreateTable(name, ifNotExists, List.copyOf(columns), List.copyOf(constraints));
+        DdlStatement.CreateTable table =
+                new DdlStatement.CreateTable(name, ifNotExists, List.copyOf(columns), List.copyOf(constraints));
+        return key == null ? table : new DdlStatement.ChangePartitions(new PartitionCommand.CreateRoot(table, key));
     }
 
     private void skipTableOptions() {

@@ -20,12 +20,12 @@ final class FromParser {
         this.tokens = parser.tokens;
     }
 
-    /** Parses {@code [ONLY] name [*]}. Without table inheritance, ONLY and the asterisk have no effect. */
+    /** Parses {@code [ONLY] name [*]}.  */
     static QualifiedName parseTableName(TokenStream tokens) {
-        tokens.accept("only");
+        boolean isOnly = tokens.accept("only");
         QualifiedName name = tokens.expectQualifiedName();
         tokens.accept("*");
-        return name;
+        return new QualifiedName(name.schema(), name.name(), name.position(), isOnly);
     }
 
     List<FromItem> parseFromList() {

@@ -42,7 +42,7 @@ final class PublicationParser {
         });
     }
 
-    /** Returns the value of {@code publish}. The other parameter concerns only partitioned tables. */
+    /** Returns the value of {@code publish}.  */
     private @Nullable String parseParameters() {
         String operations = null;
         tokens.expect("(");
@@ -50,8 +50,8 @@ final class PublicationParser {
             if (tokens.expectAny("publish", "publish_via_partition_root").equals("publish")) {
                 tokens.expect("=");
                 operations = tokens.expectLabelOrString();
-            } else if (tokens.accept("=")) {
-                tokens.expectOptionValue();
+            } else if (!tokens.accept("=") || !List.of("false", "off", "0").contains(tokens.expectOptionValue())) {
+                throw tokens.createUnsupportedError("publish_via_partition_root");
             }
         } while (tokens.accept(","));
         tokens.expect(")");

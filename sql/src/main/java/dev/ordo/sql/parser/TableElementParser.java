@@ -25,8 +25,11 @@ final class TableElementParser {
 
     /** Parses a column, and adds its key, check and reference constraints to {@code constraints}. */
     ColumnDefinition parseColumn(List<TableConstraint> constraints) {
-        String name = tokens.expectIdentifier();
-        TypeName type = parser.types.parseTypeName();
+        return parseColumnOptions(tokens.expectIdentifier(), parser.types.parseTypeName(), constraints);
+    }
+
+    /** Parses what follows the type of a column. */
+    ColumnDefinition parseColumnOptions(String name, TypeName type, List<TableConstraint> constraints) {
         tokens.reject("compression");
         Boolean notNull = null;
         SourceExpression defaultValue = null;

@@ -13,6 +13,8 @@ import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.Call;
 import dev.ordo.sql.executor.expression.StatefulFunctions;
 import dev.ordo.sql.executor.expression.Subquery;
+import dev.ordo.sql.executor.partition.PartitionTree;
+import dev.ordo.sql.executor.partition.TableOid;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import dev.ordo.sql.planner.optimizer.NamedValue;
@@ -20,6 +22,7 @@ import dev.ordo.sql.planner.optimizer.PlanningContext;
 import dev.ordo.sql.planner.optimizer.ScalarFactory;
 import dev.ordo.sql.replay.PlanningBudget;
 import dev.ordo.sql.type.CastContext;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -148,6 +151,19 @@ final class CompilerContext extends PlanningContext {
     @Override
     protected TableLayout getLayout(Table table) {
         return environment.getLayout(table);
+    }
+
+    @Override
+    protected PartitionTree getPartitionTree(Table table) {
+        return environment.getPartitionTree(table);
+    }
+
+    Scalar readTableOid(LogicalPlan.TableRows rows) {
+        referencedSlots.set(rows.getKeySlot());
+        return new TableOid(
+                new Scalar.Slot(Types.BYTEA, rows.getKeySlot(), rows.alias),
+                rows.table.oid(),
+                rows.table.isPartitioned() ? getPartitionTree(rows.table) : null);
     }
 
     /** Records that the statement reads column, and returns its value. */

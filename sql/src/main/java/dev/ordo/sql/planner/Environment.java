@@ -6,6 +6,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.executor.partition.PartitionTree;
 import dev.ordo.sql.executor.table.EntryConstraint;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.executor.table.TableWriter;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ public final class Environment {
     private final Map<Table, TableLayout> layouts = Collections.synchronizedMap(new IdentityHashMap<>());
     private final Map<Table, TableWriter> writers = Collections.synchronizedMap(new IdentityHashMap<>());
 
+    private final Map<Integer, PartitionTree> partitionTreesByOid = new ConcurrentHashMap<>();
     private final Supplier<Map<Integer, Table>> tablesByDeferrableStorageId =
             Suppliers.memoize(this::indexDeferrableKeys);
 
@@ -62,6 +65,13 @@ public final class Environment {
     /** Returns the writer of a table of the catalog. */
     public TableWriter getWriter(Table table) {
         return writers.computeIfAbsent(table, _ -> TableCompiler.compileWriter(this, table, true));
+    }
+
+    public PartitionTree getPartitionTree(Table root) {
+        return partitionTreesByOid.computeIfAbsent(
+                root.oid(),
+                _ -> new PartitionTree(
+                        catalog, root, table -> TableCompiler.compileRouter(this, table, root), this::getWriter));
     }
 
     private Map<Integer, Table> indexDeferrableKeys() {

@@ -23,6 +23,7 @@ import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -136,6 +137,10 @@ final class ExpressionCompiler {
         return switch (expression) {
             case BoundExpression.Constant constant -> compileConstant(constant);
             case BoundExpression.Parameter parameter -> new Scalar.Parameter(parameter.type(), parameter.index());
+            case BoundExpression.ColumnReference column
+            when column.columnId() == BoundExpression.ColumnReference.TABLE_OID_COLUMN_ID ->
+                context.readTableOid(
+                        Objects.requireNonNull(scope.getRange(column.rangeId()).table()));
             case BoundExpression.ColumnReference column ->
                 context.readColumn(scope.getColumn(column.rangeId(), column.columnId()));
             case BoundExpression.WholeRow row -> compileWholeRow(row);

@@ -183,11 +183,12 @@ final class InsertCompiler {
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters");
         }
-        if (!clause.keys().isEmpty() || clause.constraintOid() != 0) {
+        boolean hasTarget = !clause.keys().isEmpty() || clause.constraintOid() != 0;
+        if (hasTarget) {
             context.checkPrivilege(table, Privilege.SELECT);
         }
         if (clause.assignments().isEmpty()) {
-            return new Modifications.ConflictAction(arbiters, null, null, 0);
+            return new Modifications.ConflictAction(arbiters, hasTarget, null, null, 0);
         }
         if (arbiters.stream().anyMatch(arbiter -> arbiter.getExclusion() != null)) {
             throw new SqlException(
@@ -205,6 +206,7 @@ final class InsertCompiler {
         Scalar condition = action.compileOptional(clause.where());
         return new Modifications.ConflictAction(
                 arbiters,
+                hasTarget,
                 modification.createAssignments(
                         assignments,
                         List.copyOf(assignments.values()),

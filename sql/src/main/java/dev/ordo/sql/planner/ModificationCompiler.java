@@ -16,6 +16,7 @@ import dev.ordo.sql.executor.expression.SpecialFormExpression;
 import dev.ordo.sql.executor.operator.Modifications;
 import dev.ordo.sql.executor.operator.Sort;
 import dev.ordo.sql.executor.operator.TableScan;
+import dev.ordo.sql.executor.partition.PartitionedTarget;
 import dev.ordo.sql.executor.table.TableTriggers;
 import dev.ordo.sql.function.SubscriptAssignments;
 import dev.ordo.sql.planner.optimizer.EvaluationOrder;
@@ -69,7 +70,10 @@ final class ModificationCompiler {
                         ? context.environment.getWriter(table)
                         : TableCompiler.compileWriter(context.environment, definition, table, true),
                 rows.firstSlot,
-                table.columns().size());
+                table.columns().size(),
+                table.isPartitioned() ? new PartitionedTarget(context.getPartitionTree(definition)) : null);
+        context.needsSnapshot |=
+                table.isPartitioned() && context.getPartitionTree(definition).hasBeforeTriggers();
         context.isModifying = true;
         context.isWriting = true;
     }

@@ -34,6 +34,7 @@ import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.operator.ResultEncoder;
+import dev.ordo.sql.executor.partition.PartitionTree;
 import dev.ordo.sql.executor.plan.DmlPlan;
 import dev.ordo.sql.executor.plan.ReplayProfile;
 import dev.ordo.sql.executor.table.CopyInserter;
@@ -48,9 +49,12 @@ import dev.ordo.sql.rewrite.ViewExpander;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one statement through the analyzer, the rewriter and the compilers. An instance serves one statement. */
@@ -161,11 +165,13 @@ public final class StatementPlanner {
     /** Plans the query of COPY TO for a table. */
     public DmlPlan planCopyOut(QualifiedName tableName, List<String> columnNames) {
         Relation relation = context.catalog.getRelation(tableName, searchPath);
-        if (relation instanceof View || relation instanceof Sequence) {
+        if (relation instanceof View
+                || relation instanceof Sequence
+                || (relation instanceof Table table && table.isPartitioned())) {
             throw SqlException.format(
                             SqlState.WRONG_OBJECT_TYPE,
                             "cannot copy from %s \"%s\"",
-                            AccessControl.describeKind(relation),
+                            relation instanceof Table ? "partitioned table" : AccessControl.describeKind(relation),
                             tableName)
                     .withHint("Use COPY (SELECT ...) TO.");
         }
@@ -293,6 +299,20 @@ public final class StatementPlanner {
                 PhysicalPlanner.toArray(values),
                 context.callsVolatileRoutine || context.stableCallCount > 0,
                 scope == RowInserter.Scope.ALL ? writer.selectTriggers(TriggerEvent.INSERT, Set.of()) : null,
+                table.isPartitioned() ? createRouter(definition, scope, execution) : null,
+                scope == RowInserter.Scope.ALL,
                 execution);
+    }
+
+    private Function<@Nullable Object[], TableWriter> createRouter(
+            Table table, RowInserter.Scope scope, Execution execution) {
+        Environment environment = context.environment;
+        PartitionTree tree = environment.getPartitionTree(table);
+        Map<Table, TableWriter> writers = new IdentityHashMap<>();
+        return row -> writers.computeIfAbsent(
+                tree.routeRow(row, execution),
+                leaf -> scope == RowInserter.Scope.OWN_TABLE
+                        ? TableCompiler.compileWriter(environment, leaf, false)
+                        : environment.getWriter(leaf));
     }
 }

@@ -8,12 +8,15 @@ import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.table.ForeignKeyLink;
 import dev.ordo.sql.executor.table.IndexLayout;
+import dev.ordo.sql.executor.table.PartitionConstraint;
+import dev.ordo.sql.executor.table.PartitionRouter;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.executor.table.TableTriggers;
 import dev.ordo.sql.executor.table.TableWriter;
@@ -82,7 +85,7 @@ public final class TableCompiler {
             table.foreignKeys()
                     .forEach(key -> outgoingKeys.add(
                             new ForeignKeyLink(catalog, key, table, catalog.getTable(key.referencedTableOid()))));
-            catalog.getReferencingKeys(table.oid())
+            Partitions.listReferencingKeys(catalog, table)
                     .forEach(key -> incomingKeys.add(
                             new ForeignKeyLink(catalog, key, catalog.getTable(key.tableOid()), table)));
         }
@@ -95,7 +98,28 @@ public final class TableCompiler {
                 outgoingKeys,
                 incomingKeys,
                 isForStatements ? compileTriggers(environment, restoredTable) : null,
+                table.partition() == null
+                        ? null
+                        : new PartitionConstraint(
+                                table.oid(),
+                                Suppliers.memoize(() -> Partitions.listPathToRoot(catalog, table).stream()
+                                        .skip(1)
+                                        .map(ancestor -> compileRouter(environment, ancestor, table))
+                                        .toList())),
                 isForStatements);
+    }
+
+    /** Creates the router of the partitioned table for the rows of rowTable, which is in its hierarchy. */
+    static PartitionRouter compileRouter(Environment environment, Table table, Table rowTable) {
+        CompilerContext context = createContext(environment, table);
+        LogicalPlan.TableRows rows =
+                new LogicalPlan.TableRows(Partitions.alignColumns(table, rowTable), table.name(), context);
+        return new PartitionRouter(
+                table,
+                requireNonNull(table.partitionKey()).keys().stream()
+                        .map(key -> context.compileKey(rows, key))
+                        .toArray(Scalar[]::new),
+                context.catalog.getPartitionMap(table.oid()));
     }
 
     /** Returns null if table has no enabled trigger. */
@@ -119,7 +143,9 @@ public final class TableCompiler {
     private static Scalar compileCondition(Environment environment, Table table, Trigger trigger) {
         CompilerContext context = createContext(environment, table);
         return context.compileStored(
-                table, requireNonNull(trigger.condition()).decodeExpression(context.catalog, table));
+                table,
+                requireNonNull(trigger.condition())
+                        .decodeExpression(context.catalog, context.catalog.getTable(table.oid())));
     }
 
     /** Compiles expression of a DDL statement on the rows of table, if any. The role of access needs EXECUTE unless that is null. */

@@ -8,6 +8,7 @@ import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Grant;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.SchemaObject;
@@ -31,6 +32,10 @@ final class CatalogEntries {
 
     /** A constraint of a table. */
     record ConstraintEntry(Table table, TableMember member) {
+        int findParentOid() {
+            return Partitions.findParentMemberOid(table, member.oid());
+        }
+
         /** A reference to the whole row has the id 0. */
         List<Integer> getColumnIds(Catalog catalog) {
             return switch (member) {

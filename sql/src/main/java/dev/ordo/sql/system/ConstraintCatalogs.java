@@ -108,7 +108,7 @@ final class ConstraintCatalogs {
                     case CheckConstraint _ -> 0;
                     case ForeignKey key -> key.referencedIndexOid();
                 })
-                .addConstants("conparentid oid", 0)
+                .add("conparentid oid", entry -> entry.member() instanceof CheckConstraint ? 0 : entry.findParentOid())
                 .add("confrelid oid", entry -> entry.member() instanceof ForeignKey key ? key.referencedTableOid() : 0)
                 .add(
                         "confupdtype char",
@@ -119,8 +119,8 @@ final class ConstraintCatalogs {
                 .add(
                         "confmatchtype char",
                         entry -> entry.member() instanceof ForeignKey key ? (key.matchFull() ? 'f' : 's') : ' ')
-                .addConstants("conislocal bool", true)
-                .addConstants("coninhcount int4", 0)
+                .add("conislocal bool", entry -> entry.findParentOid() == 0)
+                .add("coninhcount int4", entry -> entry.findParentOid() == 0 ? 0 : 1)
                 .add("connoinherit bool", entry -> !(entry.member() instanceof CheckConstraint))
                 .add("conkey _int2", (catalog, entry) -> entry.getColumnIds(catalog))
                 .add(

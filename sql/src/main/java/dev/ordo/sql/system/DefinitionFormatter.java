@@ -13,6 +13,7 @@ import dev.ordo.sql.catalog.Exclusion;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.ObjectNames;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.StoredTree;
@@ -94,6 +95,12 @@ final class DefinitionFormatter {
     @Nullable
     String formatNodeTree(String nodeTree, boolean isPretty) {
         TreeReference reference = TreeReference.tryParse(nodeTree);
+        if (reference != null
+                && reference.kind() == TreeReference.Kind.PARTITION_BOUND
+                && catalog.findObject(reference.tableOid()) instanceof Table partition
+                && partition.partition() != null) {
+            return formatPartitionBound(partition);
+        }
         return reference != null && catalog.findObject(reference.tableOid()) instanceof Table table
                 ? Strings.emptyToNull(reference.listExpressions(table).stream()
                         .map(expression -> formatExpression(table, expression, isPretty))
@@ -103,6 +110,10 @@ final class DefinitionFormatter {
 
     String formatExpression(@Nullable Table table, StoredTree expression, boolean isPretty) {
         return createDeparser(isPretty).formatExpression(table, expression);
+    }
+
+    String formatPartitionBound(Table partition) {
+        return PartitionCatalogs.formatBound(Partitions.getBound(partition), createDeparser(false));
     }
 
     String formatView(View view, boolean isPretty) {
@@ -118,10 +129,11 @@ final class DefinitionFormatter {
 
     String formatIndex(TableIndex entry, boolean isPretty) {
         Index index = entry.index();
-        return "CREATE %sINDEX %s ON %s USING %s (%s)%s"
+        return "CREATE %sINDEX %s ON %s%s USING %s (%s)%s"
                 .formatted(
                         index.isDeclaredUnique() ? "UNIQUE " : "",
                         Identifiers.quote(index.name()),
+                        entry.table().isPartitioned() ? "ONLY " : "",
                         isPretty
                                 ? names.format(entry.table())
                                 : Identifiers.quote(catalog.getQualifiedName(entry.table())),

@@ -125,6 +125,10 @@ final class DependencyCatalogs {
 
     /** Without these, a parallel restore would create the members of table while it loads the rows. */
     private static void addMemberDependencies(Catalog catalog, Table table, List<DependencyRow> dependencies) {
+        if (table.partition() != null) {
+            dependencies.add(new DependencyRow(
+                    SystemOids.PG_CLASS, table.oid(), table.partition().parentOid(), 0, 'a'));
+        }
         for (Index index : table.indexes()) {
             dependencies.add(new DependencyRow(
                     index.isConstraint() ? SystemOids.PG_CONSTRAINT : SystemOids.PG_CLASS,
@@ -149,7 +153,7 @@ final class DependencyCatalogs {
                 .forEach(trigger ->
                         dependencies.add(new DependencyRow(SystemOids.PG_TRIGGER, trigger.oid(), table.oid(), 0, 'a')));
         for (Publication publication : Publication.listByTable(catalog, table.oid())) {
-            if (!publication.hasAllTables()) {
+            if (publication.tableOids().contains(table.oid())) {
                 for (int referencedOid : List.of(table.oid(), publication.oid())) {
                     dependencies.add(new DependencyRow(
                             SystemOids.PG_PUBLICATION_REL,

@@ -72,14 +72,9 @@ final class EmptyCatalogs {
                         "pg_foreign_server",
                         "oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text, srvversion text, srvacl _aclitem, srvoptions _text"),
                 create(3118, "pg_foreign_table", "ftrelid oid, ftserver oid, ftoptions _text"),
-                create(2611, "pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
                 create(2616, "pg_opclass", """
                         oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid,
                         opcintype oid, opcdefault bool, opckeytype oid"""),
-                create(
-                        3350,
-                        "pg_partitioned_table",
-                        "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector, partclass oidvector"),
                 create(3256, "pg_policy", """
                         oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid,
                         polqual pg_node_tree, polwithcheck pg_node_tree"""),

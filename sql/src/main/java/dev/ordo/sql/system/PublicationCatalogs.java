@@ -49,8 +49,9 @@ final class PublicationCatalogs {
         return inPgCatalog(
                         SystemOids.PG_PUBLICATION_REL,
                         "pg_publication_rel",
-                        catalog -> listMembers(catalog).stream()
-                                .filter(member -> !member.publication.hasAllTables())
+                        catalog -> catalog.getObjects(Publication.class).stream()
+                                .flatMap(publication -> publication.tableOids().stream()
+                                        .map(oid -> new Member(publication, catalog.getTable(oid))))
                                 .toList())
                 .add("oid oid", member -> getMemberOid(member.publication, member.table))
                 .add("prpubid oid", member -> member.publication.oid())

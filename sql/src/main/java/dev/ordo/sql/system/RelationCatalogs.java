@@ -4,6 +4,7 @@ import static dev.ordo.sql.system.RelationBuilder.inPgCatalog;
 
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SystemRelation;
@@ -40,9 +41,9 @@ final class RelationCatalogs {
 
         char getKind() {
             return index != null
-                    ? 'i'
+                    ? (index.table().isPartitioned() ? 'I' : 'i')
                     : switch (relation) {
-                        case Table _ -> 'r';
+                        case Table table -> table.isPartitioned() ? 'p' : 'r';
                         case View _ -> 'v';
                         case Sequence _ -> 'S';
                         case SystemRelation system -> RelationBuilder.isView(system) ? 'v' : 'r';
@@ -55,7 +56,13 @@ final class RelationCatalogs {
         }
     }
 
-    private record AttributeEntry(int relationOid, Column column) {}
+    private record AttributeEntry(int relationOid, Column column) {
+        boolean isInherited(Catalog catalog) {
+            return catalog.findObject(relationOid) instanceof Table table
+                    && table.partition() != null
+                    && !column.type().isUnknown();
+        }
+    }
 
     private RelationCatalogs() {}
 
@@ -76,7 +83,7 @@ final class RelationCatalogs {
         return table != null
                 && (!table.triggers().isEmpty()
                         || !table.foreignKeys().isEmpty()
-                        || !catalog.getReferencingKeys(table.oid()).isEmpty());
+                        || !Partitions.listReferencingKeys(catalog, table).isEmpty());
     }
 
     private static SystemRelation createClass() {
@@ -92,7 +99,7 @@ final class RelationCatalogs {
                 .add("relowner oid", entry -> entry.relation().header().ownerOid())
                 .add("relam oid", entry -> switch (entry.getKind()) {
                     case 'r' -> SystemOids.HEAP_ACCESS_METHOD;
-                    case 'i' ->
+                    case 'i', 'I' ->
                         SystemOids.ACCESS_METHODS.getOrDefault(
                                 Objects.requireNonNull(entry.index()).index().getMethod(), 0);
                     default -> 0;
@@ -117,18 +124,29 @@ final class RelationCatalogs {
                                 : entry.findTable().checks().size())
                 .addConstants("relhasrules bool", false)
                 .add("relhastriggers bool", (catalog, entry) -> hasTriggers(catalog, entry.findTable()))
-                .addConstants("relhassubclass bool, relrowsecurity bool, relforcerowsecurity bool", false)
+                .add(
+                        "relhassubclass bool",
+                        (catalog, entry) -> entry.relation() instanceof Table table
+                                && !Partitions.listChildren(catalog, table).isEmpty())
+                .addConstants("relrowsecurity bool, relforcerowsecurity bool", false)
                 .addConstants("relispopulated bool", true)
                 .add(
                         "relreplident char",
                         entry -> entry.findTable() != null ? (entry.findTable().hasFullIdentity() ? 'f' : 'd') : 'n')
-                .addConstants("relispartition bool", false)
+                .add(
+                        "relispartition bool",
+                        (catalog, entry) -> PartitionCatalogs.findParentOid(catalog, entry.getOid()) != 0)
                 .addConstants("relrewrite oid, relfrozenxid xid, relminmxid xid", 0)
                 .add(
                         "relacl _aclitem",
                         (catalog, entry) ->
                                 entry.index() != null ? null : AccessLists.format(catalog, entry.relation()))
-                .addConstants("reloptions _text, relpartbound pg_node_tree", null)
+                .addConstants("reloptions _text", null)
+                .add(
+                        "relpartbound pg_node_tree",
+                        entry -> entry.findTable() instanceof Table table && table.partition() != null
+                                ? TreeReference.format(TreeReference.Kind.PARTITION_BOUND, table, 0)
+                                : null)
                 .build();
     }
 
@@ -174,8 +192,8 @@ final class RelationCatalogs {
                 })
                 .add("attgenerated char", entry -> entry.column().generation() != null ? "s" : "")
                 .add("attisdropped bool", entry -> entry.column().type().isUnknown())
-                .addConstants("attislocal bool", true)
-                .addConstants("attinhcount int4", 0)
+                .add("attislocal bool", (catalog, entry) -> !entry.isInherited(catalog))
+                .add("attinhcount int4", (catalog, entry) -> entry.isInherited(catalog) ? 1 : 0)
                 .add(
                         "attcollation oid",
                         entry -> CatalogEntries.getCollationOid(entry.column().type()))

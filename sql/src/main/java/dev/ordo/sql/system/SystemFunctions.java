@@ -57,6 +57,7 @@ public final class SystemFunctions {
         addAbsentFeatureFunctions(functions);
         PrivilegeFunctions.addAll(functions);
         PublicationCatalogs.addFunctions(functions);
+        PartitionCatalogs.addFunctions(functions);
         InformationSchemaRoutines.addFunctions(functions);
         functions.add("pg_sequence_last_value", List.of(REGCLASS), Types.INT8, SystemFunctions::findLastValue);
         return functions.toList();
@@ -310,12 +311,6 @@ public final class SystemFunctions {
                         .<@Nullable Object>map(setting -> Arrays.asList(
                                 Arrays.copyOf(String.valueOf(setting).split("=", 2), 2)))
                         .iterator());
-        // A table that is not a partition has no ancestors.
-        functions.addSetReturning(
-                "pg_partition_ancestors",
-                List.of(REGCLASS),
-                REGCLASS,
-                (_, _) -> new ArrayList<@Nullable Object>().iterator());
     }
 
     /** Uses the smallest unit in which the rounded size is below 10,240. */
@@ -333,7 +328,7 @@ public final class SystemFunctions {
     /** Functions on objects that never exist. */
     private static void addAbsentFeatureFunctions(FunctionList functions) {
         Function<Call, @Nullable Object> returnNull = _ -> null;
-        for (String name : List.of("pg_get_ruledef", "pg_get_partkeydef", "pg_get_statisticsobjdef_columns")) {
+        for (String name : List.of("pg_get_ruledef", "pg_get_statisticsobjdef_columns")) {
             functions.addWithOptional(name, List.of(OID), BOOL, TEXT, returnNull);
         }
 

@@ -24,6 +24,7 @@ record TreeReference(Kind kind, int tableOid, int id) {
         CHECK,
         INDEX_KEYS,
         INDEX_PREDICATE,
+        PARTITION_BOUND,
         TRIGGER_CONDITION
     }
 
@@ -55,6 +56,7 @@ record TreeReference(Kind kind, int tableOid, int id) {
                 table.checks().stream().filter(check -> check.oid() == id).map(CheckConstraint::condition);
             case INDEX_KEYS ->
                 indexes.flatMap(index -> index.getDeclaredKeys().stream()).map(Index.Key::expression);
+            case PARTITION_BOUND -> Stream.empty();
             case INDEX_PREDICATE -> indexes.map(Index::predicate);
             case TRIGGER_CONDITION ->
                 table.triggers().stream().filter(trigger -> trigger.oid() == id).map(Trigger::condition);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableTrigger;
@@ -62,7 +63,10 @@ final class TriggerCatalogs {
         return RelationBuilder.inPgCatalog(SystemOids.PG_TRIGGER, "pg_trigger", TriggerCatalogs::listAllTriggers)
                 .add("oid oid", entry -> entry.trigger().oid())
                 .add("tgrelid oid", entry -> entry.table().oid())
-                .addConstants("tgparentid oid", 0)
+                .add(
+                        "tgparentid oid",
+                        entry -> Partitions.findParentMemberOid(
+                                entry.table(), entry.trigger().oid()))
                 .add("tgname name", entry -> entry.trigger().name())
                 .add("tgfoid oid", entry -> entry.trigger().routineOid())
                 .add("tgtype int2", entry -> encodeType(entry.trigger()))

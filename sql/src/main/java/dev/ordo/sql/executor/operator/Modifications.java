@@ -6,6 +6,7 @@ import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Cursor;
+import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
@@ -43,12 +44,30 @@ public final class Modifications {
         }
     }
 
+    /** Passes each row of a modification of a partitioned table to the same modification of its partition. */
+    public interface Routing {
+        Insert routeInsert(Insert insert, @Nullable Object[] row, Execution execution);
+
+        Update routeUpdate(Update update, byte[] rowKey);
+
+        Delete routeDelete(Delete delete, byte[] rowKey);
+
+        /** As {@link Assignments#writeRow}, after the BEFORE UPDATE triggers, for a row that leaves the partition source. */
+        byte @Nullable [] moveRow(
+                Target source, byte[] key, @Nullable Object[] oldRow, @Nullable Object[] newRow, Frame frame);
+    }
+
     /**
      * The table to change.
      *
      * @param firstSlot the slot of its first column; the others follow, and then the slot of the row's key
+     * @param routing null unless the statement names a partitioned table
      */
-    public record Target(TableWriter writer, int firstSlot, int columnCount) {
+    public record Target(
+            TableWriter writer,
+            int firstSlot,
+            int columnCount,
+            @Nullable Routing routing) {
         @Nullable
         Object[] loadRow(Frame frame) {
             return Arrays.copyOfRange(frame.slots, firstSlot, firstSlot + columnCount);
@@ -58,7 +77,8 @@ public final class Modifications {
             return (byte[]) requireNonNull(frame.slots[firstSlot + columnCount]);
         }
 
-        void storeRow(Frame frame, @Nullable Object[] row) {
+        public void storeRow(Frame frame, @Nullable Object[] row, byte[] key) {
+            frame.slots[firstSlot + columnCount] = key;
             System.arraycopy(row, 0, frame.slots, firstSlot, columnCount);
         }
 
@@ -72,8 +92,7 @@ public final class Modifications {
          * Fires the BEFORE ROW triggers for the row at key, after {@link #beginChange}. The result is that of {@link
          * TableTriggers.Selection#fireBeforeRow}.
          */
-        @Nullable
-        Object @Nullable [] fireBeforeChange(
+        public @Nullable Object @Nullable [] fireBeforeChange(
                 TableTriggers.Selection triggers,
                 byte[] key,
                 @Nullable Object[] oldRow,
@@ -119,6 +138,9 @@ public final class Modifications {
             if (newRow == null) {
                 return null;
             }
+            if (target.routing != null && !target.writer.isWithinBounds(Frame.forRow(frame.execution, newRow))) {
+                return target.routing.moveRow(target, key, oldRow, newRow, frame);
+            }
             EscrowWrites escrowWrites =
                     triggers == null || !triggers.hasBeforeTriggers() ? null : frame.execution.getEscrowWrites();
             if (escrowWrites != null) {
@@ -131,7 +153,7 @@ public final class Modifications {
             if (triggers != null) {
                 triggers.queueAfterRow(oldRow, newRow, firstEventIndex, frame.execution);
             }
-            target.storeRow(frame, newRow);
+            target.storeRow(frame, newRow, newKey);
             return newKey;
         }
 
@@ -152,11 +174,13 @@ public final class Modifications {
     /**
      * ON CONFLICT.
      *
+     * @param hasTarget false if every unique index and exclusion constraint is an arbiter
      * @param assignments null for DO NOTHING
      * @param firstExcludedSlot the slot of the first column of the row that was proposed
      */
     public record ConflictAction(
             List<IndexLayout> arbiters,
+            boolean hasTarget,
             @Nullable Assignments assignments,
             @Nullable Scalar condition,
             int firstExcludedSlot) {}
@@ -177,7 +201,11 @@ public final class Modifications {
                 @Override
                 public boolean next() {
                     while (source.next()) {
-                        if (writeRow(frame, writtenKeys)) {
+                        @Nullable Object[] row = evaluateValues(frame);
+                        Insert routed = target.routing == null
+                                ? Insert.this
+                                : target.routing.routeInsert(Insert.this, row, frame.execution);
+                        if (routed.writeRow(row, frame, writtenKeys)) {
                             return true;
                         }
                     }
@@ -202,11 +230,10 @@ public final class Modifications {
             return row;
         }
 
-        private boolean writeRow(Frame frame, @Nullable Set<ByteBuffer> writtenKeys) {
+        private boolean writeRow(@Nullable Object[] inputRow, Frame frame, @Nullable Set<ByteBuffer> writtenKeys) {
             @Nullable
-            Object[] proposedRow = triggers == null
-                    ? evaluateValues(frame)
-                    : triggers.fireBeforeRow(null, evaluateValues(frame), frame.execution);
+            Object[] proposedRow =
+                    triggers == null ? inputRow : triggers.fireBeforeRow(null, inputRow, frame.execution);
             if (proposedRow == null) {
                 return false;
             }
@@ -232,7 +259,7 @@ public final class Modifications {
             if (writtenKeys != null) {
                 addWrittenKey(key, writtenKeys, frame);
             }
-            target.storeRow(frame, row.slots);
+            target.storeRow(frame, row.slots, key);
             frame.slots[xmaxSlot] = 0L;
             return true;
         }
@@ -267,7 +294,7 @@ public final class Modifications {
             }
             byte[] stored = requireNonNull(frame.execution.readTracedRow(transaction, key));
             @Nullable Object[] oldRow = layout.decodeTracedRow(key, stored, frame.execution);
-            target.storeRow(frame, oldRow);
+            target.storeRow(frame, oldRow, key);
             System.arraycopy(proposed.slots, 0, frame.slots, action.firstExcludedSlot, target.columnCount);
             if (action.condition != null && !action.condition.isTrue(frame)) {
                 return false;
@@ -296,19 +323,23 @@ public final class Modifications {
         public Cursor open(Frame frame) {
             return new Cursor.Forwarding(input.open(frame)) {
                 private @Nullable Object @Nullable [] oldRow;
+                private byte @Nullable [] oldKey;
 
                 @Override
                 public boolean next() {
                     if (oldRow != null) {
                         // The input expects its slots as it left them.
-                        target.storeRow(frame, oldRow);
+                        target.storeRow(frame, oldRow, requireNonNull(oldKey));
                     }
                     while (source.next()) {
                         byte[] key = target.loadKey(frame);
                         @Nullable Object[] row = target.loadRow(frame);
                         @Nullable Object[] newRow = assignments.apply(target, key, row, frame);
+                        Update routed =
+                                target.routing == null ? Update.this : target.routing.routeUpdate(Update.this, key);
                         if (target.beginChange(frame, key)
-                                && assignments.writeRow(target, key, row, newRow, frame) != null) {
+                                && routed.assignments.writeRow(routed.target, key, row, newRow, frame) != null) {
+                            oldKey = key;
                             oldRow = row;
                             return true;
                         }
@@ -334,26 +365,32 @@ public final class Modifications {
                 public boolean next() {
                     while (source.next()) {
                         byte[] key = target.loadKey(frame);
-                        if (target.beginChange(frame, key)) {
-                            @Nullable Object[] row = target.loadRow(frame);
-                            EscrowWrites escrowWrites = frame.execution.getEscrowWrites();
-                            if (escrowWrites != null) {
-                                new EscrowAssignments(escrowWrites, target, key, row).requireUnchangedValues();
-                            }
-                            if (triggers != null && target.fireBeforeChange(triggers, key, row, null, frame) == null) {
-                                continue;
-                            }
-                            int firstEventIndex = StatementEvents.countPending(frame.execution);
-                            target.writer.deleteRow(key, row, frame.execution);
-                            if (triggers != null) {
-                                triggers.queueAfterRow(row, null, firstEventIndex, frame.execution);
-                            }
+                        Delete routed =
+                                target.routing == null ? Delete.this : target.routing.routeDelete(Delete.this, key);
+                        if (target.beginChange(frame, key) && routed.deleteRow(key, frame)) {
                             return true;
                         }
                     }
                     return false;
                 }
             };
+        }
+
+        private boolean deleteRow(byte[] key, Frame frame) {
+            @Nullable Object[] row = target.loadRow(frame);
+            EscrowWrites escrowWrites = frame.execution.getEscrowWrites();
+            if (escrowWrites != null) {
+                new EscrowAssignments(escrowWrites, target, key, row).requireUnchangedValues();
+            }
+            if (triggers != null && target.fireBeforeChange(triggers, key, row, null, frame) == null) {
+                return false;
+            }
+            int firstEventIndex = StatementEvents.countPending(frame.execution);
+            target.writer.deleteRow(key, row, frame.execution);
+            if (triggers != null) {
+                triggers.queueAfterRow(row, null, firstEventIndex, frame.execution);
+            }
+            return true;
         }
 
         @Override

@@ -176,6 +176,23 @@ public final class TableScan implements Operator {
                 condition);
     }
 
+    /** Returns the same scan of another partition, whose prefixes have the same lengths. */
+    public TableScan withStorage(int tableStorageId, int indexStorageId) {
+        return new TableScan(
+                description,
+                TableLayout.encodePrefix(tableStorageId),
+                new KeyRanges(
+                        TableLayout.encodePrefix(indexStorageId),
+                        ranges.keys(),
+                        ranges.equalities(),
+                        ranges.lower(),
+                        ranges.upper()),
+                output,
+                mode,
+                listFilters(),
+                new Condition(indexStorageId, condition.conjuncts, condition.columns));
+    }
+
     /** Returns the codec of the stored columns that only the scan's consumer reads, or null. */
     @Nullable
     RowCodec findUnfilteredColumns() {

@@ -16,6 +16,8 @@ import dev.ordo.sql.executor.operator.Operators;
 import dev.ordo.sql.executor.operator.ProjectSet;
 import dev.ordo.sql.executor.operator.Sort;
 import dev.ordo.sql.executor.operator.TableScan;
+import dev.ordo.sql.executor.partition.LeafScan;
+import dev.ordo.sql.executor.partition.PartitionScan;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -32,6 +34,8 @@ public record ReplayProfile(int planningStepCount, @Nullable String deniedConstr
     /** The allow-list. Each of these charges for the rows that it produces, or evaluates an expression for each. */
     private static final Set<Class<? extends Operator>> REPLAYABLE_OPERATORS = Set.of(
             TableScan.class,
+            PartitionScan.class,
+            LeafScan.class,
             Operators.ValuesScan.class,
             Operators.ListScan.class,
             Operators.Filter.class,

@@ -2,12 +2,15 @@ package dev.ordo.sql.executor.table;
 
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.RowInserter;
+import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.StatementEvents;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Inserts the rows of one COPY, or of one of its parts, as one statement. */
@@ -16,13 +19,16 @@ public final class CopyInserter implements RowInserter {
     private final List<Column> columns;
     private final Scalar[] values;
     private final boolean mayUseOtherTables;
+    private final boolean firesTriggers;
     private final TableTriggers.@Nullable Selection triggers;
     private final Execution execution;
+    private final @Nullable Function<@Nullable Object[], TableWriter> router;
 
     /**
      * Begins the statement.
      *
      * @param values an expression for each column of the table, whose slots are the indexes in columns
+     * @param router for a partitioned table, returns the writer of the partition of a row
      */
     public CopyInserter(
             TableWriter writer,
@@ -30,7 +36,11 @@ public final class CopyInserter implements RowInserter {
             Scalar[] values,
             boolean mayUseOtherTables,
             TableTriggers.@Nullable Selection triggers,
+            @Nullable Function<@Nullable Object[], TableWriter> router,
+            boolean firesTriggers,
             Execution execution) {
+        this.router = router;
+        this.firesTriggers = firesTriggers;
         this.writer = writer;
         this.columns = columns;
         this.values = values;
@@ -61,13 +71,26 @@ public final class CopyInserter implements RowInserter {
 
     @Override
     public boolean canBeStaged() {
-        return !mayUseOtherTables && triggers == null && !StatementEvents.hasPending(execution);
+        return !mayUseOtherTables && router == null && triggers == null && !StatementEvents.hasPending(execution);
     }
 
     @Override
     public boolean insertRow(@Nullable Object[] inputValues) {
         execution.chargeRows(1);
         @Nullable Object[] row = Frame.forRow(execution, inputValues).evaluateAll(values);
+        if (router == null) {
+            return writeRow(row, writer, triggers);
+        }
+        TableWriter partition = router.apply(row);
+        return writeRow(
+                row,
+                partition,
+                firesTriggers ? partition.selectTriggers(DdlStatement.TriggerEvent.INSERT, Set.of()) : null);
+    }
+
+    private boolean writeRow(
+            @Nullable Object[] inputRow, TableWriter writer, TableTriggers.@Nullable Selection triggers) {
+        @Nullable Object[] row = inputRow;
         if (triggers != null) {
             row = triggers.fireBeforeRow(null, row, execution);
             if (row == null) {

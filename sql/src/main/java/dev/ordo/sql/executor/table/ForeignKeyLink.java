@@ -6,7 +6,9 @@ import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
@@ -62,7 +64,13 @@ public final class ForeignKeyLink {
     private final ForeignKey key;
     private final TableLayout childLayout;
     private final Table child;
+    private final Catalog catalog;
+
+    /** The referenced table, or the partition of it whose rows change. */
     private final Table parent;
+
+    private final Table referenced;
+    private final @Nullable ReferencedPartitions referencedPartitions;
     private final Index parentIndex;
     private final byte[] parentPrefix;
     private final int[] childColumns;
@@ -83,17 +91,23 @@ public final class ForeignKeyLink {
         this.actionCallsRoutines = Suppliers.memoize(() -> ActionRoutines.mayCallRoutine(catalog, child));
         this.child = child;
         this.parent = parent;
-        this.parentIndex = parent.getIndex(key.referencedIndexOid());
+        this.catalog = catalog;
+        this.referenced =
+                parent.oid() == key.referencedTableOid() ? parent : catalog.getTable(key.referencedTableOid());
+        this.referencedPartitions =
+                referenced.isPartitioned() ? new ReferencedPartitions(catalog, referenced, key) : null;
+        this.parentIndex = referenced.getIndex(key.referencedIndexOid());
         this.parentPrefix = TableLayout.encodePrefix(parentIndex.storageId());
         this.childColumns =
                 key.columnIds().stream().mapToInt(child::getColumnIndex).toArray();
         this.parentColumns = key.referencedColumnIds().stream()
-                .mapToInt(parent::getColumnIndex)
+                .mapToInt(id -> parent.getColumnIndex(
+                        parent.getColumn(referenced.getColumn(id).name()).id()))
                 .toArray();
         this.childTypes =
                 key.columnIds().stream().map(id -> child.getColumn(id).type()).toList();
         this.parentTypes = key.referencedColumnIds().stream()
-                .map(id -> parent.getColumn(id).type().withoutModifier())
+                .map(id -> referenced.getColumn(id).type().withoutModifier())
                 .toList();
         this.valueIndexes = parentIndex.getColumnIds().stream()
                 .mapToInt(key.referencedColumnIds()::indexOf)
@@ -165,6 +179,33 @@ public final class ForeignKeyLink {
         return TracedValue.guardAll(Frame.selectValues(row, parentColumns));
     }
 
+    /** Returns whether a referenced row that moves to the partition destination stays in the referenced table. */
+    boolean followsMoveTo(Table destination) {
+        if (referenced.isPartitioned()
+                && Partitions.listPathToRoot(catalog, destination).stream()
+                        .noneMatch(table -> table.oid() == referenced.oid())) {
+            throw SqlException.unsupported(
+                    "moving a row out of the partitioned table \"%s\", to which a foreign key refers,"
+                            .formatted(referenced.name()));
+        }
+        return referenced.isPartitioned();
+    }
+
+    /** Checks a stored row of a partition that is being detached from the referenced table. */
+    public void checkUnreferenced(@Nullable Object[] row, Execution execution) {
+        @Nullable Object[] values = selectParentValues(row);
+        if (hasChild(values, execution)) {
+            throw TableWriter.createViolation(
+                    SqlState.FOREIGN_KEY_VIOLATION,
+                    "removing partition \"%s\" violates foreign key constraint \"%s\""
+                            .formatted(parent.name(), key.name()),
+                    parent,
+                    "Key %s is still referenced from table \"%s\"."
+                            .formatted(describeKey(parent, parentColumns, values, execution), child.name()),
+                    execution);
+        }
+    }
+
     /** Checks a stored row of the child table at once. */
     public void validateRow(@Nullable Object[] row, Execution execution) {
         @Nullable Object[] values = findReference(row, execution);
@@ -182,11 +223,17 @@ public final class ForeignKeyLink {
     /** Returns the error for a result of {@link #findParentKey} that is absent, or null if it is that of another foreign key. */
     @Nullable
     SqlException findMissingKeyError(byte[] parentKey, Execution execution) {
-        if (Arrays.mismatch(parentKey, parentPrefix) != parentPrefix.length) {
+        int storageId = TableLayout.readStorageId(new ByteReader(parentKey));
+        if (referencedPartitions == null
+                ? storageId != parentIndex.storageId()
+                : !referencedPartitions.hasStorage(storageId)) {
             return null;
         }
         @Nullable Object[] values = new Object[valueIndexes.length];
-        new TableLayout.KeyDecoder(parentPrefix.length, parentIndex.keys().toArray(new Index.Key[0]), valueIndexes)
+        new TableLayout.KeyDecoder(
+                        TableLayout.encodePrefix(storageId).length,
+                        parentIndex.keys().toArray(new Index.Key[0]),
+                        valueIndexes)
                 .decode(parentKey, values);
         return createMissingParent(values, execution);
     }
@@ -253,8 +300,8 @@ public final class ForeignKeyLink {
 
     private void applyAction(@Nullable Object[] values, @Nullable Object @Nullable [] newValues, Execution execution) {
         // A BEFORE trigger can skip or undo the change of a child.
-        boolean mayKeepChildren =
-                child.triggers().stream().anyMatch(trigger -> trigger.timing() == TriggerTiming.BEFORE);
+        boolean mayKeepChildren = child.isPartitioned()
+                || child.triggers().stream().anyMatch(trigger -> trigger.timing() == TriggerTiming.BEFORE);
         boolean isViolated = switch (newValues == null ? key.onDelete() : key.onUpdate()) {
             case NO_ACTION -> !deferCheck(values, null, execution) && isDangling(values, execution);
             case RESTRICT -> hasChild(values, execution);
@@ -322,11 +369,18 @@ public final class ForeignKeyLink {
     }
 
     private boolean hasParent(@Nullable Object[] values, Execution execution) {
-        return execution.getTransaction().exists(encodeParentKey(values));
+        boolean exists = execution.getTransaction().exists(encodeParentKey(values));
+        if (!exists && referencedPartitions != null) {
+            referencedPartitions.recordAbsence(values, execution.getTransaction());
+        }
+        return exists;
     }
 
     private byte[] encodeParentKey(@Nullable Object[] values) {
-        return IndexLayout.encodeValues(parentPrefix, parentIndex, Frame.selectValues(values, valueIndexes))
+        return IndexLayout.encodeValues(
+                        referencedPartitions == null ? parentPrefix : referencedPartitions.getIndexPrefix(values),
+                        parentIndex,
+                        Frame.selectValues(values, valueIndexes))
                 .toByteArray();
     }
 
@@ -342,7 +396,8 @@ public final class ForeignKeyLink {
         String ownerName =
                 execution.getCatalog().getRole(child.header().ownerOid()).name();
         // The names in a function's body resolve as in the statement that caused the action.
-        boolean needsSearchPath = !child.triggers().isEmpty() || (isAction && actionCallsRoutines.get());
+        boolean needsSearchPath =
+                child.isPartitioned() || !child.triggers().isEmpty() || (isAction && actionCallsRoutines.get());
         execution.triggerDepth++; // In PostgreSQL, a referential action is a trigger itself.
         try {
             return execution.runAs(

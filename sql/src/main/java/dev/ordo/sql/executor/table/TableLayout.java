@@ -21,6 +21,7 @@ import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.ValueContext;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
@@ -67,6 +68,8 @@ public final class TableLayout {
                                 : TextFormat.parse(column.type(), missingValue, ConstantContext.INSTANCE)));
             }
         }
+        storedColumns.sort(
+                Comparator.comparingInt(RowCodec.Column::id)); // Those of a partition may be in its parent's order.
         this.codec = new RowCodec(storedColumns);
         this.fullDecoder = createDecoder(0, _ -> true);
     }

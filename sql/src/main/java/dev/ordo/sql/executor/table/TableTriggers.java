@@ -2,6 +2,7 @@ package dev.ordo.sql.executor.table;
 
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
+import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.Trigger;
@@ -12,6 +13,7 @@ import dev.ordo.sql.executor.StatementEvents;
 import dev.ordo.sql.executor.TriggerCall;
 import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.Values;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -41,7 +43,20 @@ public final class TableTriggers {
     private final String schemaName;
     private final List<BoundTrigger> triggers;
 
+    /** The table as functions see it. The rows of a partition arrive in the order of its parent's columns. */
+    private final Table definition;
+
+    private final int @Nullable [] columnIndexes;
+
     public TableTriggers(Table table, String schemaName, List<BoundTrigger> triggers) {
+        List<Column> columns = table.columns().stream()
+                .sorted(Comparator.comparingInt(Column::id))
+                .toList();
+        boolean isReordered = !columns.equals(table.columns());
+        this.definition = isReordered ? table.withColumns(columns) : table;
+        this.columnIndexes = isReordered
+                ? columns.stream().mapToInt(table.columns()::indexOf).toArray()
+                : null;
         this.table = table;
         this.schemaName = schemaName;
         this.triggers = triggers;
@@ -134,7 +149,7 @@ public final class TableTriggers {
                     if (result == null) {
                         return null;
                     }
-                    currentRow = newRow == null ? null : TracedValue.copyFields(result);
+                    currentRow = newRow == null ? null : toRow(result);
                 }
             }
             return newRow == null ? oldRow : currentRow;
@@ -184,14 +199,30 @@ public final class TableTriggers {
             }
             TriggerCall call = new TriggerCall(
                     bound.function,
-                    table,
+                    definition,
                     schemaName,
                     bound.trigger,
                     event,
-                    oldRow == null ? null : TracedValue.createRecord(oldRow),
-                    newRow == null ? null : TracedValue.createRecord(newRow));
+                    oldRow == null ? null : toRecord(oldRow),
+                    newRow == null ? null : toRecord(newRow));
             return bound.condition == null || isConditionTrue(bound.condition.get(), call, execution) ? call : null;
         }
+    }
+
+    private Object toRecord(@Nullable Object[] row) {
+        return TracedValue.createRecord(columnIndexes == null ? row : Frame.selectValues(row, columnIndexes));
+    }
+
+    private @Nullable Object[] toRow(Object record) {
+        @Nullable Object[] fields = TracedValue.copyFields(record);
+        if (columnIndexes == null) {
+            return fields;
+        }
+        @Nullable Object[] row = new Object[fields.length];
+        for (int index = 0; index < fields.length; index++) {
+            row[columnIndexes[index]] = fields[index];
+        }
+        return row;
     }
 
     private static boolean isConditionTrue(Scalar condition, TriggerCall call, Execution execution) {

@@ -3,6 +3,7 @@ package dev.ordo.sql.executor.table;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
@@ -46,6 +47,7 @@ public final class TableWriter {
     private final ForeignKeyLink[] incomingKeys;
     private final @Nullable TableTriggers triggers;
     private final boolean defersKeyChecks;
+    private final @Nullable PartitionConstraint partitionConstraint;
 
     public TableWriter(
             Catalog catalog,
@@ -56,7 +58,9 @@ public final class TableWriter {
             List<ForeignKeyLink> outgoingKeys,
             List<ForeignKeyLink> incomingKeys,
             @Nullable TableTriggers triggers,
+            @Nullable PartitionConstraint partitionConstraint,
             boolean defersKeyChecks) {
+        this.partitionConstraint = partitionConstraint;
         this.defersKeyChecks = defersKeyChecks;
         this.triggers = triggers;
         this.catalog = catalog;
@@ -147,7 +151,8 @@ public final class TableWriter {
     public void checkDefinitionIsCurrent(Execution execution) {
         Catalog current = execution.getCatalog();
         if (current != catalog
-                && !(table.equals(current.findObject(table.oid()))
+                && !((table.partition() != null || table.equals(current.findObject(table.oid())))
+                        && Partitions.isHierarchyUnchanged(table, catalog, current)
                         && catalog.getReferencingKeys(table.oid()).equals(current.getReferencingKeys(table.oid())))) {
             throw new SqlException(
                     SqlState.OBJECT_IN_USE,
@@ -222,8 +227,19 @@ public final class TableWriter {
                         .withConstraint(check.name);
             }
         }
+        if (!isWithinBounds(frame)) {
+            throw createRowViolation(
+                    SqlState.CHECK_VIOLATION,
+                    "new row for relation \"%s\" violates partition constraint".formatted(table.name()),
+                    frame);
+        }
 
         return frame;
+    }
+
+    /** Returns false if the table is a partition in which row does not belong. */
+    public boolean isWithinBounds(Frame row) {
+        return partitionConstraint == null || partitionConstraint.acceptsRow(row);
     }
 
     /** Inserts the row that {@link #completeRow} returned, and returns its key. */
@@ -296,13 +312,25 @@ public final class TableWriter {
     }
 
     public void deleteRow(byte[] key, @Nullable Object[] row, Execution execution) {
+        deleteEntries(key, row, execution);
+        for (ForeignKeyLink link : incomingKeys) {
+            link.recordParentChange(row, null, execution);
+        }
+    }
 
+    /** Deletes row and its index entries, without an effect on the rows that refer to it. */
+    public void deleteEntries(byte[] key, @Nullable Object[] row, Execution execution) {
         execution.getTransaction().delete(key);
         for (IndexLayout index : secondaryIndexes) {
             deleteEntry(index, index.createEntry(Frame.forRow(execution, row), key), execution.getTransaction());
         }
+    }
+
+    /** Follows {@link #deleteEntries} of oldRow, which has become newRow in the partition destination, unless newRow is null. */
+    public void recordMove(
+            @Nullable Object[] oldRow, @Nullable Object @Nullable [] newRow, Table destination, Execution execution) {
         for (ForeignKeyLink link : incomingKeys) {
-            link.recordParentChange(row, null, execution);
+            link.recordParentChange(oldRow, link.followsMoveTo(destination) ? newRow : null, execution);
         }
     }
 

@@ -3,13 +3,13 @@ package dev.ordo.sql.planner.optimizer;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.codec.KeyCodec;
-import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.Call;
 import dev.ordo.sql.executor.expression.Quantified;
 import dev.ordo.sql.executor.expression.SpecialFormExpression;
 import dev.ordo.sql.executor.operator.Sort;
 import dev.ordo.sql.executor.operator.TableScan;
+import dev.ordo.sql.executor.partition.LeafScan;
 import dev.ordo.sql.executor.sort.Ordering;
 import dev.ordo.sql.executor.table.KeyRanges;
 import dev.ordo.sql.executor.table.KeyRanges.Bound;
@@ -99,6 +99,14 @@ public final class IndexPath {
         return rowCount < PhysicalPlan.TABLE_ROW_COUNT
                 && (!other.narrowingFilters.containsAll(narrowingFilters)
                         || (index != null && index.predicate() != null));
+    }
+
+    KeyRanges createRanges(byte[] prefix) {
+        return new KeyRanges(prefix, keys, equalities, lower, upper);
+    }
+
+    List<Scalar> getNarrowingFilters() {
+        return narrowingFilters;
     }
 
     private void matchPredicate(Scalar predicate) {
@@ -388,10 +396,10 @@ public final class IndexPath {
         boolean isForward = hasOrder(false);
         boolean isReverse = !isForward && hasOrder(true);
         byte[] prefix = index == null ? layout.getPrefix() : TableLayout.encodePrefix(index.storageId());
-        KeyRanges ranges = new KeyRanges(prefix, keys, equalities, lower, upper);
+        KeyRanges ranges = createRanges(prefix);
         TableScan.Output output =
                 createOutput(prefix.length, isPoint, needsKey || context.referencedSlots.get(source.getKeySlot()));
-        Operator scan = new TableScan(
+        TableScan scan = new TableScan(
                 describe(isReverse, output.rowDecoder() == null),
                 layout.getPrefix(),
                 ranges,
@@ -401,7 +409,12 @@ public final class IndexPath {
                 createCondition());
         double entryCount = rangeCount * (isPoint ? 1 : 1 + rowCount);
         return new PhysicalPlan(
-                scan,
+                source.leafSlot < 0
+                        ? scan
+                        : new LeafScan(
+                                scan,
+                                source.leafSlot,
+                                index == null ? -1 : source.table.indexes().indexOf(index)),
                 entryCount * PhysicalPlan.estimateSelectivity(residual),
                 entryCount * (isClustered ? 1 : output.rowDecoder() == null ? 1.1 : 2),
                 isForward || isReverse,

@@ -89,11 +89,23 @@ public abstract sealed class LogicalPlan {
         /** Whether the rows are candidates of SKIP LOCKED, which stay out of the read set. */
         public boolean isSkipLocked;
 
+        /** For the rows of one layout of a partitioned table, the slot of the partition to read. Otherwise -1. */
+        final int leafSlot;
+
+        /** For a partitioned table that has been planned, the rows of each of its layouts. */
+        @Nullable
+        List<TableRows> layoutRows;
+
         public TableRows(Table table, String alias, PlanningContext context) {
+            this(table, alias, context.budget.allocateSlots(table.columns().size() + 1), -1);
+        }
+
+        TableRows(Table table, String alias, int firstSlot, int leafSlot) {
             super(new BitSet(), List.of(), List.of());
+            this.leafSlot = leafSlot;
             this.table = table;
             this.alias = alias;
-            this.firstSlot = context.budget.allocateSlots(table.columns().size() + 1);
+            this.firstSlot = firstSlot;
             this.columns = NamedValue.createColumns(table, alias, firstSlot);
             outputs.set(firstSlot, getKeySlot() + 1);
         }

@@ -76,6 +76,8 @@ public final class PhysicalPlanner {
         List<Scalar> gates = extract(filters, filter -> !filter.isVolatile() && !reads(filter, source.outputs));
         RequiredProperties remaining = required.withFilters(filters);
         PhysicalPlan plan = switch (source) {
+            case LogicalPlan.TableRows table
+            when table.table.isPartitioned() -> new PartitionPlanner(context, table).plan(remaining);
             case LogicalPlan.TableRows table -> new AccessPlanner(context, table).plan(remaining);
             case LogicalPlan.InnerJoin join -> new JoinPlanner(context, join, remaining).plan();
             case LogicalPlan.OuterJoin join -> planOuterJoin(join, remaining);

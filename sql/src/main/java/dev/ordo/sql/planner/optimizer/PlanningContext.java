@@ -5,6 +5,7 @@ import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.partition.PartitionTree;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.replay.PlanningBudget;
@@ -67,6 +68,8 @@ public abstract class PlanningContext {
     public abstract boolean isInDefinition();
 
     protected abstract TableLayout getLayout(Table table);
+
+    protected abstract PartitionTree getPartitionTree(Table table);
 
     /** Returns the value of an index key on rows. */
     public abstract Scalar compileKey(LogicalPlan.TableRows rows, Index.Key key);

@@ -1,0 +1,29 @@
+package dev.ordo.sql.executor.table;
+
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.executor.Frame;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Tests whether a row belongs in the partition with partitionOid.
+ *
+ * @param routers supplies those of its parent and of the further ancestors
+ */
+public record PartitionConstraint(int partitionOid, Supplier<List<PartitionRouter>> routers) {
+    public boolean acceptsRow(Frame row) {
+        int expectedOid = partitionOid;
+        for (PartitionRouter router : routers.get()) {
+            Table partition = router.findPartition(row);
+            if (partition == null || partition.oid() != expectedOid) {
+                row.execution.reportObjectUse(
+                        partition == null
+                                ? List.of()
+                                : List.of(partition.oid())); // Without it, a default partition accepts the row.
+                return false;
+            }
+            expectedOid = router.table().oid();
+        }
+        return true;
+    }
+}
