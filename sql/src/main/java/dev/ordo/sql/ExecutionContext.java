@@ -113,7 +113,10 @@ public interface ExecutionContext extends FunctionContext {
         return null;
     }
 
-    /** Returns null unless the client copies tables. It is the same object for all statements of a transaction. */
+    /** Returns null unless the statement is a CALL or DO that may end its transaction. */
+default @Nullable ProcedureProgress findProcedureProgress() { return null; }
+
+/** Returns null unless the client copies tables. It is the same object for all statements of a transaction. */
     default @Nullable ExportView getExportView() {
         return null;
     }

@@ -30,7 +30,7 @@ public final class CommitReport {
         state = State.SUBMITTED;
     }
 
-    void recordPartCommit() {
+    public void recordPartCommit() {
         if (state == State.SUBMITTED) {
             state = State.PART_COMMITTED;
         }

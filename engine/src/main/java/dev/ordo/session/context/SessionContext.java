@@ -1,5 +1,6 @@
 package dev.ordo.session.context;
 
+import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.coordinator.consistency.ClientIdentities;
 import dev.ordo.engine.Engine;
 import dev.ordo.session.output.ResponseWriter;
@@ -84,7 +85,10 @@ public final class SessionContext implements ClientContext {
     private boolean hasDeadline;
     private long deadlineNanos;
 
-    public SessionContext(
+    /** Set from the start of a CALL or DO that is a transaction of its own until the next statement. */
+public @Nullable ProcedureProgress procedureProgress;
+
+public SessionContext(
             Engine engine,
             ResponseWriter writer,
             SessionActivity activity,
@@ -252,6 +256,9 @@ public final class SessionContext implements ClientContext {
     }
 
     @Override
+public @Nullable ProcedureProgress findProcedureProgress() { return procedureProgress; }
+
+@Override
     public ExportView.@Nullable Client findExportClient() {
         return isReplication ? ExportView.Client.SUBSCRIBER : settings.isDumping() ? ExportView.Client.PG_DUMP : null;
     }

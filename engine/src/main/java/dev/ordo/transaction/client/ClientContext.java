@@ -1,5 +1,6 @@
 package dev.ordo.transaction.client;
 
+import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.memory.MemoryOwner;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ExportView;
@@ -69,7 +70,10 @@ public interface ClientContext extends MemoryOwner {
     /** Throws unless the current role may make value the default of a role's sessions. */
     default void checkRoleSetting(String name, String value) {}
 
-    /** Returns null unless this client copies tables. */
+    /** Returns null unless the running statement is a CALL or DO that may end its transaction. */
+default @Nullable ProcedureProgress findProcedureProgress() { return null; }
+
+/** Returns null unless this client copies tables. */
     default ExportView.@Nullable Client findExportClient() {
         return null;
     }

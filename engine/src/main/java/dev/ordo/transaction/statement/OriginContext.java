@@ -1,5 +1,6 @@
 package dev.ordo.transaction.statement;
 
+import dev.ordo.sql.ProcedureProgress;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.changestream.recording.ChangeRecorder;
@@ -407,6 +408,9 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
     }
 
     @Override
+public @Nullable ProcedureProgress findProcedureProgress() { return client.findProcedureProgress(); }
+
+@Override
     public @Nullable ExportView getExportView() {
         ExportView.Client exportClient = client.findExportClient();
         if (exportView == null && exportClient != null) {

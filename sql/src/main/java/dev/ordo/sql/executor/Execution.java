@@ -1,5 +1,6 @@
 package dev.ordo.sql.executor;
 
+import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.ExecutionContext;
@@ -102,7 +103,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     /** Whether an index's own expressions are being evaluated, and not the body of a routine that they call. */
     public boolean isMaintainingIndex;
 
-    private @Nullable SqlTimeZone overridingZone;
+    private @Nullable SqlTimeZone overridingZone; private @Nullable ProcedureCalls procedureCalls;
     private @Nullable Map<Integer, long[]> keyHashesByIndexOid;
 
     public Execution(
@@ -121,7 +122,12 @@ public final class Execution implements CatalogContext, ExecutionContext {
         this.sessionSearchPath = context.getSearchPath();
     }
 
-    public StatementRunner getRunner() {
+    public ProcedureCalls getProcedureCalls() { procedureCalls = procedureCalls != null ? procedureCalls : new ProcedureCalls(); return procedureCalls; }
+
+@Override
+public @Nullable ProcedureProgress findProcedureProgress() { return context.findProcedureProgress(); }
+
+public StatementRunner getRunner() {
         return runner;
     }
 

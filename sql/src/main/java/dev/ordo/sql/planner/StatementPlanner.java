@@ -1,5 +1,6 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.executor.expression.ProcedureCall;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.RowInserter;
 import dev.ordo.sql.analyzer.AnalysisContext;
@@ -208,7 +209,7 @@ public final class StatementPlanner {
         String name = outputs.size() == 1
                 ? Objects.requireNonNullElse(outputs.getFirst().name(), "column1")
                 : "result";
-        CompiledQuery query = new CompiledQuery(LogicalPlan.Planned.SINGLE_ROW, List.of(new NamedValue(name, result)))
+        CompiledQuery query = new CompiledQuery(LogicalPlan.Planned.SINGLE_ROW, List.of(new NamedValue(name, new ProcedureCall(result))))
                 .project(context);
         List<NamedValue> columns = outputs.size() > 1
                 ? ScalarFactory.expandRecord(query.getValues().getFirst())
@@ -308,7 +309,7 @@ public final class StatementPlanner {
             Table table, RowInserter.Scope scope, Execution execution) {
         Environment environment = context.environment;
         PartitionTree tree = environment.getPartitionTree(table);
-        Map<Table, TableWriter> writers = new IdentityHashMap<>();
+        IdentityHashMap<Table, TableWriter> writers = new IdentityHashMap<>();
         return row -> writers.computeIfAbsent(
                 tree.routeRow(row, execution),
                 leaf -> scope == RowInserter.Scope.OWN_TABLE

@@ -1,5 +1,7 @@
 package dev.ordo.sql.plpgsql;
 
+import java.util.function.Function;
+import java.util.function.Consumer;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
@@ -147,7 +149,27 @@ final class Activation {
         }
     }
 
-    void addResult(@Nullable Object value) {
+    void checkNoOpenQuery() {
+if (heldRows.stream().anyMatch(held -> held.rows.openQuery() != null)) { throw SqlException.unsupported("COMMIT or ROLLBACK in a loop over a query that locks rows or calls a volatile function"); } }
+
+/** Returns what creates, in a later transaction, a copy that has the present variables and no cursors. It does not retain the execution. */
+Function<Execution, Activation> saveState() {
+Compilation savedCompilation = compilation;
+List<Variable> savedOutputs = outputs;
+SqlType savedResultType = resultType;
+List<SqlType> savedTypes = types;
+@Nullable Object[] savedValues = TracedValue.guardAll(values.clone());
+SqlException savedError = caughtError;
+long savedRowCount = rowCount;
+Consumer<RowVariables> rowTypeRestoration = rowVariables.saveTypes();
+return next -> {
+Activation copy = new Activation(savedCompilation, savedOutputs, savedResultType, next);
+System.arraycopy(savedValues, 0, copy.values, 0, savedValues.length);
+copy.types = savedTypes; copy.caughtError = savedError; copy.rowCount = savedRowCount;
+rowTypeRestoration.accept(copy.rowVariables);
+return copy; }; }
+
+void addResult(@Nullable Object value) {
         execution.chargeMemory(Values.estimateSize(value));
         results.add(value);
     }

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles the blocks and control structures of PL/pgSQL. */
@@ -29,11 +29,8 @@ final class BlockParser {
 
     private record Branch(EmbeddedSql condition, Step body) {}
 
-    /** Starts a loop, and returns what prepares each iteration and tells whether there is one. */
     @FunctionalInterface
-    private interface LoopHeader {
-        BooleanSupplier start(Activation activation);
-    }
+private interface LoopHeader { Loop.Iterations start(Activation activation); }
 
     private final Compilation compilation;
     private final FragmentParser fragments;
@@ -96,12 +93,11 @@ final class BlockParser {
         tokens.expect("end");
         acceptEndLabel(label);
         compilation.lastVariable = outerVariable;
-        Step block = Step.ofAll(steps);
-        return activation -> {
-            Jump jump = block.run(activation);
-            return jump != null && label != null && label.equals(jump.label()) ? null : jump;
-        };
-    }
+        return label == null ? Step.ofAll(steps) : createLabeledBlock(label, Step.ofAll(steps)); }
+
+private static Step createLabeledBlock(String label, Step block) {
+return activation -> { try { Jump jump = block.run(activation); return jump != null && label.equals(jump.label()) ? null : jump;
+} catch (TransactionEnd end) { throw end.wrapRemainder(remainder -> createLabeledBlock(label, remainder)); } }; }
 
     private void acceptEndLabel(@Nullable String label) {
         if (tokens.peek().isLabel() && !tokens.next().text().equals(label)) {
@@ -253,41 +249,19 @@ final class BlockParser {
         tokens.expect("end", "loop");
         acceptEndLabel(label);
         compilation.lastVariable = outerVariable;
-        return activation -> {
-            int heldCount = activation.getHeldCount();
-            BooleanSupplier iterations = header.start(activation);
-            boolean hasIterated = false;
-            Jump jump = null;
-            while (jump == null && iterations.getAsBoolean()) {
-                activation.execution.chargeRows(1);
-                hasIterated = true;
-                jump = body.run(activation);
-                jump = isAddressed(jump, Jump.Kind.CONTINUE, label) ? null : jump;
-            }
-            activation.releaseRows(heldCount);
-            if (setsFound) {
-                activation.setFound(hasIterated);
-            }
-            return isAddressed(jump, Jump.Kind.EXIT, label) ? null : jump;
-        };
-    }
+        Loop loop = new Loop(label, body, setsFound);
+return activation -> { int heldCount = activation.getHeldCount(); return loop.runIterations(header.start(activation), 0, null, heldCount, activation); }; }
 
-    private static boolean isAddressed(@Nullable Jump jump, Jump.Kind kind, @Nullable String loopLabel) {
-        return jump != null
-                && jump.kind() == kind
-                && (jump.label() == null || jump.label().equals(loopLabel));
-    }
-
-    private LoopHeader parseLoopHeader(@Nullable String label) {
+private LoopHeader parseLoopHeader(@Nullable String label) {
         if (tokens.accept("while")) {
             EmbeddedSql condition = fragments.parseExpression("loop");
-            return activation -> () -> condition.isTrue(activation);
+            return _ -> (activation, _) -> condition.isTrue(activation);
         }
         if (tokens.accept("foreach")) {
             return parseArrayLoop();
         }
         if (!tokens.accept("for")) {
-            return _ -> () -> true;
+            return _ -> (_, _) -> true;
         }
         int mark = tokens.getMark();
         fragments.readText("..", "loop");
@@ -325,7 +299,7 @@ final class BlockParser {
             }
             return iterate(
                     distance < 0 ? 0 : distance / step + 1,
-                    index -> activation.values[counter.index()] = start + index * step * direction);
+                    (current, index) -> current.values[counter.index()] = start + index * step * direction);
         };
     }
 
@@ -349,20 +323,10 @@ final class BlockParser {
         return activation -> {
             QueryRows result = query.run(activation, QueryRows.ON_DEMAND);
             activation.holdRows(result);
-            return new BooleanSupplier() {
-                private int index;
-
-                @Override
-                public boolean getAsBoolean() {
-                    TypedValue row = result.fetchRow(
-                            index, !prefetches ? 1 : index == 0 ? FIRST_PREFETCH_COUNT : PREFETCH_COUNT);
-                    if (row != null || index == 0) {
-                        Target.assignRow(targets, row != null ? row : result.getRow(0), activation);
-                    }
-                    index++;
-                    return row != null;
-                }
-            };
+            return (current, index) -> {
+TypedValue row = result.fetchRow((int) index, !prefetches ? 1 : index == 0 ? FIRST_PREFETCH_COUNT : PREFETCH_COUNT);
+if (row != null || index == 0) { Target.assignRow(targets, row != null ? row : result.getRow(0), current); }
+return row != null; };
         };
     }
 
@@ -382,24 +346,10 @@ final class BlockParser {
             List<@Nullable Object> elements = Values.asList(array.value());
             return iterate(
                     elements.size(),
-                    index -> target.assign(
-                            new TypedValue(array.type().elementType(), elements.get((int) index)), activation));
+                    (current, index) -> target.assign(new TypedValue(array.type().elementType(), elements.get((int) index)), current));
         };
     }
 
     /** Returns iterationCount iterations, each prepared by calling action with its index. */
-    private static BooleanSupplier iterate(long iterationCount, LongConsumer action) {
-        return new BooleanSupplier() {
-            private long index;
-
-            @Override
-            public boolean getAsBoolean() {
-                if (index == iterationCount) {
-                    return false;
-                }
-                action.accept(index++);
-                return true;
-            }
-        };
-    }
+    private static Loop.Iterations iterate(long iterationCount, ObjLongConsumer<Activation> action) { return (activation, index) -> { if (index == iterationCount) { return false; } action.accept(activation, index); return true; }; }
 }

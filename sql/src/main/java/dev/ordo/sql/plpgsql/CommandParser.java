@@ -49,12 +49,7 @@ final class CommandParser {
             return Step.of(activation -> target.assign(value.evaluate(activation), activation));
         }
         if (tokens.isAtAny("commit", "rollback")) {
-            // Refused only when it runs: procedures have ROLLBACK in handlers of errors that Ordo does not let them
-            // catch.
-            String command = fragments.readText().toUpperCase(Locale.ROOT);
-            return _ -> {
-                throw SqlException.unsupported(command + " in PL/pgSQL");
-            };
+            boolean isCommit = tokens.next().is("commit"); if (tokens.accept("and")) { tokens.accept("no"); tokens.expect("chain"); } return TransactionEnd.createStep(isCommit);
         }
         if (tokens.accept("null")) {
             return _ -> null;

@@ -1,5 +1,6 @@
 package dev.ordo.sql.plpgsql;
 
+import dev.ordo.sql.executor.ProcedureCalls;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.analyzer.Variables;
@@ -74,14 +75,10 @@ public final class CompiledRoutine {
 
     /** Runs the PL/pgSQL text of DO. */
     public static void runBlock(String text, PlanFactory planFactory, Execution execution) {
-        try {
-            Compilation compilation =
-                    new Compilation(execution.getCatalog(), execution.getExpandedSearchPath(), planFactory, null);
+        try { ProcedureCalls.Continuation continuation = execution.getProcedureCalls().takeContinuation(execution); if (continuation != null) { continuation.resumeCall(execution); return; } Compilation compilation = new Compilation(execution.getCatalog(), execution.getExpandedSearchPath(), planFactory, null);
             Step block = execution.chargePlanning(
                     compilation, text, text.length(), () -> new BlockParser(compilation, text).parseBody(), _ -> 0);
-            execution.<Step.@Nullable Jump>runNested(
-                    CALL_DEPTH + compilation.getNestingDepth(),
-                    () -> new Activation(compilation, List.of(), Types.VOID, execution).runBody(block));
+            int levelCount = CALL_DEPTH + compilation.getNestingDepth(); execution.<@Nullable Object>runNested(levelCount, () -> TransactionEnd.runProcedure(block, new Activation(compilation, List.of(), Types.VOID, execution), levelCount));
         } catch (SqlException e) {
             throw addContext(e, "inline code block");
         }
@@ -137,14 +134,19 @@ public final class CompiledRoutine {
                     routine.volatility() == Routine.Volatility.VOLATILE,
                     () -> execution.<@Nullable Object>runNested(CALL_DEPTH + compilation.getNestingDepth(), () -> {
                         Activation activation = createActivation(resultType, arguments, execution);
-                        return collectResult(activation, activation.runBody(body));
+                        return routine.isProcedure() && routine.language() == Routine.Language.PLPGSQL && roleName == null && routine.searchPath() == null ? TransactionEnd.runProcedure(body, activation, CALL_DEPTH + compilation.getNestingDepth()) : runAtomically(activation);
                     }));
         } catch (SqlException e) {
             throw addContext(e, "function " + routine.name());
         }
     }
 
-    /** Calls a trigger function, and returns its record or null. */
+    private @Nullable Object runAtomically(Activation activation) {
+ProcedureCalls calls = activation.execution.getProcedureCalls();
+calls.atomicDepth++;
+try { return collectResult(activation, activation.runBody(body)); } finally { calls.atomicDepth--; } }
+
+/** Calls a trigger function, and returns its record or null. */
     public @Nullable Object callTrigger(TriggerCall call, Execution execution) {
         return call(requireNonNull(compilation.triggerVariables).rowType, TriggerVariables.listValues(call), execution);
     }

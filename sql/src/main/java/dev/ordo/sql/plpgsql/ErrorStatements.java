@@ -1,5 +1,6 @@
 package dev.ordo.sql.plpgsql;
 
+import dev.ordo.sql.executor.ProcedureCalls;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
@@ -69,9 +70,7 @@ final class ErrorStatements {
             int heldCount = activation.getHeldCount();
             List<Activation.OpenCursor> outerCursors = activation.getCursors();
             SqlException outerError = activation.caughtError;
-            try {
-                return body.run(activation);
-            } catch (SqlException e) {
+            try { return runAtomically(body, activation); } catch (SqlException e) {
                 Handler handler = handlers.stream()
                         .filter(candidate -> candidate.matches(e.code())
                                 && UNCATCHABLE_PREFIXES.stream()
@@ -99,7 +98,12 @@ final class ErrorStatements {
         };
     }
 
-    private String parseCondition() {
+    private static Step.@Nullable Jump runAtomically(Step body, Activation activation) {
+ProcedureCalls calls = activation.execution.getProcedureCalls();
+calls.atomicDepth++;
+try { return body.run(activation); } finally { calls.atomicDepth--; } }
+
+private String parseCondition() {
         return toCode(tokens.accept("sqlstate") ? tokens.expectString() : tokens.expectLabel());
     }
 

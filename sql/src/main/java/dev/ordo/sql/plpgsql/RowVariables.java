@@ -1,5 +1,6 @@
 package dev.ordo.sql.plpgsql;
 
+import java.util.function.Consumer;
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.catalog.Catalog;
@@ -51,7 +52,10 @@ final class RowVariables {
         this.variables = compilation.rowVariables;
     }
 
-    /** Converts the variables to the current columns. One whose value does not fit them keeps its type until it is assigned. */
+    /** Returns what gives the variables of another activation their present row types. */
+Consumer<RowVariables> saveTypes() { Map<Integer, RowVariable> savedVariables = variables; return copy -> { copy.variables = savedVariables; copy.hasChangedType = true; }; }
+
+/** Converts the variables to the current columns. One whose value does not fit them keeps its type until it is assigned. */
     void refreshTypes() {
         if (!hasCatalogChanged()) {
             return;

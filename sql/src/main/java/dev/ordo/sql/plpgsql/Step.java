@@ -36,12 +36,7 @@ interface Step {
     static Step ofAll(List<Step> steps) {
         return activation -> {
             activation.execution.chargeCost(STEP_COST * steps.size());
-            for (Step step : steps) {
-                Jump jump = step.run(activation);
-                if (jump != null) {
-                    return jump;
-                }
-            }
+            for (int index = 0; index < steps.size(); index++) { try { Jump jump = steps.get(index).run(activation); if (jump != null) { return jump; } } catch (TransactionEnd end) { throw end.continueWith(steps.subList(index, steps.size())); } }
             return null;
         };
     }
