@@ -1,10 +1,10 @@
 package dev.ordo.session;
 
-import dev.ordo.session.command.ProcedureTransactions;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.session.block.TransactionBlock;
 import dev.ordo.session.command.OnlineSchemaChange;
+import dev.ordo.session.command.ProcedureTransactions;
 import dev.ordo.session.command.SessionCommands;
 import dev.ordo.session.command.StatementPreparer;
 import dev.ordo.session.context.SessionContext;
@@ -51,7 +51,8 @@ final class PortalRunner {
     PipelineEnd pipelineEnd = PipelineEnd.OPEN;
 
     private @Nullable Portal runningPortal;
-    private @Nullable OnlineSchemaChange schemaChange; private @Nullable ProcedureTransactions procedure;
+    private @Nullable OnlineSchemaChange schemaChange;
+    private @Nullable ProcedureTransactions procedure;
 
     PortalRunner(SessionContext context, TransactionBlock block, SessionCommands commands, LongAdder statementCount) {
         this.boundQueries = new BoundQueries(context.objects, block);
@@ -106,7 +107,9 @@ final class PortalRunner {
 
     /** Returns whether the running portal has a result, or is a schema change of several transactions. */
     boolean hasStartedWork() {
-        return schemaChange != null || (procedure != null && procedure.hasEndedTransaction()) || (runningPortal != null && runningPortal.result != null);
+        return schemaChange != null
+                || (procedure != null && procedure.hasEndedTransaction())
+                || (runningPortal != null && runningPortal.result != null);
     }
 
     /** Ends the execution of the running portal, if there is one. */
@@ -123,7 +126,8 @@ final class PortalRunner {
         }
         runningPortal = null;
         context.fetchDemand = null;
-        schemaChange = null; procedure = null;
+        schemaChange = null;
+        procedure = null;
         context.endStatement();
     }
 
@@ -136,7 +140,8 @@ final class PortalRunner {
         }
         portal.isAloneInTransaction = portal.isLastOfRequest && block.canCommitInParts();
         context.hasSentTransactionEnd = hasSentTransactionEnd(portal);
-        runningPortal = portal; context.procedureProgress = null;
+        runningPortal = portal;
+        context.procedureProgress = null;
         block.commitReport.reset();
         context.tracker.beginStatement(portal.statement);
         statementCount.increment();
@@ -198,12 +203,14 @@ final class PortalRunner {
         if (schemaChange != null) {
             return schemaChange.run(portal, mode);
         }
-if (portal.isAloneInTransaction && ProcedureTransactions.mayEndTransaction(sql)) {
-procedure = procedure != null ? procedure : new ProcedureTransactions(context, block);
-return procedure.run(portal, mode, () -> executeWhenReady(sql, portal, maxRowCount, mode)); }
-return executeWhenReady(sql, portal, maxRowCount, mode); }
+        if (portal.isAloneInTransaction && ProcedureTransactions.mayEndTransaction(sql)) {
+            procedure = procedure != null ? procedure : new ProcedureTransactions(context, block);
+            return procedure.run(portal, mode, () -> executeWhenReady(sql, portal, maxRowCount, mode));
+        }
+        return executeWhenReady(sql, portal, maxRowCount, mode);
+    }
 
-private @Nullable Suspension executeWhenReady(PreparedSql sql, Portal portal, long maxRowCount, BlockingMode mode) {
+    private @Nullable Suspension executeWhenReady(PreparedSql sql, Portal portal, long maxRowCount, BlockingMode mode) {
         Suspension suspension = portal.schemaChangeTicket == null
                 ? block.awaitSite()
                 : block.awaitSchemaChangeTurn(portal.schemaChangeTicket);

@@ -114,9 +114,11 @@ public interface ExecutionContext extends FunctionContext {
     }
 
     /** Returns null unless the statement is a CALL or DO that may end its transaction. */
-default @Nullable ProcedureProgress findProcedureProgress() { return null; }
+    default @Nullable ProcedureProgress findProcedureProgress() {
+        return null;
+    }
 
-/** Returns null unless the client copies tables. It is the same object for all statements of a transaction. */
+    /** Returns null unless the client copies tables. It is the same object for all statements of a transaction. */
     default @Nullable ExportView getExportView() {
         return null;
     }

@@ -1,53 +1,76 @@
 package dev.ordo.session.command;
 
-import dev.ordo.session.output.Suspension;
-import dev.ordo.sql.ast.Statement;
-import java.util.function.Supplier;
 import dev.ordo.session.block.TransactionBlock;
-import dev.ordo.storage.BlockingMode;
-import java.util.Objects;
+import dev.ordo.session.context.SessionContext;
+import dev.ordo.session.output.Suspension;
 import dev.ordo.session.portal.Portal;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ProcedureProgress;
-import org.jspecify.annotations.Nullable;
-import dev.ordo.session.context.SessionContext;
+import dev.ordo.sql.ast.Statement;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.QueryResult;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Runs the transactions into which COMMIT and ROLLBACK split a CALL or DO. */
 public final class ProcedureTransactions {
-private final ProcedureProgress progress = new ProcedureProgress();
-private final TransactionBlock block;
+    private final ProcedureProgress progress = new ProcedureProgress();
+    private final TransactionBlock block;
 
-/** The execution whose transaction is ending, or null. */
-private @Nullable QueryResult endingResult;
+    /** The execution whose transaction is ending, or null. */
+    private @Nullable QueryResult endingResult;
 
-public ProcedureTransactions(SessionContext context, TransactionBlock block) { this.block = block; context.procedureProgress = progress; }
+    public ProcedureTransactions(SessionContext context, TransactionBlock block) {
+        this.block = block;
+        context.procedureProgress = progress;
+    }
 
-public static boolean mayEndTransaction(PreparedSql sql) { return sql.getStatement() instanceof Statement.Call || sql.getStatement() instanceof Statement.Do; }
+    public static boolean mayEndTransaction(PreparedSql sql) {
+        return sql.getStatement() instanceof Statement.Call || sql.getStatement() instanceof Statement.Do;
+    }
 
-public boolean hasEndedTransaction() { return endingResult != null || progress.start != null; }
+    public boolean hasEndedTransaction() {
+        return endingResult != null || progress.start != null;
+    }
 
-/**
- * Leaves the last transaction open, with its result in portal. Call it again after each suspension.
- *
- * @param executor runs the statement of portal, unless it returns a suspension
- */
-public @Nullable Suspension run(Portal portal, BlockingMode mode, Supplier<@Nullable Suspension> executor) {
-while (true) {
-if (endingResult == null) {
-Suspension suspension = executor.get();
-if (suspension != null || progress.end == null) { progress.isComplete = suspension == null; return suspension; }
-endingResult = (QueryResult) Objects.requireNonNull(portal.result);
-portal.result = null; }
-if (mode == BlockingMode.NON_BLOCKING) { return Suspension.WORKER; }
-QueryResult result = endingResult;
-if (progress.end != null && !progress.end.isCommit()) { block.rollback(); } else if (block.commit(mode) instanceof Suspension suspension) { return suspension; }
-endingResult = null;
-if (progress.end == null) {
-// The repetition after a conflict has reached the end of the procedure instead.
-portal.setResult(Objects.requireNonNullElse(result.getReplayedResult(), result));
-return null; }
-result.close();
-block.commitReport.recordPartCommit();
-progress.start = progress.end;
-if (block.tryReleaseFullOutput()) { return Suspension.OUTPUT; } } }
+    /**
+     * Leaves the last transaction open, with its result in portal. Call it again after each suspension.
+     *
+     * @param executor runs the statement of portal, unless it returns a suspension
+     */
+    public @Nullable Suspension run(Portal portal, BlockingMode mode, Supplier<@Nullable Suspension> executor) {
+        while (true) {
+            if (endingResult == null) {
+                Suspension suspension = executor.get();
+                if (suspension != null || progress.end == null) {
+                    progress.isComplete = suspension == null;
+                    return suspension;
+                }
+                endingResult = (QueryResult) Objects.requireNonNull(portal.result);
+                portal.result = null;
+            }
+            if (mode == BlockingMode.NON_BLOCKING) {
+                return Suspension.WORKER;
+            }
+            QueryResult result = endingResult;
+            if (progress.end != null && !progress.end.isCommit()) {
+                block.rollback();
+            } else if (block.commit(mode) instanceof Suspension suspension) {
+                return suspension;
+            }
+            endingResult = null;
+            if (progress.end == null) {
+                // The repetition after a conflict has reached the end of the procedure instead.
+                portal.setResult(Objects.requireNonNullElse(result.getReplayedResult(), result));
+                return null;
+            }
+            result.close();
+            block.commitReport.recordPartCommit();
+            progress.start = progress.end;
+            if (block.tryReleaseFullOutput()) {
+                return Suspension.OUTPUT;
+            }
+        }
+    }
 }

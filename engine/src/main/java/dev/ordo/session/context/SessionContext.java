@@ -1,6 +1,5 @@
 package dev.ordo.session.context;
 
-import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.coordinator.consistency.ClientIdentities;
 import dev.ordo.engine.Engine;
 import dev.ordo.session.output.ResponseWriter;
@@ -13,6 +12,7 @@ import dev.ordo.session.settings.SettingValues;
 import dev.ordo.session.tracking.OutcomeListener;
 import dev.ordo.session.tracking.SlowStatementLog;
 import dev.ordo.session.tracking.StatementTracker;
+import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ExportView;
@@ -86,9 +86,9 @@ public final class SessionContext implements ClientContext {
     private long deadlineNanos;
 
     /** Set from the start of a CALL or DO that is a transaction of its own until the next statement. */
-public @Nullable ProcedureProgress procedureProgress;
+    public @Nullable ProcedureProgress procedureProgress;
 
-public SessionContext(
+    public SessionContext(
             Engine engine,
             ResponseWriter writer,
             SessionActivity activity,
@@ -256,9 +256,11 @@ public SessionContext(
     }
 
     @Override
-public @Nullable ProcedureProgress findProcedureProgress() { return procedureProgress; }
+    public @Nullable ProcedureProgress findProcedureProgress() {
+        return procedureProgress;
+    }
 
-@Override
+    @Override
     public ExportView.@Nullable Client findExportClient() {
         return isReplication ? ExportView.Client.SUBSCRIBER : settings.isDumping() ? ExportView.Client.PG_DUMP : null;
     }

@@ -1,7 +1,7 @@
 package dev.ordo.transaction.client;
 
-import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.memory.MemoryOwner;
+import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.error.SqlException;
@@ -71,9 +71,11 @@ public interface ClientContext extends MemoryOwner {
     default void checkRoleSetting(String name, String value) {}
 
     /** Returns null unless the running statement is a CALL or DO that may end its transaction. */
-default @Nullable ProcedureProgress findProcedureProgress() { return null; }
+    default @Nullable ProcedureProgress findProcedureProgress() {
+        return null;
+    }
 
-/** Returns null unless this client copies tables. */
+    /** Returns null unless this client copies tables. */
     default ExportView.@Nullable Client findExportClient() {
         return null;
     }

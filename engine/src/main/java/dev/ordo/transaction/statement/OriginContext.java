@@ -1,12 +1,12 @@
 package dev.ordo.transaction.statement;
 
-import dev.ordo.sql.ProcedureProgress;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.changestream.recording.ChangeRecorder;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.Catalog;
@@ -408,9 +408,11 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
     }
 
     @Override
-public @Nullable ProcedureProgress findProcedureProgress() { return client.findProcedureProgress(); }
+    public @Nullable ProcedureProgress findProcedureProgress() {
+        return client.findProcedureProgress();
+    }
 
-@Override
+    @Override
     public @Nullable ExportView getExportView() {
         ExportView.Client exportClient = client.findExportClient();
         if (exportView == null && exportClient != null) {

@@ -1,9 +1,9 @@
 package dev.ordo.sql.executor;
 
-import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.TableBuilds;
 import dev.ordo.sql.TransactionLocks;
@@ -103,7 +103,8 @@ public final class Execution implements CatalogContext, ExecutionContext {
     /** Whether an index's own expressions are being evaluated, and not the body of a routine that they call. */
     public boolean isMaintainingIndex;
 
-    private @Nullable SqlTimeZone overridingZone; private @Nullable ProcedureCalls procedureCalls;
+    private @Nullable SqlTimeZone overridingZone;
+    private @Nullable ProcedureCalls procedureCalls;
     private @Nullable Map<Integer, long[]> keyHashesByIndexOid;
 
     public Execution(
@@ -122,12 +123,17 @@ public final class Execution implements CatalogContext, ExecutionContext {
         this.sessionSearchPath = context.getSearchPath();
     }
 
-    public ProcedureCalls getProcedureCalls() { procedureCalls = procedureCalls != null ? procedureCalls : new ProcedureCalls(); return procedureCalls; }
+    public ProcedureCalls getProcedureCalls() {
+        procedureCalls = procedureCalls != null ? procedureCalls : new ProcedureCalls();
+        return procedureCalls;
+    }
 
-@Override
-public @Nullable ProcedureProgress findProcedureProgress() { return context.findProcedureProgress(); }
+    @Override
+    public @Nullable ProcedureProgress findProcedureProgress() {
+        return context.findProcedureProgress();
+    }
 
-public StatementRunner getRunner() {
+    public StatementRunner getRunner() {
         return runner;
     }
 

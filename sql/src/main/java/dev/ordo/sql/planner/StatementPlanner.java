@@ -1,6 +1,5 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.executor.expression.ProcedureCall;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.RowInserter;
 import dev.ordo.sql.analyzer.AnalysisContext;
@@ -34,6 +33,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.expression.ProcedureCall;
 import dev.ordo.sql.executor.operator.ResultEncoder;
 import dev.ordo.sql.executor.partition.PartitionTree;
 import dev.ordo.sql.executor.plan.DmlPlan;
@@ -52,7 +52,6 @@ import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -209,7 +208,8 @@ public final class StatementPlanner {
         String name = outputs.size() == 1
                 ? Objects.requireNonNullElse(outputs.getFirst().name(), "column1")
                 : "result";
-        CompiledQuery query = new CompiledQuery(LogicalPlan.Planned.SINGLE_ROW, List.of(new NamedValue(name, new ProcedureCall(result))))
+        CompiledQuery query = new CompiledQuery(
+                        LogicalPlan.Planned.SINGLE_ROW, List.of(new NamedValue(name, new ProcedureCall(result))))
                 .project(context);
         List<NamedValue> columns = outputs.size() > 1
                 ? ScalarFactory.expandRecord(query.getValues().getFirst())

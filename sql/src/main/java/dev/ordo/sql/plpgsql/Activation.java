@@ -1,7 +1,5 @@
 package dev.ordo.sql.plpgsql;
 
-import java.util.function.Function;
-import java.util.function.Consumer;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
@@ -14,6 +12,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -150,26 +150,34 @@ final class Activation {
     }
 
     void checkNoOpenQuery() {
-if (heldRows.stream().anyMatch(held -> held.rows.openQuery() != null)) { throw SqlException.unsupported("COMMIT or ROLLBACK in a loop over a query that locks rows or calls a volatile function"); } }
+        if (heldRows.stream().anyMatch(held -> held.rows.openQuery() != null)) {
+            throw SqlException.unsupported(
+                    "COMMIT or ROLLBACK in a loop over a query that locks rows or calls a volatile function");
+        }
+    }
 
-/** Returns what creates, in a later transaction, a copy that has the present variables and no cursors. It does not retain the execution. */
-Function<Execution, Activation> saveState() {
-Compilation savedCompilation = compilation;
-List<Variable> savedOutputs = outputs;
-SqlType savedResultType = resultType;
-List<SqlType> savedTypes = types;
-@Nullable Object[] savedValues = TracedValue.guardAll(values.clone());
-SqlException savedError = caughtError;
-long savedRowCount = rowCount;
-Consumer<RowVariables> rowTypeRestoration = rowVariables.saveTypes();
-return next -> {
-Activation copy = new Activation(savedCompilation, savedOutputs, savedResultType, next);
-System.arraycopy(savedValues, 0, copy.values, 0, savedValues.length);
-copy.types = savedTypes; copy.caughtError = savedError; copy.rowCount = savedRowCount;
-rowTypeRestoration.accept(copy.rowVariables);
-return copy; }; }
+    /** Returns what creates, in a later transaction, a copy that has the present variables and no cursors. It does not retain the execution. */
+    Function<Execution, Activation> saveState() {
+        Compilation savedCompilation = compilation;
+        List<Variable> savedOutputs = outputs;
+        SqlType savedResultType = resultType;
+        List<SqlType> savedTypes = types;
+        @Nullable Object[] savedValues = TracedValue.guardAll(values.clone());
+        SqlException savedError = caughtError;
+        long savedRowCount = rowCount;
+        Consumer<RowVariables> rowTypeRestoration = rowVariables.saveTypes();
+        return next -> {
+            Activation copy = new Activation(savedCompilation, savedOutputs, savedResultType, next);
+            System.arraycopy(savedValues, 0, copy.values, 0, savedValues.length);
+            copy.types = savedTypes;
+            copy.caughtError = savedError;
+            copy.rowCount = savedRowCount;
+            rowTypeRestoration.accept(copy.rowVariables);
+            return copy;
+        };
+    }
 
-void addResult(@Nullable Object value) {
+    void addResult(@Nullable Object value) {
         execution.chargeMemory(Values.estimateSize(value));
         results.add(value);
     }

@@ -13,7 +13,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,9 @@ final class BlockParser {
     private record Branch(EmbeddedSql condition, Step body) {}
 
     @FunctionalInterface
-private interface LoopHeader { Loop.Iterations start(Activation activation); }
+    private interface LoopHeader {
+        Loop.Iterations start(Activation activation);
+    }
 
     private final Compilation compilation;
     private final FragmentParser fragments;
@@ -93,11 +94,19 @@ private interface LoopHeader { Loop.Iterations start(Activation activation); }
         tokens.expect("end");
         acceptEndLabel(label);
         compilation.lastVariable = outerVariable;
-        return label == null ? Step.ofAll(steps) : createLabeledBlock(label, Step.ofAll(steps)); }
+        return label == null ? Step.ofAll(steps) : createLabeledBlock(label, Step.ofAll(steps));
+    }
 
-private static Step createLabeledBlock(String label, Step block) {
-return activation -> { try { Jump jump = block.run(activation); return jump != null && label.equals(jump.label()) ? null : jump;
-} catch (TransactionEnd end) { throw end.wrapRemainder(remainder -> createLabeledBlock(label, remainder)); } }; }
+    private static Step createLabeledBlock(String label, Step block) {
+        return activation -> {
+            try {
+                Jump jump = block.run(activation);
+                return jump != null && label.equals(jump.label()) ? null : jump;
+            } catch (TransactionEnd end) {
+                throw end.wrapRemainder(remainder -> createLabeledBlock(label, remainder));
+            }
+        };
+    }
 
     private void acceptEndLabel(@Nullable String label) {
         if (tokens.peek().isLabel() && !tokens.next().text().equals(label)) {
@@ -250,9 +259,13 @@ return activation -> { try { Jump jump = block.run(activation); return jump != n
         acceptEndLabel(label);
         compilation.lastVariable = outerVariable;
         Loop loop = new Loop(label, body, setsFound);
-return activation -> { int heldCount = activation.getHeldCount(); return loop.runIterations(header.start(activation), 0, null, heldCount, activation); }; }
+        return activation -> {
+            int heldCount = activation.getHeldCount();
+            return loop.runIterations(header.start(activation), 0, null, heldCount, activation);
+        };
+    }
 
-private LoopHeader parseLoopHeader(@Nullable String label) {
+    private LoopHeader parseLoopHeader(@Nullable String label) {
         if (tokens.accept("while")) {
             EmbeddedSql condition = fragments.parseExpression("loop");
             return _ -> (activation, _) -> condition.isTrue(activation);
@@ -324,9 +337,13 @@ private LoopHeader parseLoopHeader(@Nullable String label) {
             QueryRows result = query.run(activation, QueryRows.ON_DEMAND);
             activation.holdRows(result);
             return (current, index) -> {
-TypedValue row = result.fetchRow((int) index, !prefetches ? 1 : index == 0 ? FIRST_PREFETCH_COUNT : PREFETCH_COUNT);
-if (row != null || index == 0) { Target.assignRow(targets, row != null ? row : result.getRow(0), current); }
-return row != null; };
+                TypedValue row = result.fetchRow(
+                        (int) index, !prefetches ? 1 : index == 0 ? FIRST_PREFETCH_COUNT : PREFETCH_COUNT);
+                if (row != null || index == 0) {
+                    Target.assignRow(targets, row != null ? row : result.getRow(0), current);
+                }
+                return row != null;
+            };
         };
     }
 
@@ -346,10 +363,19 @@ return row != null; };
             List<@Nullable Object> elements = Values.asList(array.value());
             return iterate(
                     elements.size(),
-                    (current, index) -> target.assign(new TypedValue(array.type().elementType(), elements.get((int) index)), current));
+                    (current, index) -> target.assign(
+                            new TypedValue(array.type().elementType(), elements.get((int) index)), current));
         };
     }
 
     /** Returns iterationCount iterations, each prepared by calling action with its index. */
-    private static Loop.Iterations iterate(long iterationCount, ObjLongConsumer<Activation> action) { return (activation, index) -> { if (index == iterationCount) { return false; } action.accept(activation, index); return true; }; }
+    private static Loop.Iterations iterate(long iterationCount, ObjLongConsumer<Activation> action) {
+        return (activation, index) -> {
+            if (index == iterationCount) {
+                return false;
+            }
+            action.accept(activation, index);
+            return true;
+        };
+    }
 }

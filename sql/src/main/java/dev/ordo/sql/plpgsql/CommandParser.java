@@ -15,7 +15,6 @@ import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.parser.TokenStream;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles the PL/pgSQL statements that contain no other statements. */
@@ -49,7 +48,12 @@ final class CommandParser {
             return Step.of(activation -> target.assign(value.evaluate(activation), activation));
         }
         if (tokens.isAtAny("commit", "rollback")) {
-            boolean isCommit = tokens.next().is("commit"); if (tokens.accept("and")) { tokens.accept("no"); tokens.expect("chain"); } return TransactionEnd.createStep(isCommit);
+            boolean isCommit = tokens.next().is("commit");
+            if (tokens.accept("and")) {
+                tokens.accept("no");
+                tokens.expect("chain");
+            }
+            return TransactionEnd.createStep(isCommit);
         }
         if (tokens.accept("null")) {
             return _ -> null;

@@ -1,6 +1,5 @@
 package dev.ordo.sql.plpgsql;
 
-import dev.ordo.sql.executor.ProcedureCalls;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.analyzer.Variables;
@@ -12,6 +11,7 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.ProcedureCalls;
 import dev.ordo.sql.executor.TriggerCall;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
@@ -75,10 +75,22 @@ public final class CompiledRoutine {
 
     /** Runs the PL/pgSQL text of DO. */
     public static void runBlock(String text, PlanFactory planFactory, Execution execution) {
-        try { ProcedureCalls.Continuation continuation = execution.getProcedureCalls().takeContinuation(execution); if (continuation != null) { continuation.resumeCall(execution); return; } Compilation compilation = new Compilation(execution.getCatalog(), execution.getExpandedSearchPath(), planFactory, null);
+        try {
+            ProcedureCalls.Continuation continuation =
+                    execution.getProcedureCalls().takeContinuation(execution);
+            if (continuation != null) {
+                continuation.resumeCall(execution);
+                return;
+            }
+            Compilation compilation =
+                    new Compilation(execution.getCatalog(), execution.getExpandedSearchPath(), planFactory, null);
             Step block = execution.chargePlanning(
                     compilation, text, text.length(), () -> new BlockParser(compilation, text).parseBody(), _ -> 0);
-            int levelCount = CALL_DEPTH + compilation.getNestingDepth(); execution.<@Nullable Object>runNested(levelCount, () -> TransactionEnd.runProcedure(block, new Activation(compilation, List.of(), Types.VOID, execution), levelCount));
+            int levelCount = CALL_DEPTH + compilation.getNestingDepth();
+            execution.<@Nullable Object>runNested(
+                    levelCount,
+                    () -> TransactionEnd.runProcedure(
+                            block, new Activation(compilation, List.of(), Types.VOID, execution), levelCount));
         } catch (SqlException e) {
             throw addContext(e, "inline code block");
         }
@@ -134,7 +146,13 @@ public final class CompiledRoutine {
                     routine.volatility() == Routine.Volatility.VOLATILE,
                     () -> execution.<@Nullable Object>runNested(CALL_DEPTH + compilation.getNestingDepth(), () -> {
                         Activation activation = createActivation(resultType, arguments, execution);
-                        return routine.isProcedure() && routine.language() == Routine.Language.PLPGSQL && roleName == null && routine.searchPath() == null ? TransactionEnd.runProcedure(body, activation, CALL_DEPTH + compilation.getNestingDepth()) : runAtomically(activation);
+                        return routine.isProcedure()
+                                        && routine.language() == Routine.Language.PLPGSQL
+                                        && roleName == null
+                                        && routine.searchPath() == null
+                                ? TransactionEnd.runProcedure(
+                                        body, activation, CALL_DEPTH + compilation.getNestingDepth())
+                                : runAtomically(activation);
                     }));
         } catch (SqlException e) {
             throw addContext(e, "function " + routine.name());
@@ -142,11 +160,16 @@ public final class CompiledRoutine {
     }
 
     private @Nullable Object runAtomically(Activation activation) {
-ProcedureCalls calls = activation.execution.getProcedureCalls();
-calls.atomicDepth++;
-try { return collectResult(activation, activation.runBody(body)); } finally { calls.atomicDepth--; } }
+        ProcedureCalls calls = activation.execution.getProcedureCalls();
+        calls.atomicDepth++;
+        try {
+            return collectResult(activation, activation.runBody(body));
+        } finally {
+            calls.atomicDepth--;
+        }
+    }
 
-/** Calls a trigger function, and returns its record or null. */
+    /** Calls a trigger function, and returns its record or null. */
     public @Nullable Object callTrigger(TriggerCall call, Execution execution) {
         return call(requireNonNull(compilation.triggerVariables).rowType, TriggerVariables.listValues(call), execution);
     }

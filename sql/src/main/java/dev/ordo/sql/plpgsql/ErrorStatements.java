@@ -1,9 +1,9 @@
 package dev.ordo.sql.plpgsql;
 
-import dev.ordo.sql.executor.ProcedureCalls;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.ProcedureCalls;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.parser.TokenStream;
 import dev.ordo.sql.type.Types;
@@ -70,7 +70,9 @@ final class ErrorStatements {
             int heldCount = activation.getHeldCount();
             List<Activation.OpenCursor> outerCursors = activation.getCursors();
             SqlException outerError = activation.caughtError;
-            try { return runAtomically(body, activation); } catch (SqlException e) {
+            try {
+                return runAtomically(body, activation);
+            } catch (SqlException e) {
                 Handler handler = handlers.stream()
                         .filter(candidate -> candidate.matches(e.code())
                                 && UNCATCHABLE_PREFIXES.stream()
@@ -99,11 +101,16 @@ final class ErrorStatements {
     }
 
     private static Step.@Nullable Jump runAtomically(Step body, Activation activation) {
-ProcedureCalls calls = activation.execution.getProcedureCalls();
-calls.atomicDepth++;
-try { return body.run(activation); } finally { calls.atomicDepth--; } }
+        ProcedureCalls calls = activation.execution.getProcedureCalls();
+        calls.atomicDepth++;
+        try {
+            return body.run(activation);
+        } finally {
+            calls.atomicDepth--;
+        }
+    }
 
-private String parseCondition() {
+    private String parseCondition() {
         return toCode(tokens.accept("sqlstate") ? tokens.expectString() : tokens.expectLabel());
     }
 

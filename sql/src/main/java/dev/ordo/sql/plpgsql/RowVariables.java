@@ -1,6 +1,5 @@
 package dev.ordo.sql.plpgsql;
 
-import java.util.function.Consumer;
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.catalog.Catalog;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the variables of a row type the current columns of their relation, after DDL during the call. */
@@ -53,9 +53,15 @@ final class RowVariables {
     }
 
     /** Returns what gives the variables of another activation their present row types. */
-Consumer<RowVariables> saveTypes() { Map<Integer, RowVariable> savedVariables = variables; return copy -> { copy.variables = savedVariables; copy.hasChangedType = true; }; }
+    Consumer<RowVariables> saveTypes() {
+        Map<Integer, RowVariable> savedVariables = variables;
+        return copy -> {
+            copy.variables = savedVariables;
+            copy.hasChangedType = true;
+        };
+    }
 
-/** Converts the variables to the current columns. One whose value does not fit them keeps its type until it is assigned. */
+    /** Converts the variables to the current columns. One whose value does not fit them keeps its type until it is assigned. */
     void refreshTypes() {
         if (!hasCatalogChanged()) {
             return;

@@ -36,7 +36,16 @@ interface Step {
     static Step ofAll(List<Step> steps) {
         return activation -> {
             activation.execution.chargeCost(STEP_COST * steps.size());
-            for (int index = 0; index < steps.size(); index++) { try { Jump jump = steps.get(index).run(activation); if (jump != null) { return jump; } } catch (TransactionEnd end) { throw end.continueWith(steps.subList(index, steps.size())); } }
+            for (int index = 0; index < steps.size(); index++) {
+                try {
+                    Jump jump = steps.get(index).run(activation);
+                    if (jump != null) {
+                        return jump;
+                    }
+                } catch (TransactionEnd end) {
+                    throw end.continueWith(steps.subList(index, steps.size()));
+                }
+            }
             return null;
         };
     }

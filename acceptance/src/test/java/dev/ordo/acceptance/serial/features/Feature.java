@@ -12,6 +12,7 @@ public interface Feature {
                 new GeneratedRoutines(),
                 new WideRows(),
                 new Exclusions(),
+                new Partitions(),
                 new Savepoints(),
                 new RowLocks(),
                 new JobQueues(),

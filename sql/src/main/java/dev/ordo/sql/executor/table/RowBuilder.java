@@ -75,6 +75,7 @@ public final class RowBuilder {
     private static boolean isNeeded(TableBuild build, int columnId) {
         Table target = build.target();
         return build.copiesRows()
+                || target.partition() != null
                 || !target.listTrees().isEmpty()
                 || target.getColumn(columnId).notNull()
                 || target.foreignKeys().stream().anyMatch(key -> key.columnIds().contains(columnId))
