@@ -16,7 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** Unwinds the running procedures at COMMIT or ROLLBACK. Each enclosing construct adds what is left of it to the continuation. */
 @SuppressWarnings("serial")
 final class TransactionEnd extends RuntimeException {
-    private final boolean isCommit;
+    /** Runs statement, a CALL or DO, again, so that it continues call. */
+private record ResumedCall(Step statement, ProcedureCalls.Continuation call) implements Step {
+@Override
+public @Nullable Jump run(Activation activation) { activation.execution.getProcedureCalls().suspendedCall = call; return statement.run(activation); }
+}
+
+private final boolean isCommit;
 
     /** What is left of the statements of the current procedure that have been unwound so far. */
     private Step remainder = _ -> null;
@@ -57,10 +63,7 @@ final class TransactionEnd extends RuntimeException {
                 0,
                 call == null
                         ? remainder
-                        : activation -> {
-                            activation.execution.getProcedureCalls().suspendedCall = call;
-                            return steps.getFirst().run(activation);
-                        });
+                        : new ResumedCall(steps.getFirst() instanceof ResumedCall resumed ? resumed.statement : steps.getFirst(), call));
         remainder = Step.ofAll(remainingSteps);
         return this;
     }

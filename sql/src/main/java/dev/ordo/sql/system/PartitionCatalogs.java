@@ -129,7 +129,7 @@ final class PartitionCatalogs {
         functions.addSetReturning("pg_partition_ancestors", relation, Types.REGCLASS, (context, arguments) -> {
             FunctionList.Call call = new FunctionList.Call((CatalogContext) context, arguments);
             return listAncestors(call.getCatalog(), call.getInt(0)).stream()
-                    .map(RelationBuilder::toSqlValue)
+                    .<@Nullable Object>map(RelationBuilder::toSqlValue)
                     .iterator();
         });
         SqlType node = SqlType.createRecord(List.of(
