@@ -17,12 +17,15 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("serial")
 final class TransactionEnd extends RuntimeException {
     /** Runs statement, a CALL or DO, again, so that it continues call. */
-private record ResumedCall(Step statement, ProcedureCalls.Continuation call) implements Step {
-@Override
-public @Nullable Jump run(Activation activation) { activation.execution.getProcedureCalls().suspendedCall = call; return statement.run(activation); }
-}
+    private record ResumedCall(Step statement, ProcedureCalls.Continuation call) implements Step {
+        @Override
+        public @Nullable Jump run(Activation activation) {
+            activation.execution.getProcedureCalls().suspendedCall = call;
+            return statement.run(activation);
+        }
+    }
 
-private final boolean isCommit;
+    private final boolean isCommit;
 
     /** What is left of the statements of the current procedure that have been unwound so far. */
     private Step remainder = _ -> null;
@@ -63,7 +66,9 @@ private final boolean isCommit;
                 0,
                 call == null
                         ? remainder
-                        : new ResumedCall(steps.getFirst() instanceof ResumedCall resumed ? resumed.statement : steps.getFirst(), call));
+                        : new ResumedCall(
+                                steps.getFirst() instanceof ResumedCall resumed ? resumed.statement : steps.getFirst(),
+                                call));
         remainder = Step.ofAll(remainingSteps);
         return this;
     }

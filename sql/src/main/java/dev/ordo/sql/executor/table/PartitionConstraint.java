@@ -16,10 +16,12 @@ public record PartitionConstraint(int partitionOid, Supplier<List<PartitionRoute
         for (PartitionRouter router : routers.get()) {
             Table partition = router.findPartition(row);
             if (partition == null || partition.oid() != expectedOid) {
-                row.execution.reportObjectUse(
-                        partition == null
-                                ? List.of()
-                                : List.of(partition.oid())); // Without it, a default partition accepts the row.
+                if (partition != null) {
+                    row.execution
+                            .getTransaction()
+                            .exists(TableLayout.encodePrefix(
+                                    partition.storageId())); // The result depends on that partition.
+                }
                 return false;
             }
             expectedOid = router.table().oid();
