@@ -160,3 +160,10 @@ CREATE TABLE h5 PARTITION OF h FOR VALUES WITH (REMAINDER 5, MODULUS 6)
 INSERT INTO h SELECT nullif(g, 3), g * 12345678901, repeat('x', g + 15), repeat('y', g + 15), md5(g::text)::uuid, date '2000-01-01' + g,
   timestamptz '2000-01-01 00:00Z' + g * interval '1 hour', g * g * g * 12.5, g > 0 FROM generate_series(-15, 15) g
 SELECT tableoid::regclass::text, array_agg(l / 12345678901 ORDER BY l) FROM h GROUP BY 1 ORDER BY 1
+-- DETACH removes the inherited triggers
+CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NULL; END $$
+CREATE TRIGGER skipper BEFORE INSERT ON m FOR EACH ROW EXECUTE FUNCTION skip_row()
+ALTER TABLE m DETACH PARTITION ms
+INSERT INTO ms VALUES ('s', 1, 1) RETURNING *
+ALTER TABLE m ATTACH PARTITION ms DEFAULT
+INSERT INTO ms VALUES ('s', 1, 1) RETURNING *
