@@ -56,9 +56,7 @@ public final class ProcedureTransactions {
             QueryResult result = endingResult;
             if (progress.end != null && !progress.end.isCommit()) {
                 block.rollback();
-            } else if (block.commit(mode) instanceof Suspension suspension) {
-                return suspension;
-            }
+            } else { Suspension suspension = block.commit(mode); if (suspension != null) { return suspension; } }
             endingResult = null;
             if (progress.end == null) {
                 // The repetition after a conflict has reached the end of the procedure instead.

@@ -53,9 +53,7 @@ final class PartitionCatalogs {
                         .add("partnatts int2", table -> getKey(table).keys().size())
                         .add(
                                 "partdefid oid",
-                                (catalog, table) -> Partitions.findDefault(catalog, table) instanceof Table partition
-                                        ? partition.oid()
-                                        : 0)
+                                (catalog, table) -> Optional.ofNullable(Partitions.findDefault(catalog, table)).map(Table::oid).orElse(0))
                         .add(
                                 "partattrs int2vector",
                                 table -> getKey(table).keys().stream()
@@ -91,9 +89,7 @@ final class PartitionCatalogs {
     }
 
     private static boolean isPartitioned(Catalog catalog, int oid) {
-        return (catalog.findObject(oid) instanceof Table table ? table : catalog.findTableOfMember(oid))
-                        instanceof Table owner
-                && owner.isPartitioned();
+        Table owner = catalog.findObject(oid) instanceof Table table ? table : catalog.findTableOfMember(oid); return owner != null && owner.isPartitioned();
     }
 
     /** Returns oid and its ancestors, or nothing if it is neither partitioned nor a partition. */
