@@ -77,6 +77,7 @@
 - [Triggers](triggers.md)
 - [Deferrable keys](deferrable-keys.md)
 - [Spilling sorts and aggregates](spilling.md)
+- [Partitions, and procedures that commit](partitions.md)
 - [SQL of applications that were not written for Ordo](application-sql.md)
 - [The analyzer is separate from the planner](analyzer-and-bound-trees.md)
 - [Definitions are stored as bound trees](stored-bound-trees.md)

@@ -436,6 +436,7 @@ public final class TransactionBlock {
                         && transaction != null
                         && commitLoop == null
                         && repeatableWork == null
+                        && (context.procedureProgress == null || context.procedureProgress.start == null)
                         && !context.settings.hasUncommittedChanges()
                         && !context.hasProvisionalDefaults()
                 ? ChainedCommit.tryBeginChain(transaction)
@@ -607,6 +608,7 @@ public final class TransactionBlock {
     }
 
     private void endTransaction(boolean isCommit) {
+        context.procedureProgress = null;
         truncatedTable = null;
         setRepeatableWork(null, 0);
         if (schemaChangeTicket != null) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs the transactions into which COMMIT and ROLLBACK split a CALL or DO. */
 public final class ProcedureTransactions {
     private final ProcedureProgress progress = new ProcedureProgress();
+    private final SessionContext context;
     private final TransactionBlock block;
 
     /** The execution whose transaction is ending, or null. */
@@ -23,7 +24,7 @@ public final class ProcedureTransactions {
 
     public ProcedureTransactions(SessionContext context, TransactionBlock block) {
         this.block = block;
-        context.procedureProgress = progress;
+        this.context = context;
     }
 
     public static boolean mayEndTransaction(PreparedSql sql) {
@@ -42,6 +43,7 @@ public final class ProcedureTransactions {
     public @Nullable Suspension run(Portal portal, BlockingMode mode, Supplier<@Nullable Suspension> executor) {
         while (true) {
             if (endingResult == null) {
+                context.procedureProgress = progress;
                 Suspension suspension = executor.get();
                 if (suspension != null || progress.end == null) {
                     progress.isComplete = suspension == null;
@@ -56,7 +58,12 @@ public final class ProcedureTransactions {
             QueryResult result = endingResult;
             if (progress.end != null && !progress.end.isCommit()) {
                 block.rollback();
-            } else { Suspension suspension = block.commit(mode); if (suspension != null) { return suspension; } }
+            } else {
+                Suspension suspension = block.commit(mode);
+                if (suspension != null) {
+                    return suspension;
+                }
+            }
             endingResult = null;
             if (progress.end == null) {
                 // The repetition after a conflict has reached the end of the procedure instead.

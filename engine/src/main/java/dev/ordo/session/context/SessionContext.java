@@ -85,7 +85,7 @@ public final class SessionContext implements ClientContext {
     private boolean hasDeadline;
     private long deadlineNanos;
 
-    /** Set from the start of a CALL or DO that is a transaction of its own until the next statement. */
+    /** Set while the transaction is one of a CALL or DO that may end it. */
     public @Nullable ProcedureProgress procedureProgress;
 
     public SessionContext(

@@ -200,6 +200,9 @@ record PartitionCommands(DdlContext context) {
                 context.support.checkUnreferenced(context.getCatalog(), leaf, key);
             }
         }
-        context.editor.put(table.withPartition(null)); table.triggers().stream().filter(trigger -> Partitions.findParentMemberOid(table, trigger.oid()) != 0).forEach(trigger -> new DropCommands(context, false).dropTrigger(table.oid(), trigger));
+        context.editor.put(table.withPartition(null));
+        table.triggers().stream()
+                .filter(trigger -> Partitions.findParentMemberOid(table, trigger.oid()) != 0)
+                .forEach(trigger -> new DropCommands(context, false).dropTrigger(table.oid(), trigger));
     }
 }

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -53,7 +54,9 @@ final class PartitionCatalogs {
                         .add("partnatts int2", table -> getKey(table).keys().size())
                         .add(
                                 "partdefid oid",
-                                (catalog, table) -> Optional.ofNullable(Partitions.findDefault(catalog, table)).map(Table::oid).orElse(0))
+                                (catalog, table) -> Optional.ofNullable(Partitions.findDefault(catalog, table))
+                                        .map(Table::oid)
+                                        .orElse(0))
                         .add(
                                 "partattrs int2vector",
                                 table -> getKey(table).keys().stream()
@@ -89,7 +92,8 @@ final class PartitionCatalogs {
     }
 
     private static boolean isPartitioned(Catalog catalog, int oid) {
-        Table owner = catalog.findObject(oid) instanceof Table table ? table : catalog.findTableOfMember(oid); return owner != null && owner.isPartitioned();
+        Table owner = catalog.findObject(oid) instanceof Table table ? table : catalog.findTableOfMember(oid);
+        return owner != null && owner.isPartitioned();
     }
 
     /** Returns oid and its ancestors, or nothing if it is neither partitioned nor a partition. */

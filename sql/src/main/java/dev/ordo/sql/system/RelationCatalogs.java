@@ -144,7 +144,9 @@ final class RelationCatalogs {
                 .addConstants("reloptions _text", null)
                 .add(
                         "relpartbound pg_node_tree",
-                        entry -> entry.index() == null && entry.relation() instanceof Table table && table.partition() != null
+                        entry -> entry.index() == null
+                                        && entry.relation() instanceof Table table
+                                        && table.partition() != null
                                 ? TreeReference.format(TreeReference.Kind.PARTITION_BOUND, table, 0)
                                 : null)
                 .build();
