@@ -619,7 +619,7 @@ public final class ClientSession implements AutoCloseable {
         context.reportChangedSettings();
         writer.writeReadyForQuery(block.getState().indicator);
         block.releaseOutput();
-        block.commitReport.reset();
+        block.commitReport.endRequest();
         isBetweenRequests = true;
         hasNextRequest = false;
         if (pipeline != null) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a client from getting an error that means "aborted" for a transaction that has, or may have, committed. */
@@ -20,7 +21,13 @@ public final class CommitReport {
         REPORTED
     }
 
+    /** The errors after which clients repeat a statement, because it has had no effect. */
+    private static final Set<String> RETRIED_CODES = Set.of("40001", "40P01", "53000", "53100", "25006", "57P01", "57P03");
+
     private State state = State.NONE;
+
+    /** The updates that a procedure of the current request has committed with its own COMMIT. */
+    private long procedureCommitCount;
 
     /** That of the last submitted commit. */
     private @Nullable RequestReceipt receipt;
@@ -30,7 +37,13 @@ public final class CommitReport {
         state = State.SUBMITTED;
     }
 
-    public void recordPartCommit() {
+    /** Records the success of a COMMIT or ROLLBACK inside a procedure. */
+    public void recordProcedureBoundary() {
+        procedureCommitCount += state == State.SUBMITTED ? 1 : 0;
+        recordPartCommit();
+    }
+
+    void recordPartCommit() {
         if (state == State.SUBMITTED) {
             state = State.PART_COMMITTED;
         }
@@ -46,7 +59,13 @@ public final class CommitReport {
         state = error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN ? State.REPORTED : State.NONE;
     }
 
-    /** Call it when a commit has failed with its own error, a statement begins, or ReadyForQuery is released. */
+    /** Call it when ReadyForQuery is released. */
+    public void endRequest() {
+        procedureCommitCount = 0;
+        reset();
+    }
+
+    /** Call it when a commit has failed with its own error, or a statement begins. */
     public void reset() {
         state = State.NONE;
     }
@@ -57,6 +76,31 @@ public final class CommitReport {
 
     /** Returns the error to send in place of cause. isFatal tells whether it ends the connection. */
     public SqlException convertError(SqlException cause, boolean isFatal) {
+        SqlException error = convertAbort(cause, isFatal);
+        return procedureCommitCount == 0 ? error : describeProcedureCommits(error);
+    }
+
+    private SqlException describeProcedureCommits(SqlException error) {
+        String progress = "The procedure has committed transactionCount=%d before this error.".formatted(procedureCommitCount);
+        String detail = error.detail() == null ? progress : progress + "\n" + error.detail();
+        if (error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+            return new SqlException(error.state(), error.getMessage(), error).withDetail(detail).withHint(error.hint());
+        }
+        if (!RETRIED_CODES.contains(error.code())) {
+            return error;
+        }
+        // The state remains, since the session reacts to it as to any refusal of its site.
+        return new SqlException(
+                        error.state(),
+                        "procedure stopped after a COMMIT by SQLSTATE %s: %s".formatted(error.code(), error.getMessage()),
+                        error)
+                .withCode(SqlState.PROCEDURE_PARTLY_COMMITTED.code())
+                .withDetail(detail)
+                .withContext(error.context())
+                .withHint("Call it again only if it skips the work that it has committed.");
+    }
+
+    private SqlException convertAbort(SqlException cause, boolean isFatal) {
         if (cause.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN
                 || !(isFatal ? isUnacknowledged() : state == State.SUBMITTED)) {
             return cause;

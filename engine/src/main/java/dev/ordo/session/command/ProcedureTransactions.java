@@ -71,7 +71,7 @@ public final class ProcedureTransactions {
                 return null;
             }
             result.close();
-            block.commitReport.recordPartCommit();
+            block.commitReport.recordProcedureBoundary();
             progress.start = progress.end;
             if (block.tryReleaseFullOutput()) {
                 return Suspension.OUTPUT;

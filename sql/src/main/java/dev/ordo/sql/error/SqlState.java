@@ -192,7 +192,9 @@ public enum SqlState {
     /** Ordo's own code: this {@code ordo.request_id} was resolved as aborted and can never commit. */
     REQUEST_ABORTED("OD002"),
     /** Ordo's own code: this {@code ordo.request_id} may have committed before the retention time. */
-    REQUEST_EXPIRED("OD003");
+    REQUEST_EXPIRED("OD003"),
+    /** Ordo's own code: a transient error has stopped a procedure that has committed some of its transactions. */
+    PROCEDURE_PARTLY_COMMITTED("OD004");
 
     private final String code;
 

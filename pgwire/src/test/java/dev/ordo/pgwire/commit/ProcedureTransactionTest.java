@@ -1,0 +1,88 @@
+package dev.ordo.pgwire.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.pgwire.testkit.ServerFixture;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** COMMIT and ROLLBACK inside procedures and DO blocks. */
+class ProcedureTransactionTest extends ServerFixture {
+    private static final String LIST_NOTES = "SELECT id FROM notes ORDER BY id";
+
+    @BeforeEach
+    void createProcedure() throws IOException {
+        client.queryRows("""
+                CREATE TABLE notes (id int PRIMARY KEY);
+                CREATE PROCEDURE add_notes(first_id int, INOUT total int) LANGUAGE plpgsql AS $$ BEGIN
+                    FOR id IN first_id .. first_id + 2 LOOP
+                        INSERT INTO notes VALUES (id);
+                        total := total + 1;
+                        IF id % 2 = 0 THEN ROLLBACK; ELSE COMMIT; END IF;
+                    END LOOP;
+                END $$""");
+    }
+
+    @Test
+    void nestedAndPipelinedCallsContinueWithTheirVariables() throws IOException {
+        client.queryRows("""
+                DO $$ DECLARE total int := 100; first_id int; BEGIN
+                    FOR first_id IN SELECT generate_series(1, 11, 10) LOOP CALL add_notes(first_id, total); END LOOP;
+                    INSERT INTO notes VALUES (total);
+                END $$""");
+        client.pipeline("CALL add_notes($1, 0)", "21").add('S').pipeline("CALL add_notes($1, 5)", "32");
+        assertThat(client.sync()).endsWith("D:3", "C:CALL", "Z:I");
+        assertThat(client.readUntilReady()).endsWith("D:8", "C:CALL", "Z:I");
+
+        assertThat(client.queryRows(LIST_NOTES)).containsExactly("1", "3", "11", "13", "21", "23", "33", "106");
+    }
+
+    @Test
+    void callThatIsNotATransactionOfItsOwnCannotCommit() throws IOException {
+        assertThat(client.query("SELECT FROM notes; CALL add_notes(1, 0)")).contains("E:2D000");
+        assertThat(client.query("SET LOCAL ordo.request_id = 'a'; CALL add_notes(1, 0)")).contains("E:2D000");
+        assertThat(client.query("DO $$ BEGIN COMMIT; EXCEPTION WHEN no_data_found THEN END $$")).contains("E:2D000");
+        assertThat(client.query("BEGIN; CALL add_notes(1, 0)")).contains("E:2D000");
+
+        assertThat(otherClient.queryRows(LIST_NOTES)).isEmpty();
+    }
+
+    @Test
+    void conflictIsRetryableOnlyBeforeTheFirstCommittedUpdate() throws IOException {
+        otherClient.queryRows("BEGIN; SELECT FROM seats FOR UPDATE");
+        String sale = "UPDATE seats SET sold = 1;";
+
+        assertThat(runBlock("INSERT INTO notes VALUES (1); COMMIT;" + sale)).isEqualTo("OD004");
+        assertThat(runBlock("INSERT INTO notes VALUES (2); COMMIT;" + sale + "COMMIT;")).isEqualTo("OD004");
+        assertThat(client.lastReport.get('D')).contains("transactionCount=1");
+        assertThat(runBlock("COMMIT; INSERT INTO notes VALUES (3); ROLLBACK;" + sale + "COMMIT;")).isEqualTo("40001");
+        assertThat(runBlock("INSERT INTO notes VALUES (4); COMMIT; INSERT INTO notes VALUES (4);")).isEqualTo("23505");
+
+        assertThat(client.queryRows(LIST_NOTES)).containsExactly("1", "2", "4");
+    }
+
+    @Test
+    void conflictRepeatsOnlyTheLastTransaction() throws IOException {
+        otherClient.queryRows("CREATE SEQUENCE attempts; SELECT pg_advisory_lock(1)");
+        client.add('Q', """
+                DO $$ DECLARE sold_count int; BEGIN
+                    INSERT INTO notes VALUES (1); COMMIT;
+                    SELECT sold INTO sold_count FROM seats;
+                    PERFORM pg_sleep(0.3);
+                    UPDATE seats SET sold = sold_count + 1; COMMIT;
+                    INSERT INTO notes VALUES (10 + sold_count);
+                END $$""").send();
+        Thread.yield();
+        try { Thread.sleep(200); } catch (InterruptedException e) { throw new AssertionError(e); }
+        otherClient.queryRows("UPDATE seats SET sold = 5");
+        assertThat(client.readUntilReady()).containsExactly("C:DO", "Z:I");
+        assertThat(client.queryRows(LIST_NOTES)).containsExactly("1", "15");
+    }
+
+    /** Returns the SQLSTATE with which a DO block of statements fails. */
+    private String runBlock(String statements) throws IOException {
+        assertThat(client.query("DO $$ BEGIN %s END $$".formatted(statements))).anyMatch(message -> message.startsWith("E:"));
+        return client.lastReport.get('C');
+    }
+}
