@@ -3,6 +3,7 @@ package dev.ordo.pgwire.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.pgwire.testkit.ServerFixture;
+import dev.ordo.pgwire.testkit.WireClient;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,21 +64,29 @@ class ProcedureTransactionTest extends ServerFixture {
     }
 
     @Test
-    void conflictRepeatsOnlyTheLastTransaction() throws IOException {
-        otherClient.queryRows("CREATE SEQUENCE attempts; SELECT pg_advisory_lock(1)");
-        client.add('Q', """
-                DO $$ DECLARE sold_count int; BEGIN
-                    INSERT INTO notes VALUES (1); COMMIT;
-                    SELECT sold INTO sold_count FROM seats;
-                    PERFORM pg_sleep(0.3);
-                    UPDATE seats SET sold = sold_count + 1; COMMIT;
-                    INSERT INTO notes VALUES (10 + sold_count);
-                END $$""").send();
-        Thread.yield();
-        try { Thread.sleep(200); } catch (InterruptedException e) { throw new AssertionError(e); }
-        otherClient.queryRows("UPDATE seats SET sold = 5");
-        assertThat(client.readUntilReady()).containsExactly("C:DO", "Z:I");
-        assertThat(client.queryRows(LIST_NOTES)).containsExactly("1", "15");
+    void competingProceduresCommitEachIterationOnce() throws IOException {
+        String block = """
+                DO $$ DECLARE done_count int := 0; BEGIN
+                    WHILE done_count < 50 LOOP
+                        done_count := done_count + 1;
+                        UPDATE seats SET sold = sold + 1;
+                        COMMIT;
+                    END LOOP;
+                END $$""";
+        client.add('Q', block).send();
+        otherClient.add('Q', block).send();
+        int expectedCount = readCommitCount(client, 50) + readCommitCount(otherClient, 50);
+
+        assertThat(client.queryRows("SELECT sold FROM seats")).containsExactly(Integer.toString(expectedCount));
+    }
+
+    /** Returns the number of transactions that the response of caller reports as committed. */
+    private static int readCommitCount(WireClient caller, int iterationCount) throws IOException {
+        return switch (caller.readUntilReady().getFirst()) {
+            case "C:DO" -> iterationCount;
+            case "E:40001" -> 0;
+            default -> Integer.parseInt(caller.lastReport.get('D').replaceFirst("(?s).*transactionCount=(\\d+).*", "$1"));
+        };
     }
 
     /** Returns the SQLSTATE with which a DO block of statements fails. */
