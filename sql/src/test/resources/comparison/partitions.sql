@@ -137,6 +137,7 @@ SELECT count(*) FROM m WHERE lower(r) IS NULL
 SELECT count(*) FROM m WHERE lower(r) = 's' AND a = 0 AND b IS NULL
 SELECT count(*) FROM m WHERE (a, b) >= (1, 1) AND a < 3
 SELECT relid::text, parentrelid::text, isleaf, level FROM pg_partition_tree('m') ORDER BY 1
+SELECT relid::text FROM pg_partition_ancestors('ms1') a
 SELECT pg_partition_root('ms1')::text, pg_get_partkeydef('m'::regclass), pg_get_expr(relpartbound, oid) FROM pg_class WHERE oid IN ('mn'::regclass, 'ms1'::regclass) ORDER BY 3
 CREATE INDEX m_a ON ONLY m (a)
 CREATE INDEX mn_a ON mn (a)

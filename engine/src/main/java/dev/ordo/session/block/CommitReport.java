@@ -22,7 +22,8 @@ public final class CommitReport {
     }
 
     /** The errors after which clients repeat a statement, because it has had no effect. */
-    private static final Set<String> RETRIED_CODES = Set.of("40001", "40P01", "53000", "53100", "25006", "57P01", "57P03");
+    private static final Set<String> RETRIED_CODES =
+            Set.of("40001", "40P01", "53000", "53100", "25006", "57P01", "57P03");
 
     private State state = State.NONE;
 
@@ -81,10 +82,13 @@ public final class CommitReport {
     }
 
     private SqlException describeProcedureCommits(SqlException error) {
-        String progress = "The procedure has committed transactionCount=%d before this error.".formatted(procedureCommitCount);
+        String progress =
+                "The procedure has committed transactionCount=%d before this error.".formatted(procedureCommitCount);
         String detail = error.detail() == null ? progress : progress + "\n" + error.detail();
         if (error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
-            return new SqlException(error.state(), error.getMessage(), error).withDetail(detail).withHint(error.hint());
+            return new SqlException(error.state(), error.getMessage(), error)
+                    .withDetail(detail)
+                    .withHint(error.hint());
         }
         if (!RETRIED_CODES.contains(error.code())) {
             return error;
@@ -92,7 +96,8 @@ public final class CommitReport {
         // The state remains, since the session reacts to it as to any refusal of its site.
         return new SqlException(
                         error.state(),
-                        "procedure stopped after a COMMIT by SQLSTATE %s: %s".formatted(error.code(), error.getMessage()),
+                        "procedure stopped after a COMMIT by SQLSTATE %s: %s"
+                                .formatted(error.code(), error.getMessage()),
                         error)
                 .withCode(SqlState.PROCEDURE_PARTLY_COMMITTED.code())
                 .withDetail(detail)

@@ -42,11 +42,24 @@ class ProcedureTransactionTest extends ServerFixture {
     @Test
     void callThatIsNotATransactionOfItsOwnCannotCommit() throws IOException {
         assertThat(client.query("SELECT FROM notes; CALL add_notes(1, 0)")).contains("E:2D000");
-        assertThat(client.query("SET LOCAL ordo.request_id = 'a'; CALL add_notes(1, 0)")).contains("E:2D000");
-        assertThat(client.query("DO $$ BEGIN COMMIT; EXCEPTION WHEN no_data_found THEN END $$")).contains("E:2D000");
+        assertThat(client.query("SET LOCAL ordo.request_id = 'a'; CALL add_notes(1, 0)"))
+                .contains("E:2D000");
+        assertThat(client.query("DO $$ BEGIN COMMIT; EXCEPTION WHEN no_data_found THEN END $$"))
+                .contains("E:2D000");
         assertThat(client.query("BEGIN; CALL add_notes(1, 0)")).contains("E:2D000");
 
         assertThat(otherClient.queryRows(LIST_NOTES)).isEmpty();
+    }
+
+    @Test
+    void handlerRaisesItsErrorAgainAfterItsCommit() throws IOException {
+        assertThat(
+                        runBlock(
+                                "PERFORM 1 / 0; EXCEPTION WHEN OTHERS THEN ROLLBACK; INSERT INTO notes VALUES (1); COMMIT; RAISE;"))
+                .isEqualTo("22012");
+        assertThat(runBlock("EXECUTE 'CALL add_notes(3, 0)';")).isEqualTo("2D000");
+
+        assertThat(client.queryRows(LIST_NOTES)).containsExactly("1");
     }
 
     @Test
@@ -55,10 +68,13 @@ class ProcedureTransactionTest extends ServerFixture {
         String sale = "UPDATE seats SET sold = 1;";
 
         assertThat(runBlock("INSERT INTO notes VALUES (1); COMMIT;" + sale)).isEqualTo("OD004");
-        assertThat(runBlock("INSERT INTO notes VALUES (2); COMMIT;" + sale + "COMMIT;")).isEqualTo("OD004");
+        assertThat(runBlock("INSERT INTO notes VALUES (2); COMMIT;" + sale + "COMMIT;"))
+                .isEqualTo("OD004");
         assertThat(client.lastReport.get('D')).contains("transactionCount=1");
-        assertThat(runBlock("COMMIT; INSERT INTO notes VALUES (3); ROLLBACK;" + sale + "COMMIT;")).isEqualTo("40001");
-        assertThat(runBlock("INSERT INTO notes VALUES (4); COMMIT; INSERT INTO notes VALUES (4);")).isEqualTo("23505");
+        assertThat(runBlock("COMMIT; INSERT INTO notes VALUES (3); ROLLBACK;" + sale + "COMMIT;"))
+                .isEqualTo("40001");
+        assertThat(runBlock("INSERT INTO notes VALUES (4); COMMIT; INSERT INTO notes VALUES (4);"))
+                .isEqualTo("23505");
 
         assertThat(client.queryRows(LIST_NOTES)).containsExactly("1", "2", "4");
     }
@@ -85,13 +101,15 @@ class ProcedureTransactionTest extends ServerFixture {
         return switch (caller.readUntilReady().getFirst()) {
             case "C:DO" -> iterationCount;
             case "E:40001" -> 0;
-            default -> Integer.parseInt(caller.lastReport.get('D').replaceFirst("(?s).*transactionCount=(\\d+).*", "$1"));
+            default ->
+                Integer.parseInt(caller.lastReport.get('D').replaceFirst("(?s).*transactionCount=(\\d+).*", "$1"));
         };
     }
 
     /** Returns the SQLSTATE with which a DO block of statements fails. */
     private String runBlock(String statements) throws IOException {
-        assertThat(client.query("DO $$ BEGIN %s END $$".formatted(statements))).anyMatch(message -> message.startsWith("E:"));
+        assertThat(client.query("DO $$ BEGIN %s END $$".formatted(statements)))
+                .anyMatch(message -> message.startsWith("E:"));
         return client.lastReport.get('C');
     }
 }

@@ -186,7 +186,9 @@ final class FromAnalyzer {
         String functionName = item.call().name().name();
         String outputName = routine != null && routine.getOutputParameters().size() == 1
                 ? routine.getOutputParameters().getFirst().name()
-                : functionName.contains("_array_elements") ? "value" : null;
+                : functionName.contains("_array_elements")
+                        ? "value"
+                        : functionName.equals("pg_partition_ancestors") ? "relid" : null;
         String columnName = outputName != null
                 ? outputName
                 : item.alias() != null && calls.size() == 1 ? item.alias().name() : functionName;

@@ -1,6 +1,7 @@
 package dev.ordo.sql.executor;
 
 import dev.ordo.sql.ProcedureProgress;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The calls of one statement that COMMIT and ROLLBACK can suspend; see {@link ProcedureProgress}. */
@@ -20,6 +21,16 @@ public final class ProcedureCalls {
 
     /** What the next CALL or DO inside a procedure continues, or null. */
     public @Nullable Continuation suspendedCall;
+
+    /** Runs action, inside which no transaction can end. */
+    public <T extends @Nullable Object> T runAtomically(Supplier<T> action) {
+        atomicDepth++;
+        try {
+            return action.get();
+        } finally {
+            atomicDepth--;
+        }
+    }
 
     /** Returns what the CALL or DO that is about to start has to run instead, or null. */
     public @Nullable Continuation takeContinuation(Execution execution) {

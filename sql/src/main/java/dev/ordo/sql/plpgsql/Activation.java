@@ -163,14 +163,12 @@ final class Activation {
         SqlType savedResultType = resultType;
         List<SqlType> savedTypes = types;
         @Nullable Object[] savedValues = TracedValue.guardAll(values.clone());
-        SqlException savedError = caughtError;
         long savedRowCount = rowCount;
         Consumer<RowVariables> rowTypeRestoration = rowVariables.saveTypes();
         return next -> {
             Activation copy = new Activation(savedCompilation, savedOutputs, savedResultType, next);
             System.arraycopy(savedValues, 0, copy.values, 0, savedValues.length);
             copy.types = savedTypes;
-            copy.caughtError = savedError;
             copy.rowCount = savedRowCount;
             rowTypeRestoration.accept(copy.rowVariables);
             return copy;

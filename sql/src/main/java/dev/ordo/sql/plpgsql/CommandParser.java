@@ -175,8 +175,10 @@ final class CommandParser {
                                 parsed.text(),
                                 values.stream().map(TypedValue::type).toList(),
                                 execution);
-                result = QueryRows.collect(
-                        plan, QueryRows.createRowType(plan), parameters, keptRowCount, true, execution);
+                result = execution
+                        .getProcedureCalls()
+                        .runAtomically(() -> QueryRows.collect(
+                                plan, QueryRows.createRowType(plan), parameters, keptRowCount, true, execution));
             }
             return result;
         };

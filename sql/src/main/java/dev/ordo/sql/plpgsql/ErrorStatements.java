@@ -3,7 +3,6 @@ package dev.ordo.sql.plpgsql;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
-import dev.ordo.sql.executor.ProcedureCalls;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.parser.TokenStream;
 import dev.ordo.sql.type.Types;
@@ -69,9 +68,8 @@ final class ErrorStatements {
             Runnable settingsRestoration = execution.saveSettings();
             int heldCount = activation.getHeldCount();
             List<Activation.OpenCursor> outerCursors = activation.getCursors();
-            SqlException outerError = activation.caughtError;
             try {
-                return runAtomically(body, activation);
+                return execution.getProcedureCalls().<Step.@Nullable Jump>runAtomically(() -> body.run(activation));
             } catch (SqlException e) {
                 Handler handler = handlers.stream()
                         .filter(candidate -> candidate.matches(e.code())
@@ -92,21 +90,20 @@ final class ErrorStatements {
                 activation.retainCursors(outerCursors::contains);
                 activation.values[state.index()] = e.code();
                 activation.values[message.index()] = e.getMessage();
-                activation.caughtError = e;
-                return handler.body.run(activation);
-            } finally {
-                activation.caughtError = outerError;
+                return runHandler(handler.body, e, activation);
             }
         };
     }
 
-    private static Step.@Nullable Jump runAtomically(Step body, Activation activation) {
-        ProcedureCalls calls = activation.execution.getProcedureCalls();
-        calls.atomicDepth++;
+    private static Step.@Nullable Jump runHandler(Step body, SqlException error, Activation activation) {
+        SqlException outerError = activation.caughtError;
+        activation.caughtError = error;
         try {
             return body.run(activation);
+        } catch (TransactionEnd end) {
+            throw end.wrapRemainder(rest -> resumed -> runHandler(rest, error, resumed));
         } finally {
-            calls.atomicDepth--;
+            activation.caughtError = outerError;
         }
     }
 
