@@ -5,6 +5,7 @@
 #   measure-local-cluster.sh update  the same for an update alone, after a longer warm-up and with more thread groups
 #   measure-local-cluster.sh sales   rates, failures and latencies of the workloads that lock or replay
 #   measure-local-cluster.sh peak    latencies and CPU time of nine sites at the peak, and with 4,000 checkouts a second
+#   measure-local-cluster.sh latency the update latency at the nearest and a farthest of nine sites, without reads
 #   measure-local-cluster.sh replay  the same, and the CPU time, for checkouts at high rates
 # SITE_COUNT, BASE_PORT, SCALE and RATE_PERCENT override the defaults. Further arguments go to `ordo cluster start`.
 set -euo pipefail
@@ -149,6 +150,13 @@ case $scenario in
     run_quietly run_bench load-shop --trains 300 --customers 50000
     run_workload peak 'all updates|all reads' 20000 200000 25 15 --first-seat 0
     run_workload checkout 'all updates' 4000 0 12 8 --workload checkout
+    ;;
+  latency)
+    thread_group_count=12
+    start_cluster 9 "$@"
+    run_quietly run_bench load --scale "$scale"
+    run_workload "20,000/s" 'all updates|site [18] updates' 20000 0 22 8 --first-seat 0
+    run_workload "1,000/s" 'all updates|site [18] updates' 1000 0 3 6
     ;;
   sales)
     thread_group_count=0

@@ -27,6 +27,28 @@ class LatencyScenarioTest {
         assertThat(scenario.getStatus(9).counters().requestedPayloadCount()).isZero();
     }
 
+    @Test
+    void keepsShortIntervalsAfterRoutesHaveBecomeLonger() {
+        Scenario scenario = new Scenario(1, ClusterOptions.createDefault(3), MILLISECOND, 100);
+        setAllDelays(scenario, 3, MILLISECOND);
+        scenario.startSites();
+        setAllDelays(scenario, 3, 50 * MILLISECOND);
+        scenario.loop.runFor(14 * SECOND);
+
+        assertThat(scenario.measureWorstLatencyMillis(() -> {}, SECOND, 1, 2, 3))
+                .isBetween(100L, 105L);
+        assertThat(scenario.cluster.findProcess(3).broadcast.getIntervalFactor())
+                .isOne();
+    }
+
+    private static void setAllDelays(Scenario scenario, int siteCount, long delayNanos) {
+        for (int firstId = 1; firstId <= siteCount; firstId++) {
+            for (int secondId = 1; secondId < firstId; secondId++) {
+                scenario.network.setDelay(firstId, secondId, delayNanos);
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 9, 15})
     void commitsAtEverySite(int siteCount) {
@@ -85,11 +107,7 @@ class LatencyScenarioTest {
     void stallsUnderOneSecondWhenEveryRoundTripIs160Millis() {
         for (long seed = 1; seed <= 10; seed++) {
             Scenario scenario = new Scenario(seed, ClusterOptions.createDefault(5), 10 * MILLISECOND, 100);
-            for (int firstId = 1; firstId <= 5; firstId++) {
-                for (int secondId = 1; secondId < firstId; secondId++) {
-                    scenario.network.setDelay(firstId, secondId, 80 * MILLISECOND);
-                }
-            }
+            setAllDelays(scenario, 5, 80 * MILLISECOND);
             scenario.startSites();
             int sequencerId = scenario.cluster.findSequencerId();
             long worstMillis = scenario.measureWorstLatencyMillis(

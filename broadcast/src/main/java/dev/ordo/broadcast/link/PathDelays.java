@@ -48,6 +48,17 @@ public final class PathDelays {
         return estimateRoundTripNanos(roundTripMicros, destinationId, site.timeouts.failureNanos) / 2;
     }
 
+    /** Returns whether every delay in {@link #estimateCommitNanos} is that of a direct link, and so measured. */
+    public boolean hasDirectLinks(int sequencerId, int originId) {
+        return hasDirectLink(originId, sequencerId)
+                && Arrays.stream(ackingVoterIds)
+                        .allMatch(voterId -> hasDirectLink(sequencerId, voterId) && hasDirectLink(voterId, originId));
+    }
+
+    private boolean hasDirectLink(int sourceId, int destinationId) {
+        return estimateDelayNanos(sourceId, destinationId) < site.timeouts.failureNanos / 2;
+    }
+
     /** Returns the delay from sourceId through intermediateId to destinationId. */
     public long estimateDelayNanos(int sourceId, int intermediateId, int destinationId) {
         return estimateDelayNanos(sourceId, intermediateId) + estimateDelayNanos(intermediateId, destinationId);

@@ -97,8 +97,13 @@ public final class BatchPacing {
         sampledNanos = site.getNowNanos();
         sampledBytes = disk.getAppendedBytes();
         PathDelays delays = new PathDelays(site, peers, peers.selectWithSelf(Peer::canAck), log.getVoterSet());
-        long latencyNanos =
-                sequencerId != 0 && delays.hasQuorum() ? delays.estimateStabilityNanos(sequencerId, sequencerId) : 0;
+        long latencyNanos = 0;
+        if (sequencerId != 0 && delays.hasQuorum()) {
+            latencyNanos = delays.estimateStabilityNanos(sequencerId, sequencerId);
+            if (delays.hasDirectLinks(sequencerId, site.id)) {
+                site.congestion.recordPathLatency(delays.estimateCommitNanos(sequencerId, site.id), site.getNowNanos());
+            }
+        }
         long affordableFactor = latencyNanos / LATENCY_DIVISOR / Math.max(1, site.settings.coalescingNanos());
         factor = Math.clamp(Math.min(bytesPerSecond / BYTES_PER_SECOND_PER_STEP, affordableFactor), 1, MAX_FACTOR);
 

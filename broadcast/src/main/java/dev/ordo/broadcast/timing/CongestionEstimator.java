@@ -16,13 +16,18 @@ public final class CongestionEstimator {
     private boolean hasSaturatedLinks;
     private boolean awaitsRetransmissions;
 
+    /** The latency by the links' round trips, which has been about the same since {@link #steadyStartNanos}. */
+    private long steadyLatencyNanos;
+
+    private long steadyStartNanos;
+
     private long resetNanos;
     private long baseLatencyNanos = NO_SAMPLE;
     private long sampleStartNanos;
     private long sampleEndNanos;
     private long sampleMinimumNanos = NO_SAMPLE;
 
-    /** The standing excess of the latency from sending to stability over its minimum in the view. It is 0 on a healthy network. */
+    /** The standing excess of the latency from sending to stability over its base. It is 0 on a healthy network. */
     private long payloadDelayNanos;
 
     public CongestionEstimator(ProtocolTimeouts timeouts) {
@@ -66,6 +71,22 @@ public final class CongestionEstimator {
                     decayedNanos,
                     timeouts.failureNanos);
             sampleMinimumNanos = NO_SAMPLE;
+        }
+    }
+
+    /**
+     * Records the time that a commit takes by the links' round trips. Once that has been constant and without a sign of a queue, it is
+     * distance, and a much lower base latency is outdated. A longer route would otherwise count as congestion until the next view.
+     */
+    public void recordPathLatency(long pathLatencyNanos, long nowNanos) {
+        if (hasSaturatedLinks
+                || hasLinkQueues()
+                || Math.abs(pathLatencyNanos - steadyLatencyNanos) > timeouts.pathJitterNanos) {
+            steadyLatencyNanos = pathLatencyNanos;
+            steadyStartNanos = nowNanos;
+        } else if (nowNanos - steadyStartNanos >= timeouts.steadyPathNanos
+                && pathLatencyNanos - baseLatencyNanos > timeouts.latencyToleranceNanos / 2) {
+            baseLatencyNanos = pathLatencyNanos;
         }
     }
 

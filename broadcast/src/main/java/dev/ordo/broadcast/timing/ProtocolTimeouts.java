@@ -180,6 +180,11 @@ public final class ProtocolTimeouts {
     /** The silence after which a link no longer counts toward the congestion. */
     public final long measuredLinkSilenceNanos = scaleFailureTimeout(5, 1);
 
+    /** Round trips that stay within {@link #pathJitterNanos} for this long are distance. One sample lasts up to two windows. */
+    public final long steadyPathNanos = 3 * roundTripWindowNanos;
+
+    public final long pathJitterNanos = scaleFailureTimeout(1, 100);
+
     /** The period over which the least latency of this site's payloads is taken. */
     public final long latencySampleNanos = scaleFailureTimeout(1, 4);
 
