@@ -105,6 +105,7 @@
 - [Rolled-back disks, clones and the last good copy](rollbacks-and-last-copies.md)
 - [Point-in-time recovery from the order](archive.md)
 - [Scheduled backups](scheduled-backups.md)
+- [Reloading certificates](certificate-reload.md)
 - [Replicas: the order or the net writes, and whose lease](replicas.md)
 - [The change stream: where it is stored, and what a position is](change-stream.md)
 - [Recorded commits: migrations in the change stream](recorded-commits.md)

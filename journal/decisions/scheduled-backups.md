@@ -13,3 +13,7 @@ Each backup is read back whole, the shared files too, so damage is found at the 
 That also serves file systems without hard links, where every second attempt fails.
 
 The default is `none`, since only the operator knows a second disk. Object stores and encryption were not built.
+
+One run from the package had five sites with `backup.interval=20s` under load. After one was killed, the others continued. Three backups of a site took 56 MB
+instead of 84. The cluster was then deleted, and restored from the last backup and the archive to the second before a DELETE, with all 174,538 rows.
+The cost at 40 GB was not measured.

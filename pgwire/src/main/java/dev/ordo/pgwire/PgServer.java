@@ -10,6 +10,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -103,6 +104,11 @@ public final class PgServer implements AutoCloseable {
     /** Returns the time since the most delayed event loop was seen running. Thread-safe. */
     public Duration getHeartbeatAge() {
         return eventLoopMonitor.getHeartbeatAge();
+    }
+
+    /** Applies to the connections that are made from now on. */
+    public void replaceTlsContext(SslContext tlsContext) {
+        state.tlsContext = tlsContext;
     }
 
     /** Returns the current counters. Thread-safe. */

@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.ordo.session.ClientSessionFactory;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import io.netty.handler.ssl.SslContext;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ final class ServerState {
     final Semaphore largeMessageBudget;
 
     final PgServerConfig config;
+    volatile @Nullable SslContext tlsContext;
     final ClientSessionFactory sessionFactory;
     final WorkerPool workers;
     final ClientLoopGroup queryLoops;
@@ -52,6 +54,7 @@ final class ServerState {
             ClientLoopGroup queryLoops,
             ClientLoopGroup updateLoops) {
         this.config = config;
+        this.tlsContext = config.tlsContext();
         this.sessionFactory = sessionFactory;
         this.workers = workers;
         this.queryLoops = queryLoops;

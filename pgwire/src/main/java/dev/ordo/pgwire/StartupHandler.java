@@ -86,7 +86,7 @@ final class StartupHandler extends ConnectionHandler {
 
     private void handleStartupPacket(int code) {
         switch (code) {
-            case SSL_REQUEST -> negotiateEncryption(server.config.tlsContext());
+            case SSL_REQUEST -> negotiateEncryption(server.tlsContext);
             case GSS_ENCRYPTION_REQUEST -> negotiateEncryption(null);
             case CANCEL_REQUEST -> {
                 SessionHandler session = server.findSession(reader.readInt());

@@ -2,8 +2,10 @@ package dev.ordo.server;
 
 import dev.ordo.archive.ArchiveStatus;
 import dev.ordo.coordinator.contention.HotRow;
+import dev.ordo.pgwire.PgServer;
 import dev.ordo.recovery.verification.VerificationStatus;
 import dev.ordo.server.status.SiteStatus;
+import dev.ordo.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,10 @@ interface Node {
     SiteStatus getStatus();
 
     List<HotRow> getHotRows();
+
+    Transport getTransport();
+
+    PgServer getClientListener();
 
     /** Returns null unless the node archives. */
     @Nullable

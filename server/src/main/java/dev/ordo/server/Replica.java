@@ -326,6 +326,16 @@ final class Replica implements Node, Follower.Listener {
     }
 
     @Override
+    public Transport getTransport() {
+        return transport;
+    }
+
+    @Override
+    public PgServer getClientListener() {
+        return clientListener;
+    }
+
+    @Override
     public void markStoreFailed(String reason) {
         hasStoreFailed = true;
     }

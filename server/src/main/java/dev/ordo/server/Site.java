@@ -35,6 +35,7 @@ import dev.ordo.server.status.SiteStatus;
 import dev.ordo.session.ClientSessionFactory;
 import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.storage.persistent.RocksStore;
+import dev.ordo.transport.Transport;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -386,6 +387,16 @@ final class Site implements Node, SiteMonitor.Source {
                 store.getStatistics(),
                 network.getTransport().getCounters(),
                 logStore.getSizeBytes());
+    }
+
+    @Override
+    public Transport getTransport() {
+        return network.getTransport();
+    }
+
+    @Override
+    public PgServer getClientListener() {
+        return clientListener;
     }
 
     @Override

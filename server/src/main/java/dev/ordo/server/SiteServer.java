@@ -13,6 +13,7 @@ import dev.ordo.recovery.evidence.VoterCountFile;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.recovery.startup.StoreWithLog;
 import dev.ordo.recovery.startup.UnreadableStore;
+import dev.ordo.server.config.ConfigurationException;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
@@ -26,6 +27,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -42,6 +44,7 @@ public final class SiteServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteServer.class);
     private static final int MAX_START_ATTEMPTS = 3;
     private static final long MIN_FREE_BYTES = 128 << 20;
+    private static final Duration CERTIFICATE_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final Duration STORE_RETRY_DELAY = Duration.ofSeconds(2);
 
     /** A site that has just started, or is in a view change, knows no sequencer although a majority works. */
@@ -63,10 +66,13 @@ public final class SiteServer implements AutoCloseable {
     private volatile boolean isClosed;
     private final AtomicInteger startCount = new AtomicInteger();
     private boolean hasReadFailed;
+    private volatile Instant certificateExpiry;
+    private final Closer adminCloser = Closer.create();
 
     private SiteServer(SiteConfiguration configuration) throws IOException {
         this.configuration = configuration;
         configuration.getSecurityFiles().checkPermissions();
+        certificateExpiry = configuration.getSecurityFiles().readExpiry();
         directory = serverCloser.register(DataDirectory.open(configuration));
     }
 
@@ -77,6 +83,8 @@ public final class SiteServer implements AutoCloseable {
     public static SiteServer start(SiteConfiguration configuration) throws IOException {
         SiteServer server = new SiteServer(configuration);
         try {
+            CertificateReloader reloader = new CertificateReloader(configuration);
+            server.registerFileMetrics();
             server.startAdminServer();
             server.preloader.preloadTls(configuration);
             server.directory.syncSiteFiles(configuration);
@@ -86,6 +94,10 @@ public final class SiteServer implements AutoCloseable {
                     .createFactory("quarantine-check")
                     .newThread(server::watchUnreadableStore)
                     .start();
+            server.threads
+                    .createFactory("certificate-check")
+                    .newThread(() -> server.watchCertificates(reloader))
+                    .start();
         } catch (IOException | RuntimeException exception) {
             server.close();
             throw exception;
@@ -93,12 +105,15 @@ public final class SiteServer implements AutoCloseable {
         return server;
     }
 
-    private void startAdminServer() throws IOException {
+    private void registerFileMetrics() {
         FileMetrics.registerMetrics(
                 metrics.getRegistry(),
                 directory.getPath().toFile(),
                 new StoreDirectories(directory.getPath()).getDiscarded().toFile(),
-                configuration.getSecurityFiles().readExpiry());
+                () -> certificateExpiry);
+    }
+
+    private void startAdminServer() throws IOException {
         AdminServer adminServer = new AdminServer(
                 configuration.getAdminListenAddress(),
                 configuration.getSecurityFiles(),
@@ -106,7 +121,42 @@ public final class SiteServer implements AutoCloseable {
                 this::getHotRows,
                 this::findStall,
                 metrics.getRegistry());
-        serverCloser.register(adminServer::close);
+        adminCloser.register(adminServer::close);
+    }
+
+    /** Closes one untrusted connection in each interval, so that the site keeps its contact with a majority. */
+    private void watchCertificates(CertificateReloader reloader) {
+        while (!isClosed) {
+            CertificateReloader.Certificates certificates = reloader.loadChangedCertificates();
+            if (certificates != null) {
+                replaceCertificates(certificates);
+            }
+            Node current = site;
+            if (current != null) {
+                current.getTransport().closeUntrustedConnection();
+            }
+            Uninterruptibles.sleepUninterruptibly(CERTIFICATE_CHECK_INTERVAL);
+        }
+    }
+
+    /** A site that is not running reads the files at its next start. */
+    private synchronized void replaceCertificates(CertificateReloader.Certificates certificates) {
+        Node current = site;
+        if (current != null) {
+            current.getTransport().replaceSecurity(certificates.peerSecurity());
+            current.getClientListener().replaceTlsContext(certificates.serverContext());
+        }
+        certificateExpiry = certificates.expiry();
+        if (!isClosed && !configuration.getAdminListenAddress().getAddress().isLoopbackAddress()) {
+            // The JDK's HTTPS server keeps the context with which it has started.
+            try {
+                adminCloser.close();
+                startAdminServer();
+            } catch (IOException | ConfigurationException exception) {
+                LOGGER.error("Cannot reopen the HTTP port; restart the site: {}", exception.toString());
+            }
+        }
+        LOGGER.info("Reloaded the certificates, which are valid until {}", certificateExpiry);
     }
 
     /** Starts the site. It repeats the start after a damaged store's quarantine, and once after a read error. */
@@ -384,7 +434,8 @@ public final class SiteServer implements AutoCloseable {
     @Override
     public synchronized void close() throws IOException {
         isClosed = true;
-        try (serverCloser) {
+        try (serverCloser;
+                adminCloser) {
             stopSite();
         }
     }

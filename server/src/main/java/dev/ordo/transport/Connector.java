@@ -15,8 +15,11 @@ import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.channels.SocketChannel;
 import java.security.SecureRandom;
+import java.security.cert.Certificate;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -37,15 +40,47 @@ final class Connector {
     /** A connected socket, and the preamble of its other end. */
     record PeerSocket(SocketChannel socket, Preamble preamble) {}
 
+    /** The certificate of a connection's other end, and the trust under which it was last accepted. */
+    private static final class PeerCertificate {
+        final Certificate certificate;
+        volatile PeerSecurity verifiedSecurity;
+
+        PeerCertificate(Certificate certificate, PeerSecurity verifiedSecurity) {
+            this.certificate = certificate;
+            this.verifiedSecurity = verifiedSecurity;
+        }
+    }
+
     private final int runId = new SecureRandom().nextInt();
     private final int localId;
-    private final PeerSecurity security;
+    private volatile PeerSecurity security;
+    private final Map<Channel, PeerCertificate> peerCertificates = new ConcurrentHashMap<>();
     private final Executor handshakeExecutor;
 
     Connector(int localId, PeerSecurity security, Executor handshakeExecutor) {
         this.localId = localId;
         this.security = security;
         this.handshakeExecutor = handshakeExecutor;
+    }
+
+    void replaceSecurity(PeerSecurity newSecurity) {
+        security = newSecurity;
+    }
+
+    /** Closes at most one connection whose peer has a certificate of an authority that is no longer trusted. */
+    void closeUntrustedConnection() {
+        PeerSecurity current = security;
+        for (Map.Entry<Channel, PeerCertificate> entry : peerCertificates.entrySet()) {
+            PeerCertificate peer = entry.getValue();
+            if (peer.verifiedSecurity.equals(current)) {
+                continue;
+            }
+            if (!current.isTrusted(peer.certificate)) {
+                Channels.closeChannel(entry.getKey());
+                return;
+            }
+            peer.verifiedSecurity = current;
+        }
     }
 
     /** Connects to {@code address}, and exchanges preambles with the site {@code peerId}. */
@@ -90,9 +125,10 @@ final class Connector {
             Consumer<ChannelPipeline> initializer)
             throws IOException {
         Channel channel = new NioSocketChannel(socket);
-        SslHandler tls = security.createHandler(channel.alloc(), isDialer, handshakeExecutor);
+        PeerSecurity handshakeSecurity = security;
+        SslHandler tls = handshakeSecurity.createHandler(channel.alloc(), isDialer, handshakeExecutor);
         tls.setCloseNotifyFlushTimeoutMillis(PREAMBLE_TIMEOUT_MILLIS);
-        Authenticator authenticator = new Authenticator(tls, peerId, initializer);
+        Authenticator authenticator = new Authenticator(handshakeSecurity, tls, peerId, initializer);
         channel.pipeline().addLast(tls, authenticator);
         eventLoop.register(channel).addListener(registration -> {
             if (!registration.isSuccess()) {
@@ -117,11 +153,14 @@ final class Connector {
 
     private final class Authenticator extends ChannelInboundHandlerAdapter {
         private final CompletableFuture<Boolean> result = new CompletableFuture<>();
+        private final PeerSecurity handshakeSecurity;
         private final SslHandler tls;
         private final int peerId;
         private final Consumer<ChannelPipeline> initializer;
 
-        Authenticator(SslHandler tls, int peerId, Consumer<ChannelPipeline> initializer) {
+        Authenticator(
+                PeerSecurity handshakeSecurity, SslHandler tls, int peerId, Consumer<ChannelPipeline> initializer) {
+            this.handshakeSecurity = handshakeSecurity;
             this.tls = tls;
             this.peerId = peerId;
             this.initializer = initializer;
@@ -136,7 +175,12 @@ final class Connector {
                 exceptionCaught(context, completion.cause());
                 return;
             }
-            security.checkIdentity(tls, peerId);
+            handshakeSecurity.checkIdentity(tls, peerId);
+            Channel channel = context.channel();
+            peerCertificates.put(
+                    channel,
+                    new PeerCertificate(tls.engine().getSession().getPeerCertificates()[0], handshakeSecurity));
+            channel.closeFuture().addListener(_ -> peerCertificates.remove(channel));
             initializer.accept(context.pipeline());
             context.pipeline().remove(this);
             result.complete(true);

@@ -128,6 +128,16 @@ public final class Transport implements BulkTransport, Closeable {
         }
     }
 
+    /** Applies to the connections that are made from now on. */
+    public void replaceSecurity(PeerSecurity security) {
+        connector.replaceSecurity(security);
+    }
+
+    /** Closes one connection that {@link #replaceSecurity} has made untrusted, if there is any. It is then dialed again. */
+    public void closeUntrustedConnection() {
+        connector.closeUntrustedConnection();
+    }
+
     /**
      * Also carries the latency-critical lanes over UDP, on the same port number. Call it before any connection.
      *

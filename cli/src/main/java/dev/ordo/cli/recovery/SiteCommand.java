@@ -175,7 +175,7 @@ public final class SiteCommand {
     @Command(
             name = "rotate-certificates",
             description = {
-                "Writes a new authority and new keys for all sites, to install in three rolling restarts.",
+                "Writes a new authority and new keys for all sites, to install in three steps, without a restart.",
                 "It asks the site of --member-config, or of --url, for the current sites. The password comes from ORDO_PASSWORD."
             })
     void rotateCertificates(
@@ -212,7 +212,7 @@ public final class SiteCommand {
                 address -> printLine("Issued a key for site %d at %s".formatted(address.id(), address.host())));
         printLine("""
       Wrote %s. Give clients step-1/site-*/ca.crt, which trusts both authorities.
-      For step 1, 2 and 3: at one site at a time, copy step-K/site-N/* into its tls directory and restart it.
+      For step 1, 2 and 3: at one site at a time, copy step-K/site-N/* into its tls directory. It reloads them by itself.
       Finish a step at all sites before the next. Keep the directory authority, and delete the rest afterwards.""".formatted(outputDirectory));
     }
 

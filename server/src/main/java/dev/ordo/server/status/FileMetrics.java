@@ -5,13 +5,17 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.File;
 import java.time.Instant;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** The metrics of a site's files. They are exported in every state of the site. */
 public final class FileMetrics {
     private FileMetrics() {}
 
     public static void registerMetrics(
-            PrometheusRegistry registry, File dataDirectory, File discardedDirectory, Instant certificateExpiry) {
+            PrometheusRegistry registry,
+            File dataDirectory,
+            File discardedDirectory,
+            Supplier<Instant> certificateExpiry) {
         addGauge(
                 registry,
                 "ordo_disk_free_bytes",
@@ -22,7 +26,7 @@ public final class FileMetrics {
                 registry,
                 "ordo_certificate_expiry_timestamp_seconds",
                 "When the site's or the authority's certificate expires",
-                certificateExpiry::getEpochSecond);
+                () -> certificateExpiry.get().getEpochSecond());
         addGauge(registry, "ordo_discarded_stores", "Replaced stores that wait for an operator", () -> {
             String[] names = discardedDirectory.list();
             return names == null ? 0 : names.length;
