@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -51,7 +52,7 @@ final class ApplyBenchmark implements Cluster, Scheduler {
     private static final long BATCH_INTERVAL_NANOS = 111_000;
 
     /** The apply thread publishes about once a millisecond when it is busy. */
-    private static final int ENTRIES_PER_PUBLICATION = 9;
+    private static final long PUBLICATION_INTERVAL_NANOS = 1_000_000;
 
     private record Task(long timeNanos, long index, Runnable action) {}
 
@@ -141,7 +142,6 @@ final class ApplyBenchmark implements Cluster, Scheduler {
         await(transaction.commit(BlockingMode.BLOCKING));
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The engine's counters report the outcomes.
     private void runRound(String workload) {
         List<String> notes =
                 IntStream.range(0, 1000).mapToObj(_ -> createNote()).toList();
@@ -149,6 +149,7 @@ final class ApplyBenchmark implements Cluster, Scheduler {
         applyNanos = 0;
         payloadBytes = 0;
         long originNanos = 0;
+        List<CompletableFuture<?>> commits = new ArrayList<>();
         EngineStatistics before = engine.getStatistics();
         long roundStartNanos = System.nanoTime();
         boolean isCheckout = Character.isUpperCase(workload.charAt(0));
@@ -167,12 +168,13 @@ final class ApplyBenchmark implements Cluster, Scheduler {
                 execute(transaction, "INSERT INTO sales (stock, id, customer, details) VALUES ($1, $2, $3, $4)", sale);
                 transaction.markResultsReceived();
             }
-            transaction.commit(BlockingMode.BLOCKING);
+            commits.add(transaction.commit(BlockingMode.BLOCKING));
             originNanos += System.nanoTime() - startNanos;
             for (int tick = 0; tick < ROUND_TRANSACTION_COUNT / transactionCount; tick++) {
                 advanceTime();
             }
         }
+        commits.forEach(this::await); // It throws for a failed commit, whose work would be missing from the times.
         long otherNanos = System.nanoTime() - roundStartNanos - originNanos - decodeNanos - applyNanos;
         EngineStatistics after = engine.getStatistics();
         double scale = 1e-3 / transactionCount;
@@ -262,17 +264,21 @@ final class ApplyBenchmark implements Cluster, Scheduler {
         }
     }
 
-    private void handleStableEntry(DecodedEntry entry, boolean isPublicationDue) {
-        stableEntries.add(entry);
-        if (!isPublicationDue) {
-            return;
+    private void handleStableEntry(DecodedEntry entry) {
+        if (stableEntries.isEmpty()) {
+            schedule(this::applyStableEntries, PUBLICATION_INTERVAL_NANOS);
         }
+        stableEntries.add(entry);
+    }
+
+    private void applyStableEntries() {
+        long lastStableSeqno = stableEntries.getLast().getSeqno();
         long startNanos = System.nanoTime();
         while (!stableEntries.isEmpty()) {
             engine.applyEntry(stableEntries.remove());
         }
         engine.publish(0);
-        store.advanceDurableLogSeqno(entry.getSeqno());
+        store.advanceDurableLogSeqno(lastStableSeqno);
         applyNanos += System.nanoTime() - startNanos;
     }
 
@@ -284,8 +290,7 @@ final class ApplyBenchmark implements Cluster, Scheduler {
         engine.prefetch(entry);
         decodeNanos += System.nanoTime() - startNanos;
         payloadBytes += payload.length;
-        boolean isIdle = entry.getMessages().size() < 3;
-        schedule(() -> handleStableEntry(entry, isIdle || seqno % ENTRIES_PER_PUBLICATION == 0), ORDER_DELAY_NANOS);
+        schedule(() -> handleStableEntry(entry), ORDER_DELAY_NANOS);
     }
 
     @Override
