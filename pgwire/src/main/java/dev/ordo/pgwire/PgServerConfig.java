@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param uploadTimeout a connection that stalls for this long inside a large message is closed
  * @param mockSaltKey a lasting secret that all sites share. It derives the SCRAM salt of an unknown user, which like a
  *     real salt must not differ between sites or restarts
+ * @param accessRules a login that they do not permit is refused with SQLSTATE 28000
  */
 public record PgServerConfig(
         InetSocketAddress address,
@@ -29,7 +30,8 @@ public record PgServerConfig(
         int workerThreadCount,
         Duration authenticationTimeout,
         Duration uploadTimeout,
-        byte[] mockSaltKey) {
+        byte[] mockSaltKey,
+        AccessRules accessRules) {
 
     public static final int DEFAULT_MAX_MESSAGE_BYTES = 16 << 20;
     public static final int DEFAULT_WORKER_THREAD_COUNT = 64;

@@ -139,6 +139,14 @@ final class StartupHandler extends ConnectionHandler {
         if (userName.isEmpty()) {
             throw new SqlException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the startup packet has no user name");
         }
+        if (!server.config.accessRules().permitsLogin(userName, getClientAddress())) {
+            server.refusedConnectionCount.increment();
+            String address = getClientAddress().getHostAddress();
+            AuditLog.logFailedLogin(userName, address, "no access rule permits it");
+            throw new SqlException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "no rule in client.access_rules permits user \"%s\" from address %s".formatted(userName, address));
+        }
         if (version != PROTOCOL_3_0 || !protocolOptions.isEmpty()) {
             writer.writeNegotiateProtocolVersion(PROTOCOL_3_0, protocolOptions);
         }
@@ -176,7 +184,7 @@ final class StartupHandler extends ConnectionHandler {
         // The user may have been replaced, or given another password, since the exchange began.
         if (serverFinalMessage == null || !scram.hasVerifier(server.sessionFactory.findVerifier(userName))) {
             server.authenticationFailureCount.increment();
-            AuditLog.logFailedLogin(userName, getClientAddress().getHostAddress());
+            AuditLog.logFailedLogin(userName, getClientAddress().getHostAddress(), "password authentication failed");
             throw new SqlException(
                     SqlState.INVALID_PASSWORD, "password authentication failed for user \"%s\"".formatted(userName));
         }

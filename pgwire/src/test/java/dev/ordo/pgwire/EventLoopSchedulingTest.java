@@ -260,7 +260,8 @@ class EventLoopSchedulingTest {
                 2,
                 Duration.ofMinutes(1),
                 PgServerConfig.DEFAULT_UPLOAD_TIMEOUT,
-                new byte[] {1});
+                new byte[] {1},
+                AccessRules.ALL);
         var listener = new OutcomeListener() {
             @Override
             public void countCommit(boolean isReplayed) {

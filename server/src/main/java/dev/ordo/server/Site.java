@@ -293,7 +293,8 @@ final class Site implements Node, SiteMonitor.Source {
                 PgServerConfig.DEFAULT_WORKER_THREAD_COUNT,
                 PgServerConfig.DEFAULT_AUTHENTICATION_TIMEOUT,
                 PgServerConfig.DEFAULT_UPLOAD_TIMEOUT,
-                configuration.getSecurityFiles().readMonitorPassword().getBytes(StandardCharsets.UTF_8));
+                configuration.getSecurityFiles().readMonitorPassword().getBytes(StandardCharsets.UTF_8),
+                configuration.get(Setting.CLIENT_ACCESS_RULES));
     }
 
     private long findHighestAppliedSeqno() {

@@ -14,8 +14,8 @@ public final class AuditLog {
 
     private AuditLog() {}
 
-    public static void logFailedLogin(String userName, String clientAddress) {
-        logEvent("login_failed", userName, clientAddress, "reason=password authentication failed");
+    public static void logFailedLogin(String userName, String clientAddress, String reason) {
+        logEvent("login_failed", userName, clientAddress, "reason=" + reason);
     }
 
     static void logLogin(SessionActivity.Identity identity) {

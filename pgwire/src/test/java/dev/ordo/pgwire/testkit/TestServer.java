@@ -1,5 +1,6 @@
 package dev.ordo.pgwire.testkit;
 
+import dev.ordo.pgwire.AccessRules;
 import dev.ordo.pgwire.PgServer;
 import dev.ordo.pgwire.PgServerConfig;
 import dev.ordo.session.ClientSessionFactory;
@@ -51,7 +52,8 @@ public final class TestServer implements AutoCloseable {
                 2,
                 Duration.ofMinutes(1),
                 uploadTimeout,
-                new byte[] {1}));
+                new byte[] {1},
+                AccessRules.ALL));
     }
 
     public static PgServerConfig createConfig(
@@ -69,7 +71,8 @@ public final class TestServer implements AutoCloseable {
                 2,
                 authenticationTimeout,
                 PgServerConfig.DEFAULT_UPLOAD_TIMEOUT,
-                mockSaltKey);
+                mockSaltKey,
+                AccessRules.ALL);
     }
 
     /** Opens a socket and sends nothing. */

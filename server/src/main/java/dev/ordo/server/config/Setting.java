@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.site.Ordering;
+import dev.ordo.pgwire.AccessRules;
 import dev.ordo.statemachine.cluster.ReplicaTable;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -41,6 +42,11 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "20000",
             "Further connections are refused with SQLSTATE 53300.",
             text -> parseInteger(text, 1, 1_000_000));
+    public static final Setting<AccessRules> CLIENT_ACCESS_RULES = define(
+            "client.access_rules",
+            "all",
+            "Who may log in from where, such as ordo@127.0.0.1, *@10.1.0.0/16. * stands for the users that no rule names.",
+            AccessRules::parse);
     public static final Setting<Optional<Integer>> CLIENT_IO_THREADS = define(
             "client.io_threads",
             AUTOMATIC,
