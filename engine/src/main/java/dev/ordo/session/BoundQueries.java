@@ -81,7 +81,7 @@ public final class BoundQueries {
             return null;
         }
         for (Portal portal = firstPortal; portal != null; portal = firstPortal) {
-            Suspension suspension = block.awaitSite();
+            Suspension suspension = block.waits.awaitSite();
             if (suspension != null) {
                 return suspension;
             }
@@ -96,7 +96,7 @@ public final class BoundQueries {
         try {
             QueryResult result = block.beginStatement()
                     .tryExecuteWithoutEffects(query, portal.parameters, false, BlockingMode.NON_BLOCKING);
-            block.markResultsReceived();
+            block.output.markResultsReceived();
             return result;
         } catch (WouldBlockException _) {
             return null;
@@ -109,7 +109,7 @@ public final class BoundQueries {
         try {
             if (LockingCursors.hasLockingClause(query)) {
                 LockingCursors.openCursor(portal, block.beginStatement(), mode);
-                block.markResultsReceived();
+                block.output.markResultsReceived();
                 query.checkColumns(requireNonNull(portal.columns));
             } else {
                 QueryResult result = query.isReadOnly() ? tryShortExecution(query, portal) : null;

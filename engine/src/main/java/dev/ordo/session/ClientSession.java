@@ -1,37 +1,26 @@
 package dev.ordo.session;
 
 import dev.ordo.changestream.pgoutput.ChangeSender;
-import dev.ordo.session.block.SessionValueContext;
 import dev.ordo.session.block.TransactionBlock;
 import dev.ordo.session.command.CopyCommands;
-import dev.ordo.session.command.ScriptStatement;
 import dev.ordo.session.command.SessionCommands;
 import dev.ordo.session.command.StatementPreparer;
 import dev.ordo.session.context.SessionContext;
-import dev.ordo.session.output.Formats;
 import dev.ordo.session.output.ResponseWriter;
 import dev.ordo.session.output.Suspension;
 import dev.ordo.session.portal.Portal;
 import dev.ordo.session.portal.PreparedStatement;
 import dev.ordo.session.portal.SessionObjects;
 import dev.ordo.sql.PreparedSql;
-import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.ast.SessionStatement;
-import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.codec.WireFormat;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.type.TypeKind;
 import dev.ordo.statemachine.request.ChainLink;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.client.ReadConsistency;
-import dev.ordo.transaction.readset.NameLookups;
 import dev.ordo.transaction.retry.StatementSuspension;
-import dev.ordo.transaction.statement.ParameterLabels;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +71,7 @@ public final class ClientSession implements AutoCloseable {
     private final StatementPreparer preparer;
     private final CopyCommands copyCommands;
     private final PortalRunner runner;
+    private final PreparationMessages preparation;
 
     /** Null unless this is a replication connection. */
     private final @Nullable ReplicationCommands replication;
@@ -100,9 +90,6 @@ public final class ClientSession implements AutoCloseable {
     /** Whether the current operation ends with ReadyForQuery, even after an error. */
     private boolean endsRequest;
 
-    /** Whether the unnamed statement was parsed in this request, and has been neither described nor bound. */
-    private boolean isUnnamedStatementUnused;
-
     private boolean isSkippingUntilSync;
     private boolean isBetweenRequests;
     /** Whether the last request got an error that another site would not have given. */
@@ -117,6 +104,7 @@ public final class ClientSession implements AutoCloseable {
         this.copyCommands = new CopyCommands(context, block, preparer);
         SessionCommands commands = new SessionCommands(context, objects, block, preparer, copyCommands);
         this.runner = new PortalRunner(context, block, commands, statementCount);
+        this.preparation = new PreparationMessages(context, block, preparer, runner.boundQueries);
         context.isReplication = isReplication;
         this.replication = isReplication ? new ReplicationCommands(context, block) : null;
     }
@@ -145,101 +133,18 @@ public final class ClientSession implements AutoCloseable {
         if (statementName.isEmpty()) {
             objects.removeStatement("");
         }
-        startWithText(text, false, mode -> {
-            StatementPreparer.checkInlineLength(text.length(), mode);
-            List<ScriptStatement> statements = ScriptStatement.split(text);
-            if (statements.size() > 1) {
-                throw new SqlException(
-                        SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
-            }
-            PreparedStatement statement = PreparedStatement.EMPTY;
-            if (!statements.isEmpty()) {
-                Suspension pending = preparer.awaitSite(statements.getFirst());
-                if (pending != null) {
-                    return pending;
-                }
-                statement = preparer.prepare(statements.getFirst(), preparer.resolveTypes(parameterOids, mode), mode);
-            }
-            objects.addStatement(statementName, statement);
-            isUnnamedStatementUnused |= statementName.isEmpty();
-            writer.writeParseComplete();
-            return null;
-        });
+        startWithText(text, false, mode -> preparation.parse(statementName, text, parameterOids, mode));
     }
 
     /** Handles Bind. isFollowedByExecute ignores Describe, and may be false if that message has not arrived. */
     public void bind(BindMessage message, boolean isFollowedByExecute) {
-        start(false, mode -> {
-            String statementName = message.statementName();
-            Formats resultFormats = message.resultFormats();
-            PreparedStatement statement = objects.getStatement(statementName);
-            block.checkNotFailed(statement.command());
-            boolean allowsNewColumns = statementName.isEmpty()
-                    && isUnnamedStatementUnused
-                    && statement.command() == null
-                    && resultFormats.isUniform();
-            // Execute checks the columns anyway, and its error then replaces BindComplete.
-            Suspension check = isFollowedByExecute || allowsNewColumns ? null : preparer.checkColumns(statement, mode);
-            if (check != null) {
-                return check;
-            }
-            Catalog catalog = null;
-            if (statement.hasCatalogParameters()) {
-                Suspension pending = block.awaitSite();
-                if (pending != null) {
-                    return pending;
-                }
-                catalog = block.refreshCatalog(mode);
-            }
-            @Nullable Object[] values = decodeParameters(message, statement.parameterTypes(), catalog, mode);
-            if (catalog != null && ParameterLabels.hasEnum(statement.parameterTypes())) {
-                block.recordParameterLabels(statement.parameterTypes(), values, catalog);
-            }
-            Portal portal = preparer.createPortal(statement, values, resultFormats);
-            message.checkResultFormats(portal.columns);
-            portal.allowsNewColumns = allowsNewColumns;
-            isUnnamedStatementUnused &= !statementName.isEmpty();
-            objects.addPortal(message.portalName(), portal);
-            runner.boundQueries.add(portal);
-            portal.writeBindComplete(writer);
-            return null;
-        });
-    }
-
-    private @Nullable Object[] decodeParameters(
-            BindMessage message, List<SqlType> types, @Nullable Catalog catalog, BlockingMode mode) {
-        return message.decodeParameters(types, (type, isBinary, bytes, offset, length) -> {
-            try {
-                StatementPreparer.checkInlineLength(length, mode);
-                SqlType currentType = catalog == null ? type : SessionValueContext.refreshLabels(type, catalog);
-                Object value = WireFormat.decode(currentType, isBinary, bytes, offset, length, block.valueContext);
-                context.memory.keepValue();
-                return value;
-            } catch (SqlException e) {
-                if (catalog != null && type.scalarType().kind() == TypeKind.ENUM) {
-                    block.getTransaction()
-                            .recordLookup(
-                                    new NameLookups.LabelLookup(
-                                            type.scalarType().oid()),
-                                    catalog);
-                }
-                throw e;
-            }
-        });
+        start(false, mode -> preparation.bind(message, isFollowedByExecute, mode));
     }
 
     /** Handles Describe of a prepared statement. */
     public void describeStatement(String statementName) {
         start(false, _ -> {
-            PreparedStatement statement = objects.getStatement(statementName);
-            List<ResultColumn> columns = preparer.getColumns(statement);
-            writer.writeParameterDescription(statement.parameterTypes());
-            isUnnamedStatementUnused &= !statementName.isEmpty();
-            if (columns == null) {
-                writer.writeNoData();
-            } else {
-                writer.writeRowDescription(columns, Formats.TEXT);
-            }
+            preparation.describeStatement(statementName);
             return null;
         });
     }
@@ -247,12 +152,7 @@ public final class ClientSession implements AutoCloseable {
     /** Handles Describe of a portal. */
     public void describePortal(String portalName) {
         start(false, _ -> {
-            Portal portal = objects.getPortal(portalName);
-            if (portal.columns == null) {
-                writer.writeNoData();
-            } else {
-                portal.writeDescription(writer);
-            }
+            preparation.describePortal(portalName);
             return null;
         });
     }
@@ -302,7 +202,7 @@ public final class ClientSession implements AutoCloseable {
 
     /** Handles Flush. The results so far become received. */
     public void flush() {
-        block.releaseOutput();
+        block.output.releaseOutput();
     }
 
     /** Handles Sync. It also completes the start-up, as it reports the settings and writes ReadyForQuery. */
@@ -462,7 +362,7 @@ public final class ClientSession implements AutoCloseable {
 
     /** Notes that all received messages are handled. */
     public void recordEndOfInput() {
-        block.expireBarrier();
+        block.waits.expireBarrier();
     }
 
     /** Cancels the running statement. A commit that was submitted is not affected. Thread-safe. */
@@ -550,7 +450,7 @@ public final class ClientSession implements AutoCloseable {
             suspendedOperation = operation;
         } else {
             context.memory.releaseText();
-            if (block.tryReleaseFullOutput()) {
+            if (block.output.tryReleaseFullOutput()) {
                 suspension = Suspension.OUTPUT;
             }
         }
@@ -576,7 +476,7 @@ public final class ClientSession implements AutoCloseable {
         }
         Suspension pending = block.getState() == TransactionBlock.State.IMPLICIT ? block.commit(mode) : null;
         if (pending == null) {
-            pending = block.awaitCleanup();
+            pending = block.waits.awaitCleanup();
         }
         if (pending == null) {
             writeReadyForQuery();
@@ -611,21 +511,21 @@ public final class ClientSession implements AutoCloseable {
             writeReadyForQuery();
         } else {
             isSkippingUntilSync = true;
-            block.releaseOutput();
+            block.output.releaseOutput();
         }
     }
 
     private void writeReadyForQuery() {
         context.reportChangedSettings();
         writer.writeReadyForQuery(block.getState().indicator);
-        block.releaseOutput();
+        block.output.releaseOutput();
         block.commitReport.endRequest();
         isBetweenRequests = true;
         hasNextRequest = false;
         if (pipeline != null) {
             pipeline.endRequest();
         }
-        isUnnamedStatementUnused = false;
+        preparation.endRequest();
         context.tracker.endRequest(block.getState().indicator);
     }
 }

@@ -80,7 +80,7 @@ final class PortalRunner {
             }
             boolean resumesRows = !portal.isComplete
                     && (portal.result instanceof QueryResult || portal.result instanceof FetchResult);
-            Suspension siteWait = resumesRows ? block.awaitFetch(portal) : null;
+            Suspension siteWait = resumesRows ? block.waits.awaitFetch(portal) : null;
             if (siteWait != null) {
                 return siteWait;
             }
@@ -136,7 +136,7 @@ final class PortalRunner {
             throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already been run");
         }
         if (portal.result != null) {
-            block.markResultsReceived();
+            block.output.markResultsReceived();
         }
         portal.isAloneInTransaction = portal.isLastOfRequest && block.canCommitInParts();
         context.hasSentTransactionEnd = hasSentTransactionEnd(portal);
@@ -212,8 +212,8 @@ final class PortalRunner {
 
     private @Nullable Suspension executeWhenReady(PreparedSql sql, Portal portal, long maxRowCount, BlockingMode mode) {
         Suspension suspension = portal.schemaChangeTicket == null
-                ? block.awaitSite()
-                : block.awaitSchemaChangeTurn(portal.schemaChangeTicket);
+                ? block.waits.awaitSite()
+                : block.waits.awaitSchemaChangeTurn(portal.schemaChangeTicket);
         if (suspension == null) {
             context.checkInterrupted();
             executeSql(sql, portal, maxRowCount, mode);
@@ -268,7 +268,7 @@ final class PortalRunner {
             portal.replayableCursor = result.isBuffered() ? transaction.createReplayableCursor(result) : null;
         }
         LockingCursors.openCursor(portal, transaction, mode);
-        block.markResultsReceived(); // Replay cannot replace the rows of a cursor.
+        block.output.markResultsReceived(); // Replay cannot replace the rows of a cursor.
         if (!portal.allowsNewColumns) {
             sql.checkColumns(requireNonNull(portal.columns));
         }
@@ -278,7 +278,7 @@ final class PortalRunner {
         if (portal.isStreaming && mode == BlockingMode.NON_BLOCKING) {
             return Suspension.WORKER;
         }
-        Suspension earlierReservation = block.reserveHeldRows(responseStart, mode);
+        Suspension earlierReservation = block.output.reserveHeldRows(responseStart, mode);
         if (earlierReservation != null) {
             return earlierReservation;
         }
@@ -301,11 +301,11 @@ final class PortalRunner {
             if (++portal.rowCount % INTERRUPT_CHECK_INTERVAL_ROWS == 0) {
                 context.checkInterrupted();
             }
-            Suspension reservation = block.reserveHeldRows(responseStart, mode);
+            Suspension reservation = block.output.reserveHeldRows(responseStart, mode);
             if (reservation != null) {
                 return reservation;
             }
-            if (block.tryReleaseFullOutput()) {
+            if (block.output.tryReleaseFullOutput()) {
                 responseStart = writer.getPosition();
                 return Suspension.OUTPUT;
             }
@@ -316,7 +316,7 @@ final class PortalRunner {
             block.heldResults.add(
                     portal, maxRowCount, responseStart); // It counts as received once the portal is resumed.
         } else {
-            block.markResultsReceived();
+            block.output.markResultsReceived();
         }
         return null;
     }
@@ -337,7 +337,7 @@ final class PortalRunner {
         writer.writeCommandComplete(tag);
         block.heldResults.add(portal, maxRowCount, responseStart);
         if (block.commitReport.recordCompletion()) {
-            block.releaseOutput(); // A fatal error discards held output.
+            block.output.releaseOutput(); // A fatal error discards held output.
         }
     }
 }

@@ -136,7 +136,7 @@ final class ReplicationCommands {
         streamLease = lease;
         sender = new ChangeSender(context, block, slots, lease, command);
         context.writer.writeCopyBothResponse();
-        block.releaseOutput();
+        block.output.releaseOutput();
         return Suspension.OUTPUT;
     }
 

@@ -81,7 +81,7 @@ final class SimpleQuery {
                                 statements.stream().map(ScriptStatement::text).toList(), block.getTransaction());
                 block.setRepeatableWork(ddlScript, 0);
             }
-            if (block.tryReleaseFullOutput()) {
+            if (block.output.tryReleaseFullOutput()) {
                 return Suspension.OUTPUT;
             }
         }

@@ -174,7 +174,7 @@ public final class ChangeSender {
             progressNanos = System.nanoTime();
         }
         sendKeepaliveIfDue();
-        block.releaseOutput();
+        block.output.releaseOutput();
         if ((isExhausted || lacksMemory)
                 && context.writer.getPosition() - awaitedOutputPosition < MAX_UNAWAITED_OUTPUT_BYTES) {
             return new Suspension.Completion(slots.createTimer(POLL_INTERVAL_NANOS));

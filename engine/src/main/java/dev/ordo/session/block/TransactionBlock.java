@@ -1,11 +1,9 @@
 package dev.ordo.session.block;
 
 import dev.ordo.coordinator.commit.RequestReceipt;
-import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.memory.MemoryAccount;
 import dev.ordo.session.context.SessionContext;
 import dev.ordo.session.output.Suspension;
-import dev.ordo.session.portal.Portal;
 import dev.ordo.session.portal.PreparedStatement;
 import dev.ordo.session.portal.SessionObjects;
 import dev.ordo.session.settings.SessionSettings;
@@ -59,6 +57,8 @@ public final class TransactionBlock {
     }
 
     public final HeldResults heldResults;
+    public final OutputGate output;
+    public final SiteWaits waits;
     public final CommitReport commitReport = new CommitReport();
     public final SessionValueContext valueContext;
 
@@ -95,9 +95,6 @@ public final class TransactionBlock {
     /** The only work of the engine's transaction, if it can run again after a conflict at COMMIT. */
     private @Nullable RepeatableWork repeatableWork;
 
-    /** Null unless the engine's transaction began with a schema change that the session can repeat. */
-    private SchemaChangeQueue.@Nullable Ticket schemaChangeTicket;
-
     /** Whether the engine's transaction is ending in the middle of the client's. */
     private boolean isEndingPart;
 
@@ -111,6 +108,8 @@ public final class TransactionBlock {
         this.repeatableInputs = context.engine.openMemoryAccount();
         this.connection = context.engine.openConnection(context);
         this.heldResults = new HeldResults(context.writer, objects, context.settings);
+        this.output = new OutputGate(context, this);
+        this.waits = new SiteWaits(context, this, connection);
         this.valueContext = new SessionValueContext(context, this);
         context.requestIdListener = this::handleRequestIdChange;
     }
@@ -129,6 +128,11 @@ public final class TransactionBlock {
     /** Returns whether a block has begun or a statement has run. Parse alone opens nothing. */
     public boolean isOpen() {
         return state != State.IMPLICIT || commitLoop != null || (transaction != null && transaction.hasSnapshot());
+    }
+
+    @Nullable
+    Transaction findTransaction() {
+        return transaction;
     }
 
     public @Nullable Transaction findWritingTransaction() {
@@ -294,109 +298,11 @@ public final class TransactionBlock {
                 context.settings.isTransactionReadOnly());
     }
 
-    /** Returns null if the next statement can run, or fail, now. */
-    public @Nullable Suspension awaitSite() {
-        refreshDefaults();
-        return awaitSite(getTransaction());
-    }
-
     /** As {@link SessionContext#refreshDefaults}, unless the transaction has used the present ones. */
     public void refreshDefaults() {
         if (context.hasProvisionalDefaults() && !isReadingSnapshot() && savepoints.isEmpty()) {
             context.refreshDefaults();
         }
-    }
-
-    /** Returns null if the schema change with ticket may begin an attempt now, and the site is ready. The transaction's end takes it out of the queue. */
-    public @Nullable Suspension awaitSchemaChangeTurn(SchemaChangeQueue.Ticket ticket) {
-        schemaChangeTicket = ticket;
-        CompletableFuture<Void> turn = ticket.awaitTurn();
-        if (turn.isDone()) {
-            return awaitSite(); // The client's attachment may have expired in the queue.
-        }
-        context.checkInterrupted();
-        return new Suspension.Completion(turn);
-    }
-
-    /** Returns null if more rows of cursor, which has started, may be sent now. */
-    public @Nullable Suspension awaitFetch(Portal cursor) {
-        Transaction current = getTransaction(); // It releases the locks that a held cursor takes.
-        Transaction owner = cursor.ownTransaction != null ? cursor.ownTransaction : current;
-        Suspension suspension = awaitSite(owner);
-        if (suspension == null) {
-            if (cursor.ownTransaction != null) {
-                owner.markResultsReceived(); // Each FETCH has its own bound on waits.
-            }
-            owner.checkFetchAllowed();
-        }
-        return suspension;
-    }
-
-    /** Notes that the session waits for its client, whose next message may follow any number of other commits. */
-    public void expireBarrier() {
-        if (transaction != null) {
-            transaction.expireBarrier();
-        }
-    }
-
-    /** Returns null once {@link Connection#awaitCleanup} is complete. */
-    public @Nullable Suspension awaitCleanup() {
-        CompletableFuture<?> cleanup = connection.awaitCleanup();
-        return cleanup.isDone() ? null : new Suspension.Completion(cleanup);
-    }
-
-    private @Nullable Suspension awaitSite(Transaction waiter) {
-        CompletableFuture<Void> ready = waiter.awaitReady();
-        return ready.isDone() ? null : new Suspension.Completion(ready);
-    }
-
-    /** Makes the results so far final: replay must reproduce them. */
-    public void markResultsReceived() {
-        heldResults.clear();
-        if (transaction != null) {
-            transaction.markResultsReceived();
-        }
-    }
-
-    /** Releases the output if its buffer is full, unless that needs {@link #reserveHeldRows} first. */
-    public boolean tryReleaseFullOutput() {
-        boolean isDue = context.writer.isFull() && !hasUnreservedRows();
-        if (isDue) {
-            releaseOutput();
-        }
-        return isDue;
-    }
-
-    private boolean hasUnreservedRows() {
-        return transaction != null && transaction.getRowReservations().hasUnreservedRows();
-    }
-
-    /**
-     * If the output buffer is full, so that results reach the client before their commit after all, reserves the rows that they have locked.
-     * If that fails, it retracts them, together with the output from responseStart on.
-     */
-    public @Nullable Suspension reserveHeldRows(long responseStart, BlockingMode mode) {
-        if (!context.writer.isFull() || !hasUnreservedRows()) {
-            return null;
-        }
-        if (mode == BlockingMode.NON_BLOCKING) {
-            return Suspension.WORKER;
-        }
-        context.hasSentTransactionEnd = false;
-        try {
-            getTransaction().getRowReservations().reserveUnreservedRows();
-        } catch (SqlException e) {
-            context.writer.truncate(responseStart);
-            heldResults.retractAllResults();
-            throw e;
-        }
-        return null;
-    }
-
-    /** Allows the output so far to be sent. */
-    public void releaseOutput() {
-        markResultsReceived();
-        context.writer.release();
     }
 
     /** Throws if the block has failed, unless {@code statement} can end that state. */
@@ -611,10 +517,7 @@ public final class TransactionBlock {
         context.procedureProgress = null;
         truncatedTable = null;
         setRepeatableWork(null, 0);
-        if (schemaChangeTicket != null) {
-            schemaChangeTicket.leaveQueue(isCommit);
-            schemaChangeTicket = null;
-        }
+        waits.endTransaction(isCommit);
         if (isEndingPart) {
             transaction = null;
             commitLoop = null;

@@ -43,7 +43,7 @@ public final class CopyCommands {
     @Nullable
     Suspension execute(Copy copy, Portal portal, BlockingMode mode) {
         if (load == null) {
-            Suspension suspension = block.awaitSite();
+            Suspension suspension = block.waits.awaitSite();
             if (suspension != null) {
                 return suspension;
             }
@@ -100,7 +100,7 @@ public final class CopyCommands {
         portal.setResult(result);
         List<ResultColumn> columns = result.getColumns();
         CopyOptions options = CopyOptions.parse(copy.options(), ResultColumn.listNames(columns), false);
-        block.markResultsReceived();
+        block.output.markResultsReceived();
         context.writer.writeCopyOutResponse(options.isBinary(), columns.size());
         portal.copyEncoder = new CopyRowEncoder(columns, options, context.writer::writeCopyData);
         portal.copyEncoder.writeHeader();

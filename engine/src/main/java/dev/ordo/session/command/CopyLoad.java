@@ -138,7 +138,7 @@ public final class CopyLoad {
                 options,
                 DumpEvidence.classifyCopy(copy, context.getSearchPath()));
         context.writer.writeCopyInResponse(options.isBinary(), columns.size());
-        block.releaseOutput();
+        block.output.releaseOutput();
     }
 
     long getBufferBytes() {
@@ -180,7 +180,7 @@ public final class CopyLoad {
         if (pendingBytes < BATCH_BYTES && !isInputComplete) {
             return Suspension.INPUT;
         }
-        Suspension suspension = block.awaitSite();
+        Suspension suspension = block.waits.awaitSite();
         if (suspension != null || mode == BlockingMode.NON_BLOCKING) {
             return suspension != null ? suspension : Suspension.WORKER;
         }
@@ -450,7 +450,7 @@ public final class CopyLoad {
                                     "COPY exceeds maxAtomicBytes=%d or maxAtomicKeyCount=%d and commits in parts"
                                             .formatted(MAX_FIRST_PART_BYTES, MAX_FIRST_PART_KEY_COUNT))
                             .withHint("After an error, the committed parts remain, because ordo.atomic_copy is off."));
-            block.releaseOutput();
+            block.output.releaseOutput();
         }
         hasCommittedPart = true;
         committedRowCount = rowCount;

@@ -56,7 +56,7 @@ final class CursorCommands {
         } else {
             cursor.setResult(transaction.declareVolatileCursor(query, portal.parameters, true, mode));
         }
-        block.markResultsReceived();
+        block.output.markResultsReceived();
         objects.addPortal(declaration.name(), cursor);
         if (declaration.withHold()) {
             cursor.ownTransaction = block.detachTransaction();
@@ -84,12 +84,12 @@ final class CursorCommands {
             throw new SqlException(
                     SqlState.INVALID_CURSOR_STATE, "\"%s\" is not an open cursor".formatted(fetch.cursorName()));
         }
-        Suspension suspension = block.awaitFetch(cursor);
+        Suspension suspension = block.waits.awaitFetch(cursor);
         if (suspension != null) {
             return suspension;
         }
         if (cursor.rowCount > 0) {
-            block.markResultsReceived(); // It resumes a portal whose rows may still be held.
+            block.output.markResultsReceived(); // It resumes a portal whose rows may still be held.
         }
         portal.fetchedCursor = cursor;
         portal.result = new FetchResult(fetch, () -> {

@@ -99,7 +99,7 @@ public final class OnlineSchemaChange {
     private @Nullable Suspension runStep(String step, BlockingMode mode) {
         if (!isCommitting) {
             Suspension suspension =
-                    isQueued ? block.awaitSchemaChangeTurn(currentStep.findTicket()) : block.awaitSite();
+                    isQueued ? block.waits.awaitSchemaChangeTurn(currentStep.findTicket()) : block.waits.awaitSite();
             if (suspension != null || mode == BlockingMode.NON_BLOCKING) {
                 return suspension != null ? suspension : Suspension.WORKER;
             }

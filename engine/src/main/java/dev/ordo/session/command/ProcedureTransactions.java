@@ -73,7 +73,7 @@ public final class ProcedureTransactions {
             result.close();
             block.commitReport.recordProcedureBoundary();
             progress.start = progress.end;
-            if (block.tryReleaseFullOutput()) {
+            if (block.output.tryReleaseFullOutput()) {
                 return Suspension.OUTPUT;
             }
         }

@@ -85,7 +85,7 @@ public final class SessionCommands {
     public @Nullable Suspension execute(SessionStatement command, Portal portal, BlockingMode mode) {
         block.refreshDefaults();
         Suspension suspension = readsData(command) || (context.hasProvisionalDefaults() && usesDefaults(command))
-                ? block.awaitSite()
+                ? block.waits.awaitSite()
                 : null;
         if (suspension != null) {
             return suspension;
@@ -337,7 +337,7 @@ public final class SessionCommands {
             try (QueryResult result = transaction.execute(sql, portal.parameters, mode)) {
                 arguments = result.nextRow();
             }
-            block.markResultsReceived();
+            block.output.markResultsReceived();
         }
         if (arguments == null) {
             throw SqlException.unsupported("a set-returning function in an EXECUTE parameter");

@@ -73,7 +73,7 @@ public final class StatementPreparer {
         block.checkNotFailed(parsed.command());
         return parsed.command() != null && !(parsed.command() instanceof SessionStatement.DeclareCursor)
                 ? null
-                : block.awaitSite();
+                : block.waits.awaitSite();
     }
 
     public PreparedStatement prepare(ScriptStatement parsed, List<@Nullable SqlType> declaredTypes, BlockingMode mode) {
@@ -105,7 +105,7 @@ public final class StatementPreparer {
             return null;
         }
         checkInlineLength(sql.getText().length(), mode);
-        Suspension pending = block.awaitSite();
+        Suspension pending = block.waits.awaitSite();
         if (pending == null) {
             sql.checkColumns(block.getTransaction()
                     .prepare(sql.getText(), sql.getParameterTypes(), mode)
