@@ -37,6 +37,7 @@ class ScriptedComparisonTest {
                 "deferrable_keys",
                 "ranges",
                 "partitions",
+                "merge",
                 "stored_definitions",
                 "printed_definitions",
                 "volatile_evaluation",

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ScriptStatement(
         String text, int offset, @Nullable SessionStatement command) {
-    private static final List<String> DML_KEYWORDS = List.of("select", "update", "insert", "delete", "with");
+    private static final List<String> DML_KEYWORDS = List.of("select", "update", "insert", "delete", "merge", "with");
 
     /** Drivers send these with every transaction, so they are parsed once. */
     private static final Map<String, List<ScriptStatement>> TRANSACTION_COMMANDS = Stream.of(

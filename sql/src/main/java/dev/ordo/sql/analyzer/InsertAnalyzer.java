@@ -1,5 +1,6 @@
 package dev.ordo.sql.analyzer;
 
+import org.jspecify.annotations.Nullable;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
@@ -29,10 +30,15 @@ final class InsertAnalyzer {
     private final Table table;
 
     InsertAnalyzer(ModificationAnalyzer modification, DmlStatement.Insert insert) {
+        this(modification, insert, modification.with.getScope());
+    }
+
+    /** The values of insert may read the columns of outerScope. */
+    InsertAnalyzer(ModificationAnalyzer modification, DmlStatement.Insert insert, Scope outerScope) {
         this.modification = modification;
         this.analyzer = modification.analyzer;
         this.insert = insert;
-        this.outerScope = modification.with.getScope();
+        this.outerScope = outerScope;
         AccessControl access = analyzer.context.access();
         this.table =
                 access != null && TargetTables.isRestoring(modification.table, access, analyzer.context.searchPath())
@@ -63,6 +69,11 @@ final class InsertAnalyzer {
     }
 
     BoundStatement analyze() {
+return analyze(modification.with.getClause());
+}
+
+/** @param with null in MERGE, which holds the clause itself */
+BoundStatement.Insert analyze(BoundStatement.@Nullable With with) {
         List<BoundStatement.Target> targets = analyzeTargets();
         BoundQuery source = insert.source() == null ? null : analyzeSource(insert.source(), targets);
         BoundStatement.OnConflict onConflict =
@@ -71,8 +82,7 @@ final class InsertAnalyzer {
         BoundExpression xmax = new BoundExpression.ColumnReference(
                 modification.getRange().id(), 0, BoundExpression.ColumnReference.XMAX_COLUMN_ID, Types.INT8);
         Scope systemScope = new Scope(outerScope, List.of(), List.of(new OutputColumn("xmax", xmax)));
-        return new BoundStatement.Insert(
-                modification.with.getClause(),
+        return new BoundStatement.Insert(with,
                 modification.getRange(),
                 targets.subList(
                         0, source == null ? 0 : source.listResultFields().size()),

@@ -66,7 +66,7 @@ final class ModificationAnalyzer {
     }
 
     /** Returns items, with their names after those of the table. */
-    private FromAnalyzer.From joinTarget(List<FromItem> items) {
+    FromAnalyzer.From joinTarget(List<FromItem> items) {
         FromAnalyzer.From from = new FromAnalyzer(analyzer, with.getScope())
                 .analyzeItems(new FromAnalyzer.From(List.of(), target.variables(), target.columns()), items);
         if (RangeVariable.isAnyRead(target.variables(), RangeVariable.findReadIds(from.items()))) {

@@ -69,6 +69,9 @@ final class QueryAnalyzer {
                             .analyze();
                 case DmlStatement.Update update ->
                     new ModificationAnalyzer(analyzer, with, update.table(), update.alias()).analyzeUpdate(update);
+                case DmlStatement.Merge merge ->
+                    new MergeAnalyzer(new ModificationAnalyzer(analyzer, with, merge.table(), merge.alias()))
+                            .analyzeMerge(merge);
                 case DmlStatement.Delete delete ->
                     new ModificationAnalyzer(analyzer, with, delete.table(), delete.alias()).analyzeDelete(delete);
                 case Query _ -> throw new AssertionError("not a modification: " + statement);

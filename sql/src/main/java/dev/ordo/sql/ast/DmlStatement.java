@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A query or a statement that changes rows. An empty {@code returning} list means no RETURNING. */
 public sealed interface DmlStatement extends Statement
-        permits Query, DmlStatement.Insert, DmlStatement.Update, DmlStatement.Delete {
+        permits Query, DmlStatement.Insert, DmlStatement.Update, DmlStatement.Delete, DmlStatement.Merge {
 
     /** Returns the statement's WITH clause. */
     @Nullable
@@ -83,4 +83,20 @@ public sealed interface DmlStatement extends Statement
             @Nullable String constraintName,
             List<Assignment> assignments,
             @Nullable Expression where) {}
+
+    /** {@code MERGE INTO table USING source ON condition clauses}. */
+    record Merge(
+            @Nullable WithClause with,
+            QualifiedName table,
+            @Nullable String alias,
+            FromItem source,
+            Expression condition,
+            List<MergeClause> clauses)
+            implements DmlStatement {}
+
+    /** {@code WHEN [NOT] MATCHED [AND condition] THEN action}. action is null for DO NOTHING. */
+    record MergeClause(
+            boolean isMatched,
+            @Nullable Expression condition,
+            @Nullable DmlStatement action) {}
 }

@@ -100,4 +100,24 @@ public sealed interface BoundStatement permits BoundQuery, BoundStatement.Modifi
             int excludedRangeId,
             List<Assignment> assignments,
             @Nullable BoundExpression where) {}
+
+    /** {@code MERGE INTO table USING source ON condition clauses}. */
+    record Merge(
+            @Nullable With with,
+            BoundFromItem.RelationRange table,
+            BoundFromItem source,
+            BoundExpression condition,
+            List<MergeClause> clauses)
+            implements Modification {
+        @Override
+        public List<OutputColumn> returning() {
+            return List.of();
+        }
+    }
+
+    /** {@code WHEN [NOT] MATCHED [AND condition] THEN action}. action changes one row, and is null for DO NOTHING. */
+    record MergeClause(
+            boolean isMatched,
+            @Nullable BoundExpression condition,
+            @Nullable Modification action) {}
 }

@@ -90,7 +90,9 @@ public final class BoundTreeCodec {
             BoundStatement.OnConflict.class,
             BoundWindow.class,
             BoundWindow.Frame.class,
-            BoundWindow.FrameBound.class);
+            BoundWindow.FrameBound.class,
+            BoundStatement.Merge.class,
+            BoundStatement.MergeClause.class);
 
     private static final List<NodeLayout> LAYOUTS =
             NODE_CLASSES.stream().map(NodeLayout::create).toList();

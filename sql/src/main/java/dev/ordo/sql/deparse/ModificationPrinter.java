@@ -10,12 +10,17 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Prints INSERT, UPDATE and DELETE. */
+/** Prints INSERT, UPDATE, DELETE and MERGE. */
 record ModificationPrinter(PrintContext context) {
     String format(BoundStatement.Modification statement) {
         QueryPrinter queries = context.queries;
         String text = switch (statement) {
             case BoundStatement.Insert insert -> formatInsert(insert);
+            case BoundStatement.Merge merge ->
+                " MERGE INTO " + declareTable(merge, List.of(merge.source()), " ")
+                        + context.sources.formatClause("USING", List.of(merge.source()))
+                        + queries.formatClause("ON", merge.condition())
+                        + merge.clauses().stream().map(this::formatMergeClause).collect(Collectors.joining());
             case BoundStatement.Update update ->
                 " UPDATE " + declareTable(update, update.from(), " ") + " SET "
                         + formatAssignments(update.assignments()) + context.sources.formatClause("FROM", update.from())
@@ -51,14 +56,30 @@ record ModificationPrinter(PrintContext context) {
                     "excluded",
                     context.catalog.getTable(insert.table().relationOid()));
         }
-        return " INSERT INTO " + declareTable(insert, List.of(), " AS ")
-                + (insert.source() == null || insert.targets().isEmpty()
+        return " INSERT INTO " + declareTable(insert, List.of(), " AS ") + formatInsertedRows(insert)
+                + (conflict == null ? "" : formatOnConflict(insert, conflict));
+    }
+
+    private String formatMergeClause(BoundStatement.MergeClause clause) {
+        String action = switch (clause.action()) {
+            case null -> "DO NOTHING";
+            case BoundStatement.Insert insert -> "INSERT" + formatInsertedRows(insert);
+            case BoundStatement.Update update -> "UPDATE SET " + formatAssignments(update.assignments());
+            default -> "DELETE";
+        };
+        return (clause.isMatched() ? " WHEN MATCHED" : " WHEN NOT MATCHED")
+                + (clause.condition() == null ? "" : " AND " + context.expressions.format(clause.condition()))
+                + " THEN " + action;
+    }
+
+    private String formatInsertedRows(BoundStatement.Insert insert) {
+        return (insert.source() == null || insert.targets().isEmpty()
                         ? ""
                         : " (" + PrintContext.joinItems(insert.targets(), this::formatTarget) + ")")
                 + (insert.overriding() == DmlStatement.Overriding.NONE
                         ? ""
                         : " OVERRIDING " + PrintContext.formatKeywords(insert.overriding()))
-                + " " + formatSource(insert.source()) + (conflict == null ? "" : formatOnConflict(insert, conflict));
+                + " " + formatSource(insert.source());
     }
 
     private String formatSource(@Nullable BoundQuery source) {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 record StatementTemplate(String text, List<String> literals, List<SqlType> types) {
     private static final int MAX_TEXT_LENGTH = 8192;
     private static final int MAX_INTEGER_DIGITS = 18;
-    private static final Set<String> COMMANDS = Set.of("select", "insert", "update", "delete", "with");
+    private static final Set<String> COMMANDS = Set.of("select", "insert", "update", "delete", "merge", "with");
 
     /** After these tokens a literal is an operand. After others it can be syntax, as in {@code date '2027-01-07'}. */
     private static final Set<String> OPERAND_PREDECESSORS =

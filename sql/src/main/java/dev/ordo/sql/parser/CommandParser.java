@@ -25,7 +25,6 @@ final class CommandParser {
         }
         tokens.rejectAny(
                 "",
-                "merge",
                 "listen",
                 "notify",
                 "cluster",
@@ -76,7 +75,7 @@ final class CommandParser {
             analyze = tokens.acceptAny("analyze", "analyse");
             verbose = tokens.accept("verbose");
         }
-        tokens.rejectAny("EXPLAIN ", "execute", "create", "declare", "merge");
+        tokens.rejectAny("EXPLAIN ", "execute", "create", "declare");
         return new Statement.Explain(parser.queries.parseDmlStatement(), analyze, verbose);
     }
 

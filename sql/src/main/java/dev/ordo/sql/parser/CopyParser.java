@@ -1,5 +1,6 @@
 package dev.ordo.sql.parser;
 
+import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.ParsedStatement;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement;
@@ -25,6 +26,9 @@ final class CopyParser {
         ParsedStatement query = null;
         if (tokens.accept("(")) {
             query = parser.parseWithText(parser.queries::parseDmlStatement);
+            if (query.statement() instanceof DmlStatement.Merge) {
+                throw tokens.createUnsupportedError("MERGE in COPY");
+            }
             tokens.expect(")");
         } else {
             table = tokens.expectQualifiedName();

@@ -35,7 +35,7 @@ final class FromParser {
         });
     }
 
-    private FromItem parseJoins() {
+    FromItem parseJoins() {
         int outerPeakDepth = tokens.enterNesting();
         FromItem left = parsePrimary();
         while (isAtJoin()) {

@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Parses INSERT, UPDATE and DELETE. */
+/** Parses INSERT, UPDATE, DELETE and MERGE. */
 final class ModificationParser {
     private final Parser parser;
     private final TokenStream tokens;
@@ -29,6 +29,7 @@ final class ModificationParser {
         return switch (tokens.next().text()) {
             case "insert" -> parseInsert(with);
             case "update" -> parseUpdate(with);
+            case "merge" -> parseMerge(with);
             default -> parseDelete(with);
         };
     }
@@ -37,20 +38,75 @@ final class ModificationParser {
         tokens.expect("into");
         QualifiedName table = tokens.expectQualifiedName();
         String alias = tokens.accept("as") ? tokens.expectIdentifier() : null;
-        List<DmlStatement.InsertTarget> columns = parser.queries.isAtParenthesizedQuery() || !tokens.isAt("(")
-                ? List.of()
-                : tokens.parseParenthesizedList(() -> new DmlStatement.InsertTarget(
-                        tokens.getPosition(), tokens.expectIdentifier(), parseSubscripts()));
-        Overriding overriding = Overriding.NONE;
-        if (tokens.accept("overriding")) {
-            overriding = tokens.expectAny("system", "user").equals("system")
-                    ? Overriding.SYSTEM_VALUE
-                    : Overriding.USER_VALUE;
-            tokens.expect("value");
-        }
+        List<DmlStatement.InsertTarget> columns = parseInsertTargets();
+        Overriding overriding = parseOverriding();
         Query source = columns.isEmpty() && tokens.accept("default", "values") ? null : parser.queries.parseQuery();
         OnConflict onConflict = tokens.accept("on") ? parseOnConflict() : null;
         return new DmlStatement.Insert(with, table, alias, columns, overriding, source, onConflict, parseReturning());
+    }
+
+    private List<DmlStatement.InsertTarget> parseInsertTargets() {
+        return parser.queries.isAtParenthesizedQuery() || !tokens.isAt("(")
+                ? List.of()
+                : tokens.parseParenthesizedList(() -> new DmlStatement.InsertTarget(
+                        tokens.getPosition(), tokens.expectIdentifier(), parseSubscripts()));
+    }
+
+    private Overriding parseOverriding() {
+        if (!tokens.accept("overriding")) {
+            return Overriding.NONE;
+        }
+        boolean isSystem = tokens.expectAny("system", "user").equals("system");
+        tokens.expect("value");
+        return isSystem ? Overriding.SYSTEM_VALUE : Overriding.USER_VALUE;
+    }
+
+    private DmlStatement parseMerge(@Nullable WithClause with) {
+        tokens.expect("into");
+        QualifiedName table = FromParser.parseTableName(tokens);
+        String alias = parseAlias();
+        tokens.expect("using");
+        FromItem source = new FromParser(parser).parseJoins();
+        tokens.expect("on");
+        Expression condition = parser.expressions.parseExpression();
+        List<DmlStatement.MergeClause> clauses = new ArrayList<>();
+        do {
+            clauses.add(parseMergeClause(table, alias));
+        } while (tokens.isAt("when"));
+        return new DmlStatement.Merge(with, table, alias, source, condition, List.copyOf(clauses));
+    }
+
+    private DmlStatement.MergeClause parseMergeClause(QualifiedName table, @Nullable String alias) {
+        tokens.expect("when");
+        boolean isMatched = !tokens.accept("not");
+        tokens.expect("matched");
+        tokens.rejectAny("WHEN NOT MATCHED ", "by");
+        Expression condition = tokens.accept("and") ? parser.expressions.parseExpression() : null;
+        tokens.expect("then");
+        DmlStatement action;
+        if (tokens.accept("do", "nothing")) {
+            action = null;
+        } else if (!isMatched) {
+            action = parseMergeInsert(table, alias);
+        } else if (tokens.expectAny("update", "delete").equals("update")) {
+            action = new DmlStatement.Update(null, table, alias, parseAssignments(), List.of(), null, List.of());
+        } else {
+            action = new DmlStatement.Delete(null, table, alias, List.of(), null, List.of());
+        }
+        return new DmlStatement.MergeClause(isMatched, condition, action);
+    }
+
+    private DmlStatement parseMergeInsert(QualifiedName table, @Nullable String alias) {
+        tokens.expect("insert");
+        List<DmlStatement.InsertTarget> columns = parseInsertTargets();
+        Overriding overriding = parseOverriding();
+        Query row = null;
+        if (!(columns.isEmpty() && tokens.accept("default", "values"))) {
+            tokens.expect("values");
+            row = Query.of(
+                    new Query.Values(List.of(tokens.parseParenthesizedList(parser.expressions::parseExpression))));
+        }
+        return new DmlStatement.Insert(null, table, alias, columns, overriding, row, null, List.of());
     }
 
     private OnConflict parseOnConflict() {

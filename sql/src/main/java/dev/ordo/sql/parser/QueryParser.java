@@ -38,7 +38,7 @@ final class QueryParser {
     }
 
     private boolean isAtModification() {
-        return tokens.isAtAny("insert", "update", "delete");
+        return tokens.isAt("merge", "into") || tokens.isAtAny("insert", "update", "delete");
     }
 
     private boolean isQueryKeyword(int distance) {
@@ -89,7 +89,6 @@ final class QueryParser {
 
     DmlStatement parseDmlStatement() {
         int outerPeakDepth = tokens.enterNesting();
-        tokens.reject("merge");
         WithClause with = parseWith();
         DmlStatement statement =
                 isAtModification() ? new ModificationParser(parser).parseModification(with) : parseQueryAfter(with);
@@ -118,7 +117,7 @@ final class QueryParser {
         }
         boolean isRecursive = tokens.accept("recursive");
         WithClause with = new WithClause(isRecursive, tokens.parseList(this::parseCommonTableExpression));
-        tokens.reject("merge");
+
         return with;
     }
 
@@ -130,6 +129,9 @@ final class QueryParser {
         boolean isMaterialized = !tokens.accept("not", "materialized") && tokens.accept("materialized");
         tokens.expect("(");
         DmlStatement statement = parseDmlStatement();
+        if (statement instanceof DmlStatement.Merge) {
+            throw tokens.createUnsupportedError("MERGE in WITH");
+        }
         tokens.expect(")");
         tokens.rejectAny("WITH ... ", "search", "cycle");
         return new WithClause.CommonTableExpression(name, columnNames, statement, isMaterialized);

@@ -1,5 +1,6 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.executor.table.TableWriter;
 import com.google.common.collect.Lists;
 import dev.ordo.sql.analyzer.TargetTables;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
@@ -65,20 +66,22 @@ final class ModificationCompiler {
         this.table = TargetTables.omitGenerations(definition, restoredColumnNames);
         this.targetFrom = FromCompiler.scanTable(context, range, definition);
         this.rows = (LogicalPlan.TableRows) targetFrom.source();
-        this.target = new Modifications.Target(
-                restoredColumnNames.isEmpty()
-                        ? context.environment.getWriter(table)
-                        : TableCompiler.compileWriter(context.environment, definition, table, true),
-                rows.firstSlot,
-                table.columns().size(),
-                table.isPartitioned() ? new PartitionedTarget(context.getPartitionTree(definition)) : null);
+        this.target = createTarget(restoredColumnNames.isEmpty()
+? context.environment.getWriter(table)
+: TableCompiler.compileWriter(context.environment, definition, table, true));
         context.needsSnapshot |=
                 table.isPartitioned() && context.getPartitionTree(definition).hasBeforeTriggers();
         context.isModifying = true;
         context.isWriting = true;
     }
 
-    CompiledQuery compileUpdate(BoundStatement.Update update) {
+    /** The result serves one operator, because its routing keeps that operator's copy for each partition. */
+Modifications.Target createTarget(TableWriter writer) {
+return new Modifications.Target(writer, rows.firstSlot, table.columns().size(),
+table.isPartitioned() ? new PartitionedTarget(context.getPartitionTree(rows.table)) : null);
+}
+
+CompiledQuery compileUpdate(BoundStatement.Update update) {
         context.checkPrivilege(table, Privilege.UPDATE);
         FromCompiler.From from = joinTarget(update.from());
         ExpressionCompiler expressions = new ExpressionCompiler(context, from.createScope(outerScope));

@@ -60,6 +60,7 @@ final class QueryCompiler {
             case BoundStatement.Insert insert -> new InsertCompiler(context, scope, insert).compile();
             case BoundStatement.Update update ->
                 new ModificationCompiler(context, scope, update.table(), List.of()).compileUpdate(update);
+            case BoundStatement.Merge merge -> new MergeCompiler(context, scope, merge).compile();
             case BoundStatement.Delete delete ->
                 new ModificationCompiler(context, scope, delete.table(), List.of()).compileDelete(delete);
         };

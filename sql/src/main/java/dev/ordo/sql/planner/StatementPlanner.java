@@ -135,6 +135,7 @@ public final class StatementPlanner {
             case BoundStatement.Insert _ -> "INSERT 0 ";
             case BoundStatement.Update _ -> "UPDATE ";
             case BoundStatement.Delete _ -> "DELETE ";
+            case BoundStatement.Merge _ -> "MERGE ";
         };
         return createPlan(
                 query, statement instanceof BoundQuery || !query.columns().isEmpty(), tagPrefix);

@@ -111,7 +111,7 @@ class ParserTest {
             SELECT $0 | 42P02 | 8 | $0
             CREATE EVENT TRIGGER t ON sql_drop | 0A000 | 8 | CREATE EVENT TRIGGER
             CREATE MATERIALIZED VIEW v AS SELECT 1 | 0A000 | 8 | CREATE MATERIALIZED VIEW
-            MERGE INTO t | 0A000 | 1 | MERGE
+            CLUSTER t | 0A000 | 1 | CLUSTER
             SELECT 1 GROUP BY ROLLUP (a) | 0A000 | 19 | ROLLUP
             CREATE INDEX ON t USING gin (a) | 0A000 | 25 | gin
             """)

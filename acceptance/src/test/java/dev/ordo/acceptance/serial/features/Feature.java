@@ -13,6 +13,7 @@ public interface Feature {
                 new WideRows(),
                 new Exclusions(),
                 new Partitions(),
+                new Merges(),
                 new Savepoints(),
                 new RowLocks(),
                 new JobQueues(),

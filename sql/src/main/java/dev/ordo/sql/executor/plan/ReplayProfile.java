@@ -1,5 +1,6 @@
 package dev.ordo.sql.executor.plan;
 
+import dev.ordo.sql.executor.operator.Merge;
 import com.google.common.collect.Sets;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.expression.Subquery;
@@ -59,6 +60,7 @@ public record ReplayProfile(int planningStepCount, @Nullable String deniedConstr
             Modifications.Insert.class,
             Modifications.Update.class,
             Modifications.Delete.class,
+Merge.class,
             Modifications.StatementTriggers.class);
 
     /** Returns the description of an operator under root or subqueries that is not replayable, or null. */

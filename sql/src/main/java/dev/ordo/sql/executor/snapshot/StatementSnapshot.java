@@ -92,6 +92,11 @@ public final class StatementSnapshot extends ForwardingTransaction {
         return originals.containsKey(key);
     }
 
+    /** Returns whether the statement itself has updated or deleted the row at key. */
+    public boolean hasBegunRowChange(byte[] key) {
+        return changedRowKeys.contains(ByteBuffer.wrap(key));
+    }
+
     /** Reverses {@link #beginRowChange} for a row that a trigger has skipped. */
     public void cancelRowChange(byte[] key) {
         changedRowKeys.remove(ByteBuffer.wrap(key));
