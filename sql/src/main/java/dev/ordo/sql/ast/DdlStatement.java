@@ -10,8 +10,7 @@ public sealed interface DdlStatement extends Statement {
 
     /** CREATE TABLE. Key, check and reference constraints written on a column are in {@code constraints}. */
     record CreateTable(
-            QualifiedName name, boolean ifNotExists, List<ColumnDefinition> columns, List<TableConstraint> constraints)
-            implements DdlStatement {}
+            QualifiedName name, boolean ifNotExists, List<ColumnDefinition> columns, List<TableConstraint> constraints, List<LikeClause> likeClauses) implements DdlStatement {}
 
     /** CREATE TABLE AS. */
     record CreateTableAs(

@@ -154,7 +154,7 @@ final class ColumnCommands {
         return isAlways ? Identity.ALWAYS : Identity.BY_DEFAULT;
     }
 
-    private void attachSequence(Table table, Column column, Identity identity, List<SequenceOption> options) {
+    void attachSequence(Table table, Column column, Identity identity, List<SequenceOption> options) {
         if (column.type().kind() != TypeKind.INTEGER) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE, "identity column type must be smallint, integer, or bigint");

@@ -150,7 +150,7 @@ final class ConstraintCommands {
         };
     }
 
-    private static void checkConstraintName(Table table, String name) {
+    static void checkConstraintName(Table table, String name) {
         if (table.findConstraint(name) != null) {
             throw new SqlException(SqlState.DUPLICATE_OBJECT, describe(table, name) + " already exists");
         }

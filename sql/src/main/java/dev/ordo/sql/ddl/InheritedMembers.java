@@ -1,5 +1,6 @@
 package dev.ordo.sql.ddl;
 
+import dev.ordo.sql.catalog.Exclusion;
 import dev.ordo.sql.DdlSupport.ExpressionKind;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CheckConstraint;
@@ -186,7 +187,7 @@ record InheritedMembers(DdlContext context) {
     }
 
     /** Returns an incomplete copy of member that is not yet in partition. */
-    private TableMember copyMember(Table parent, TableMember member, Table partition) {
+    TableMember copyMember(Table parent, TableMember member, Table partition) {
         boolean isNameInUse = partition.findConstraint(member.name()) != null;
         return switch (member) {
             case Index index -> copyIndex(parent, index, partition);
@@ -236,7 +237,8 @@ record InheritedMembers(DdlContext context) {
                     "multiple primary keys for table \"%s\" are not allowed",
                     partition.name());
         }
-        List<String> keyNames = new ArrayList<>();
+        Exclusion exclusion = index.exclusion();
+List<String> keyNames = new ArrayList<>();
         List<Index.Key> keys = new ArrayList<>();
         for (Index.Key key : index.keys()) {
             StoredTree expression = key.expression();
@@ -256,14 +258,15 @@ record InheritedMembers(DdlContext context) {
         String name = NameGenerator.generateName(
                 context.getCatalog(),
                 partition,
-                isPrimary ? List.of() : keyNames,
-                isPrimary ? "pkey" : index.isConstraint() ? "key" : "idx");
+                isPrimary ? List.of() : exclusion == null ? keyNames : exclusion.toDeclaredOrder(keyNames),
+isPrimary ? "pkey" : exclusion != null ? "excl" : index.isConstraint() ? "key" : "idx");
         StoredTree predicate = index.predicate() == null
                 ? null
                 : copyExpression(parent, index.predicate(), partition, ExpressionKind.IMMUTABLE, Types.BOOL);
-        return new IndexCommands(context)
-                .defineIndex(partition, name, index.kind(), keys, predicate)
-                .withDeferrability(index.deferrability());
+        Index copy = new IndexCommands(context)
+.defineIndex(partition, name, index.kind(), keys, predicate)
+.withDeferrability(index.deferrability());
+return exclusion == null ? copy : copy.withExclusion(exclusion);
     }
 
     /** A copy keeps its own state until the parent's trigger differs from that in oldCatalog. */

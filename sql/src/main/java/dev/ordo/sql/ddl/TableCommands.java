@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** CREATE TABLE, ALTER TABLE and TRUNCATE. */
 final class TableCommands {
     private static final int LAST_ACTION_RANK = 5;
+private static final int FOREIGN_KEY_RANK = 3;
 
     private final DdlContext context;
     private final ColumnCommands columns;
@@ -52,35 +53,56 @@ final class TableCommands {
         if (!context.checkRelationName(schema.oid(), statement.name().name(), statement.ifNotExists())) {
             return null;
         }
-        List<Column> plainColumns = new ArrayList<>();
-        for (ColumnDefinition definition : statement.columns()) {
-            plainColumns.add(columns.createPlainColumn(plainColumns.size() + 1, definition));
-        }
-        int tableOid =
-                putEmptyTable(schema, statement.name().name(), plainColumns).oid();
-        statement.columns().forEach(definition -> columns.defineValueSource(tableOid, definition));
-        ColumnCommands.checkGenerations(context.getCatalog(), context.getTable(tableOid));
-        // A foreign key may refer to a key of this table, and a unique constraint may repeat the primary key.
-        Set<List<Object>> keyDefinitions = new HashSet<>();
-        for (TableConstraint constraint : statement.constraints().stream()
-                .sorted(Comparator.comparingInt(TableCommands::getCreationRank))
-                .toList()) {
-            boolean isRedundant = constraint instanceof TableConstraint.Key key
-                    && !keyDefinitions.add(List.of(key.columns(), key.deferrability()))
-                    && !key.isPrimary()
-                    && key.name() == null;
-            if (!isRedundant) {
-                constraints.addConstraint(context.getTable(tableOid), constraint);
-            }
-        }
-        return context.getTable(tableOid);
-    }
+List<TableTemplate> templates = statement.likeClauses().stream().map(clause -> TableTemplate.resolve(context, clause)).toList();
+int tableOid = putEmptyTable(schema, statement.name().name(), createPlainColumns(statement.columns(), templates)).oid();
+statement.columns().forEach(definition -> columns.defineValueSource(tableOid, definition));
+templates.forEach(template -> template.copyColumnProperties(tableOid));
+ColumnCommands.checkGenerations(context.getCatalog(), context.getTable(tableOid));
+
+// A foreign key may refer to a key of this table, and a unique constraint may repeat the primary key.
+Set<List<Object>> keyDefinitions = new HashSet<>();
+for (int rank = 0; rank <= FOREIGN_KEY_RANK; rank++) {
+if (rank == FOREIGN_KEY_RANK) {
+templates.forEach(template -> template.copyMembers(tableOid));
+}
+for (TableConstraint constraint : statement.constraints()) {
+if (getCreationRank(constraint) == rank && !isRedundant(constraint, keyDefinitions)) {
+constraints.addConstraint(context.getTable(tableOid), constraint);
+}
+}
+}
+return context.getTable(tableOid);
+}
+
+private List<Column> createPlainColumns(List<ColumnDefinition> definitions, List<TableTemplate> templates) {
+List<Column> plainColumns = new ArrayList<>();
+for (int index = 0; index <= definitions.size(); index++) {
+for (TableTemplate template : templates) {
+if (template.clause().columnIndex() == index) {
+template.addPlainColumns(plainColumns);
+}
+}
+if (index < definitions.size()) {
+plainColumns.add(columns.createPlainColumn(plainColumns.size() + 1, definitions.get(index)));
+}
+}
+return plainColumns;
+}
+
+/** Adds a key to keyDefinitions, and returns whether it only repeats an earlier one. */
+private static boolean isRedundant(TableConstraint constraint, Set<List<Object>> keyDefinitions) {
+return constraint instanceof TableConstraint.Key key
+&& !keyDefinitions.add(List.of(key.columns(), key.deferrability()))
+&& !key.isPrimary()
+&& key.name() == null;
+}
 
     private static int getCreationRank(TableConstraint constraint) {
         return switch (constraint) {
             case TableConstraint.Key key -> key.isPrimary() ? 0 : 1;
             case TableConstraint.Exclusion _ -> 1;
-            case TableConstraint.Check _, TableConstraint.ForeignKey _ -> 2;
+            case TableConstraint.Check _ -> 2;
+case TableConstraint.ForeignKey _ -> FOREIGN_KEY_RANK;
         };
     }
 

@@ -1,5 +1,6 @@
 package dev.ordo.sql.parser;
 
+import dev.ordo.sql.ast.LikeClause;
 import dev.ordo.sql.ast.ColumnDefinition;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DdlStatement.IndexElement;
@@ -99,11 +100,13 @@ final class CreateParser {
         TableElementParser elements = new TableElementParser(parser);
         List<ColumnDefinition> columns = new ArrayList<>();
         List<TableConstraint> constraints = new ArrayList<>();
+List<LikeClause> likeClauses = new ArrayList<>();
         tokens.expect("(");
         if (!tokens.isAt(")")) {
             do {
-                tokens.rejectAny("CREATE TABLE ... ", "like");
-                if (elements.isAtTableConstraint()) {
+                if (tokens.accept("like")) {
+likeClauses.add(elements.parseLikeClause(columns.size()));
+} else if (elements.isAtTableConstraint()) {
                     constraints.add(elements.parseTableConstraint());
                 } else {
                     columns.add(elements.parseColumn(constraints));
@@ -115,7 +118,7 @@ final class CreateParser {
         PartitionCommand.Key key = new PartitionParser(parser).parseOptionalKey();
         skipTableOptions();
         DdlStatement.CreateTable table =
-                new DdlStatement.CreateTable(name, ifNotExists, List.copyOf(columns), List.copyOf(constraints));
+                new DdlStatement.CreateTable(name, ifNotExists, List.copyOf(columns), List.copyOf(constraints), List.copyOf(likeClauses));
         return key == null ? table : new DdlStatement.ChangePartitions(new PartitionCommand.CreateRoot(table, key));
     }
 

@@ -59,7 +59,7 @@ final class PartitionParser {
             tokens.expect(")");
         }
         return new PartitionCommand.CreatePartition(
-                new DdlStatement.CreateTable(name, ifNotExists, columns, constraints),
+                new DdlStatement.CreateTable(name, ifNotExists, columns, constraints, List.of()),
                 parent,
                 parseBound(),
                 parseOptionalKey());

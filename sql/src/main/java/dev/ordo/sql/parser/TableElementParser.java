@@ -1,5 +1,9 @@
 package dev.ordo.sql.parser;
 
+import com.google.common.base.Ascii;
+import dev.ordo.sql.ast.LikeClause;
+import java.util.EnumSet;
+import java.util.Set;
 import dev.ordo.sql.ast.ColumnDefinition;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.QualifiedName;
@@ -90,7 +94,20 @@ final class TableElementParser {
         return false;
     }
 
-    boolean isAtTableConstraint() {
+    /** Parses what follows LIKE. */
+LikeClause parseLikeClause(int columnIndex) {
+QualifiedName source = tokens.expectQualifiedName();
+Set<LikeClause.Property> properties = EnumSet.noneOf(LikeClause.Property.class);
+while (tokens.isAtAny("including", "excluding")) {
+boolean isIncluded = tokens.next().is("including");
+List<LikeClause.Property> named = tokens.accept("all") ? List.of(LikeClause.Property.values())
+: List.of(LikeClause.Property.valueOf(Ascii.toUpperCase(tokens.expectAny("comments", "constraints", "defaults", "generated", "identity", "indexes", "compression", "statistics", "storage"))));
+named.forEach(isIncluded ? properties::add : properties::remove);
+}
+return new LikeClause(source, properties, columnIndex);
+}
+
+boolean isAtTableConstraint() {
         return tokens.isAtAny("constraint", "primary", "unique", "check", "foreign")
                 || tokens.isAt("exclude", "(")
                 || tokens.isAt("exclude", "using");
