@@ -38,6 +38,7 @@ class ScriptedComparisonTest {
                 "ranges",
                 "partitions",
                 "merge",
+"reports",
 "table_templates",
                 "stored_definitions",
                 "printed_definitions",

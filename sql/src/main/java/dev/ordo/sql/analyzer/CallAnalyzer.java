@@ -1,5 +1,8 @@
 package dev.ordo.sql.analyzer;
 
+import dev.ordo.sql.function.ResolvedFunction;
+import java.util.ArrayList;
+import java.util.function.Supplier;
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.bound.BoundExpression;
@@ -39,6 +42,9 @@ final class CallAnalyzer {
     }
 
     BoundExpression analyze() {
+if (call.isWithinGroup()) {
+return analyzeOrderedSet();
+}
         if (call.window() != null) {
             SelectState select =
                     getSelect(SelectState.Position::allowsWindows, SqlState.WINDOWING_ERROR, "window functions");
@@ -139,17 +145,37 @@ final class CallAnalyzer {
     }
 
     private BoundExpression analyzeAggregate() {
-        SelectState ownSelect = expressions.scope.select;
-        AggregateParts parts = ownSelect == null
-                ? analyzeAggregateParts()
-                : ownSelect.analyzeAt(SelectState.Position.AGGREGATE_ARGUMENT, this::analyzeAggregateParts);
+        AggregateParts parts = analyzeArguments(this::analyzeAggregateParts);
         SelectState owner =
                 findOwner(RangeVariable.findReadIds(Arrays.asList(parts.call, parts.orderBy, parts.filter)));
         owner.hasAggregate = true;
         return new BoundExpression.Aggregate(owner.queryId, parts.call, call.isDistinct(), parts.orderBy, parts.filter);
     }
 
-    /** An aggregate belongs to the innermost query whose columns it reads. readIds are those of its arguments. */
+    private BoundExpression analyzeOrderedSet() {
+if (call.window() != null || WindowAnalyzer.isWindowFunction(name)) {
+throw SqlException.unsupported("WITHIN GROUP in a window function or a hypothetical-set aggregate");
+}
+List<BoundExpression> arguments = new ArrayList<>(analyzeArguments(() -> expressions.analyzeAll(call.arguments())));
+call.orderBy().forEach(key -> arguments.add(analyzeArguments(() -> expressions.analyze(key.expression()))));
+BoundExpression filter = call.filter() == null ? null : analyzeArguments(() -> expressions.analyzeCondition(call.filter(), "FILTER"));
+ResolvedFunction function = resolver.resolveOrderedSet(arguments);
+List<BoundExpression> values = new ArrayList<>(coercions.coerceArguments(function, arguments));
+// The call holds a null in place of the sorted value, so that the tree has no second copy of it.
+BoundExpression value = values.removeLast();
+values.add(new BoundExpression.Constant(value.type(), null));
+SelectState owner = findOwner(RangeVariable.findReadIds(Arrays.asList(values, value, filter)));
+owner.hasAggregate = true;
+return new BoundExpression.Aggregate(owner.queryId, coercions.createCall(function, values), false,
+List.of(ExpressionAnalyzer.createSortKey(value, call.orderBy().getFirst())), filter);
+}
+
+private <T> T analyzeArguments(Supplier<T> action) {
+SelectState select = expressions.scope.select;
+return select == null ? action.get() : select.analyzeAt(SelectState.Position.AGGREGATE_ARGUMENT, action);
+}
+
+/** An aggregate belongs to the innermost query whose columns it reads. readIds are those of its arguments. */
     private SelectState findOwner(BitSet readIds) {
         for (Scope scope = expressions.scope; scope != null; scope = scope.parent) {
             if (scope.select != null && readIds.get(scope.select.queryId)) {

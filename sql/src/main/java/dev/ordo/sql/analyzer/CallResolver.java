@@ -80,7 +80,10 @@ final class CallResolver {
     Resolution resolve(boolean isProcedure) {
         analyzeArguments(isProcedure);
         ResolvedFunction function = resolveOverload();
-        if (!(function.body() instanceof RoutineOverload(Routine routine))) {
+        if (function.body() instanceof FunctionBody.OrderedSet) {
+throw SqlException.format(SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate %s", name);
+}
+if (!(function.body() instanceof RoutineOverload(Routine routine))) {
             return new Resolution(
                     analyzer.coercions.createCall(function, arguments),
                     function.body() instanceof FunctionBody.Aggregate
@@ -116,7 +119,20 @@ final class CallResolver {
         return (BoundExpression.Call) resolution.call;
     }
 
-    /** Resolves a function that returns records, whose fields a column definition list gives as shape. */
+    /** Chooses the aggregate of a call with WITHIN GROUP. values are the direct arguments, and then the sort keys. */
+ResolvedFunction resolveOrderedSet(List<BoundExpression> values) {
+arguments.addAll(values);
+ResolvedFunction function = resolveOverload();
+if (!(function.body() instanceof FunctionBody.OrderedSet)) {
+throw SqlException.format(SqlState.WRONG_OBJECT_TYPE, "%s is not an ordered-set aggregate, so it cannot have WITHIN GROUP", name);
+}
+if (call.orderBy().size() != 1) {
+throw SqlException.format(SqlState.UNDEFINED_FUNCTION, "ordered-set aggregate %s takes one sort key, not %d", name, call.orderBy().size());
+}
+return function;
+}
+
+/** Resolves a function that returns records, whose fields a column definition list gives as shape. */
     BoundExpression resolveWithShape(SqlType shape) {
         ResolvedFunction builtin = call.arguments().size() == 1 ? JsonRecords.find(name, shape) : null;
         if (builtin != null) {

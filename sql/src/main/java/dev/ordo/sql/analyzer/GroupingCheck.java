@@ -68,7 +68,7 @@ final class GroupingCheck {
             return;
         }
         switch (node) {
-            case BoundExpression.Aggregate aggregate when aggregate.queryId() == queryId -> {}
+            case BoundExpression.Aggregate aggregate when aggregate.queryId() == queryId -> aggregate.getDirectArguments().forEach(argument -> checkNode(argument, isInSubquery));
             case BoundExpression.ColumnReference column -> checkColumn(column, isInSubquery);
             case BoundExpression.WholeRow row
             when variablesByRangeId.containsKey(row.rangeId()) ->

@@ -154,19 +154,19 @@ public sealed interface Expression {
      * A call of a scalar, aggregate, window or set-returning function.
      *
      * @param isStar whether the call is {@code name(*)}, which has no arguments
+     * @param isWithinGroup whether orderBy is that of WITHIN GROUP
      */
     record FunctionCall(
             QualifiedName name,
             List<Expression> arguments,
             boolean isStar,
             boolean isDistinct,
-            List<SortKey> orderBy,
-            @Nullable Expression filter,
+            List<SortKey> orderBy, boolean isWithinGroup, @Nullable Expression filter,
             @Nullable WindowSpecification window)
             implements Expression {
         /** Creates a call without aggregate or window clauses. */
         public FunctionCall(QualifiedName name, List<Expression> arguments) {
-            this(name, arguments, false, false, List.of(), null, null);
+            this(name, arguments, false, false, List.of(), false, null, null);
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.ordo.sql.bound;
 
+import dev.ordo.sql.function.OrderedSetAggregates;
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
@@ -126,6 +127,16 @@ public sealed interface BoundExpression {
             List<BoundQuery.SortKey> orderBy,
             @Nullable BoundExpression filter)
             implements BoundExpression {
+/** Returns whether orderBy is that of WITHIN GROUP. The last argument of call is then a null of its type. */
+public boolean isOrderedSet() {
+return OrderedSetAggregates.NAMES.contains(call.function().name());
+}
+
+/** Returns the arguments before WITHIN GROUP, which have one value for each group. */
+public List<BoundExpression> getDirectArguments() {
+return isOrderedSet() ? call.arguments().subList(0, call.arguments().size() - 1) : List.of();
+}
+
         @Override
         public SqlType type() {
             return call.type();

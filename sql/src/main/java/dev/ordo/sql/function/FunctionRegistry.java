@@ -47,7 +47,7 @@ public final class FunctionRegistry {
 
     /** Returns whether {@code name} is an aggregate in this registry. */
     public boolean isAggregate(String name) {
-        return hasBody(name, FunctionBody.Aggregate.class);
+        return hasBody(name, FunctionBody.Aggregate.class) || hasBody(name, FunctionBody.OrderedSet.class);
     }
 
     /** Returns whether {@code name} is a set-returning function in this registry. */
@@ -139,6 +139,8 @@ public final class FunctionRegistry {
         JsonPaths.register(all);
         GenericFunctions.register(all);
         AggregateFunctions.register(all);
+RegressionAggregates.register(all);
+OrderedSetAggregates.register(all);
         all.addAlias("mod", "%");
         all.addAlias("power", "^");
         all.addAlias("pow", "^");

@@ -38,14 +38,22 @@ final class FunctionCallParser {
             orderBy = parser.queries.parseOrderBy();
         }
         tokens.expect(")");
-        tokens.reject("within", "group");
+        boolean isWithinGroup = tokens.accept("within", "group");
+if (isWithinGroup) {
+tokens.expect("(");
+if (isDistinct || !orderBy.isEmpty() || !tokens.isAt("order")) {
+throw tokens.createSyntaxError("WITHIN GROUP needs one ORDER BY clause, and allows no DISTINCT");
+}
+orderBy = parser.queries.parseOrderBy();
+tokens.expect(")");
+}
         Expression filter = null;
         if (tokens.accept("filter", "(", "where")) {
             filter = expressions.parseExpression();
             tokens.expect(")");
         }
         WindowSpecification window = tokens.accept("over") ? new WindowParser(parser).parseOver() : null;
-        return new Expression.FunctionCall(name, arguments, isStar, isDistinct, orderBy, filter, window);
+        return new Expression.FunctionCall(name, arguments, isStar, isDistinct, orderBy, isWithinGroup, filter, window);
     }
 
     /** Parses what follows the consumed {@code keyword} if that starts a special form; otherwise returns null. */

@@ -221,6 +221,7 @@ final class SelectCompiler {
         }
         List<Scalar> consumers = LogicalPlan.concatenate(NamedValue.getValues(targets), having);
         consumers.addAll(block.windows.getInputExpressions());
+block.aggregates.forEach(call -> consumers.addAll(call.getDirectArguments()));
         block.setCalls.forEach(call -> consumers.addAll(call.arguments()));
 
         BitSet groupSlots = LogicalPlan.intersect(LogicalPlan.collectSlots(consumers), source.outputs);

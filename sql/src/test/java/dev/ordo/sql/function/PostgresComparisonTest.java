@@ -193,6 +193,9 @@ class PostgresComparisonTest {
     @Test
     void overloadsAgree() {
         for (String name : REGISTRY.listNames()) {
+if (OrderedSetAggregates.NAMES.contains(name)) {
+continue; // They need WITHIN GROUP, and reports.sql compares them.
+}
             for (FunctionDefinition overload : REGISTRY.getOverloads(name)) {
                 // The one-argument age depends on the current date.
                 for (int count = Math.max(name.equals("age") ? 2 : 1, overload.requiredCount());

@@ -38,16 +38,16 @@ public record Aggregate(
 
     private final class Group {
         private final @Nullable Object[] firstRow;
-        private final AggregateCall.State[] states = new AggregateCall.State[calls.size()];
+        private final GroupState[] states = new GroupState[calls.size()];
 
         Group(Frame frame, MemoryAccount memory) {
-            Arrays.setAll(states, i -> calls.get(i).new State());
+            Arrays.setAll(states, i -> calls.get(i).createState());
             memory.addBytes((states.length + 1L) * STATE_BYTES);
             firstRow = memory.addRow(frame.saveSlots(groupSlots));
         }
 
         void addRow(Frame frame, MemoryAccount memory) {
-            for (AggregateCall.State state : states) {
+            for (GroupState state : states) {
                 state.addRow(frame, memory);
             }
         }

@@ -62,7 +62,16 @@ public record AggregateCall(
         return expressions;
     }
 
-    /** Returns whether the state of a group grows with its rows. */
+    /** Returns the arguments before WITHIN GROUP, which are evaluated once for each group. */
+public List<Scalar> getDirectArguments() {
+return function.body() instanceof FunctionBody.OrderedSet ? arguments.subList(0, arguments.size() - 1) : List.of();
+}
+
+GroupState createState() {
+return function.body() instanceof FunctionBody.OrderedSet ? new OrderedSetState(this) : new State();
+}
+
+/** Returns whether the state of a group grows with its rows. */
     boolean holdsArguments() {
         return isDistinct || !order.isEmpty() || hasGrowingAccumulator();
     }
@@ -73,7 +82,7 @@ public record AggregateCall(
     }
 
     /** The state of the call for one group. */
-    final class State {
+    final class State implements GroupState {
         private static final int MAX_TRACED_ROW_COUNT = 32;
         private static final int MAX_TRACED_ARGUMENT_BYTES = 256;
 
@@ -95,7 +104,8 @@ public record AggregateCall(
         private @Nullable List<@Nullable Object> tracedArguments =
                 heldRows == null && values.length == 1 ? List.of() : null;
 
-        void addRow(Frame frame, MemoryAccount memory) {
+        @Override
+public void addRow(Frame frame, MemoryAccount memory) {
             if (filter != null && !filter.isTrue(frame)) {
                 return;
             }
@@ -157,8 +167,8 @@ public record AggregateCall(
             return Ordering.createComparator(Ordering.listAscending(arguments), 0);
         }
 
-        @Nullable
-        Object getResult(Frame frame) {
+        @Override
+public @Nullable Object getResult(Frame frame) {
             if (heldRows != null && spilledRows != null) {
                 spilledRows.writeRun(new ArrayList<>(heldRows.values()));
                 MemoryAccount buffers = new MemoryAccount(frame.execution);

@@ -49,7 +49,7 @@ public final class RowOrder implements Comparator<@Nullable Object[]> {
     }
 
     /** Sorts rows stably. Many rows are first ordered by a number for their first key, which spares the comparisons' cache misses. */
-    void sortRows(List<@Nullable Object[]> rows) {
+    public void sortRows(List<@Nullable Object[]> rows) {
         if (rows.size() < MIN_ABBREVIATED_ROW_COUNT
                 || orderings.length == 0
                 || !ABBREVIATED_KINDS.contains(
