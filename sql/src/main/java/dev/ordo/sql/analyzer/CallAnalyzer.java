@@ -117,7 +117,10 @@ return analyzeOrderedSet();
             List<BoundExpression> values = expressions.analyzeAll(arguments);
             return new ComparisonAnalyzer(expressions).createNullIf(values.get(0), values.get(1));
         }
-        if (WindowAnalyzer.isWindowFunction(name)) {
+        if (!arguments.isEmpty() && name.equals("grouping")) {
+return analyzeGrouping();
+}
+if (WindowAnalyzer.isWindowFunction(name)) {
             throw SqlException.format(SqlState.WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", name);
         }
         return arguments.size() == 1 ? analyzeFunctionStyleCast(arguments.getFirst()) : null;
@@ -168,6 +171,16 @@ SelectState owner = findOwner(RangeVariable.findReadIds(Arrays.asList(values, va
 owner.hasAggregate = true;
 return new BoundExpression.Aggregate(owner.queryId, coercions.createCall(function, values), false,
 List.of(ExpressionAnalyzer.createSortKey(value, call.orderBy().getFirst())), filter);
+}
+
+private BoundExpression analyzeGrouping() {
+if (call.arguments().size() >= Integer.SIZE) {
+throw new SqlException(SqlState.TOO_MANY_ARGUMENTS, "GROUPING must have fewer than 32 arguments");
+}
+List<BoundExpression> keys = analyzeArguments(() -> call.arguments().stream().map(expressions::analyzeTyped).toList());
+SelectState owner = findOwner(RangeVariable.findReadIds(keys));
+owner.hasAggregate = true;
+return new BoundExpression.Grouping(owner.queryId, keys);
 }
 
 private <T> T analyzeArguments(Supplier<T> action) {

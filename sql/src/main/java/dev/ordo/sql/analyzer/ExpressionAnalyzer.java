@@ -130,7 +130,8 @@ final class ExpressionAnalyzer {
             case Expression.Cast cast -> analyzeCast(cast);
             case Expression.Case choice -> analyzeCase(choice);
             case Expression.FunctionCall call -> new CallAnalyzer(this, call).analyze();
-            case Expression.Default _ ->
+            case Expression.GroupingSets _ -> throw new IllegalArgumentException("grouping sets outside GROUP BY");
+case Expression.Default _ ->
                 throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
             case Expression.VariadicArgument _ ->
                 throw SqlException.unsupported("a VARIADIC argument of a built-in function");

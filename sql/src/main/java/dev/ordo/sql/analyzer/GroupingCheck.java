@@ -1,5 +1,6 @@
 package dev.ordo.sql.analyzer;
 
+import dev.ordo.sql.bound.GroupingPlan;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.bound.BoundExpression;
@@ -69,7 +70,12 @@ final class GroupingCheck {
         }
         switch (node) {
             case BoundExpression.Aggregate aggregate when aggregate.queryId() == queryId -> aggregate.getDirectArguments().forEach(argument -> checkNode(argument, isInSubquery));
-            case BoundExpression.ColumnReference column -> checkColumn(column, isInSubquery);
+            case BoundExpression.Grouping grouping when grouping.queryId() == queryId -> {
+if (!keys.containsAll(grouping.keys())) {
+throw GroupingPlan.createNonKeyError();
+}
+}
+case BoundExpression.ColumnReference column -> checkColumn(column, isInSubquery);
             case BoundExpression.WholeRow row
             when variablesByRangeId.containsKey(row.rangeId()) ->
                 requireNonNull(variablesByRangeId.get(row.rangeId()))

@@ -1,5 +1,6 @@
 package dev.ordo.sql.analyzer;
 
+import dev.ordo.sql.bound.GroupingPlan;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.bound.BoundExpression;
@@ -71,17 +72,8 @@ final class SelectAnalyzer {
                         clause, isGrouped || select.isDistinct() || !distinctOn.isEmpty() || state.hasWindowCall))
                 .toList();
         state.position = SelectState.Position.GROUP_KEY;
-        List<BoundExpression> groupBy = select.groupBy().stream()
-                .flatMap(key -> key instanceof Expression.Row row ? row.fields().stream() : Stream.of(key))
-                .map(this::analyzeGroupKey)
-                .toList();
-        List<Integer> groupingKeyOids = isGrouped
-                ? new GroupingCheck(
-                                state.queryId,
-                                from.variables(),
-                                groupBy.stream().map(this::getKeyValue).toList())
-                        .checkGrouped(Arrays.asList(columns, having, orderBy, distinctOn))
-                : List.of();
+        List<BoundExpression> groupBy = analyzeGroupItems(select.groupBy());
+List<Integer> groupingKeyOids = isGrouped ? checkGrouped(groupBy, Stream.of(Stream.ofNullable(having).toList(), orderBy, distinctOn).<Object>flatMap(List::stream).toList()) : List.of();
         return new QueryAnalyzer.OrderedBody(
                 new BoundQuery.Select(
                         select.isDistinct(),
@@ -179,7 +171,31 @@ final class SelectAnalyzer {
         }
     }
 
-    private BoundExpression analyzeGroupKey(Expression expression) {
+    /** Checks the select list and otherNodes, and returns the result of {@link GroupingCheck#checkGrouped}. */
+private List<Integer> checkGrouped(List<BoundExpression> groupBy, List<Object> otherNodes) {
+GroupingPlan plan = GroupingPlan.tryCreate(state.queryId, columns, groupBy);
+if (plan == null) {
+return new GroupingCheck(state.queryId, from.variables(), groupBy.stream().map(this::getKeyValue).toList()).checkGrouped(List.of(columns, otherNodes));
+}
+analyzer.budget.chargeSteps(plan.getSets().size());
+return new GroupingCheck(state.queryId, from.variables(), plan.listCommonKeys()).checkGrouped(List.of(plan.listGroupedColumns(), plan.replaceKeys(otherNodes)));
+}
+
+/** Analyzes items of GROUP BY, in which a row stands for its fields. */
+private List<BoundExpression> analyzeGroupItems(List<Expression> items) {
+return items.stream().flatMap(item -> item instanceof Expression.Row row ? analyzeGroupItems(row.fields()).stream() : Stream.of(analyzeGroupItem(item))).toList();
+}
+
+private BoundExpression analyzeGroupItem(Expression item) {
+return switch (item) {
+case Expression.Row row -> new BoundExpression.GroupingSets(Expression.GroupingKind.LIST, analyzeGroupItems(row.fields()));
+case Expression.GroupingSets sets -> new BoundExpression.GroupingSets(sets.kind(),
+sets.kind() == Expression.GroupingKind.DISTINCT ? analyzeGroupItems(sets.elements()) : sets.elements().stream().map(this::analyzeGroupItem).toList());
+default -> analyzeGroupKey(item);
+};
+}
+
+private BoundExpression analyzeGroupKey(Expression expression) {
         boolean isInputColumn = expression instanceof Expression.ColumnReference reference
                 && (reference.table() != null || Scope.findColumn(scope.columns, reference) != null);
         int index = isInputColumn ? -1 : findNamedColumn(columns, expression, "GROUP BY");

@@ -144,7 +144,21 @@ public sealed interface Expression {
     /** {@code WHEN condition THEN result}. */
     record WhenClause(Expression condition, Expression result) {}
 
-    /** {@code name => value}, valid only as a function argument. */
+    /** An item of GROUP BY that stands for grouping sets. Its elements are keys or further such items. */
+record GroupingSets(GroupingKind kind, List<Expression> elements) implements Expression {}
+
+/** How the elements of {@link GroupingSets} combine. */
+enum GroupingKind {
+/** {@code (a, b)} or {@code ()}: one set. */
+LIST,
+ROLLUP,
+CUBE,
+GROUPING_SETS,
+/** GROUP BY DISTINCT, with all items of the clause. */
+DISTINCT
+}
+
+/** {@code name => value}, valid only as a function argument. */
     record NamedArgument(String name, Expression value) implements Expression {}
 
     /** {@code VARIADIC array}, valid only as the last argument of a function. */

@@ -1,5 +1,6 @@
 package dev.ordo.sql.bound;
 
+import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.function.OrderedSetAggregates;
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.type.CastContext;
@@ -151,7 +152,23 @@ return isOrderedSet() ? call.arguments().subList(0, call.arguments().size() - 1)
         }
     }
 
-    /** A conjunction of two or more operands. */
+    /** An item of GROUP BY that stands for grouping sets. Its elements are keys or further such items. */
+record GroupingSets(Expression.GroupingKind kind, List<BoundExpression> elements) implements BoundExpression {
+@Override
+public SqlType type() {
+return Types.VOID;
+}
+}
+
+/** {@code GROUPING(keys)} in the query with queryId: a bit for each of keys that the current grouping set lacks. */
+record Grouping(int queryId, List<BoundExpression> keys) implements BoundExpression {
+@Override
+public SqlType type() {
+return Types.INT4;
+}
+}
+
+/** A conjunction of two or more operands. */
     record And(List<BoundExpression> operands) implements Condition {}
 
     /** A disjunction of two or more operands. */

@@ -92,7 +92,9 @@ public final class BoundTreeCodec {
             BoundWindow.Frame.class,
             BoundWindow.FrameBound.class,
             BoundStatement.Merge.class,
-            BoundStatement.MergeClause.class);
+            BoundStatement.MergeClause.class,
+BoundExpression.GroupingSets.class,
+BoundExpression.Grouping.class);
 
     private static final List<NodeLayout> LAYOUTS =
             NODE_CLASSES.stream().map(NodeLayout::create).toList();

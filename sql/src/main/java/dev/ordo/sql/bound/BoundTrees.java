@@ -84,12 +84,16 @@ public final class BoundTrees {
     }
 
     /** Returns tree with each node replaced by the result of mapper, children before their parents. Unchanged parts are shared. */
-    @SuppressWarnings({"unchecked", "ReferenceEquality"})
     public static <T> T transform(T tree, UnaryOperator<Object> mapper) {
+return mapRoots(tree, node -> mapper.apply(mapChildren(node, child -> transform(child, mapper))));
+}
+
+@SuppressWarnings({"unchecked", "ReferenceEquality"})
+private static <T> T mapRoots(T tree, UnaryOperator<Object> mapper) {
         if (tree instanceof List<?> list) {
             List<Object> copy = null;
             for (int i = 0; i < list.size(); i++) {
-                Object element = transform(list.get(i), mapper);
+                Object element = mapRoots(list.get(i), mapper);
                 if (element != list.get(i)) {
                     copy = copy != null ? copy : new ArrayList<>(list);
                     copy.set(i, element);
@@ -98,17 +102,18 @@ public final class BoundTrees {
             return copy == null ? tree : (T) List.copyOf(copy);
         }
         return tree instanceof Record && isInPackage(tree.getClass())
-                ? (T) mapper.apply(transformChildren(tree, mapper))
+                ? (T) mapper.apply(tree)
                 : tree;
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private static Object transformChildren(Object node, UnaryOperator<Object> mapper) {
+    /** Returns node with each node directly under it replaced by the result of mapper. */
+@SuppressWarnings("ReferenceEquality")
+public static Object mapChildren(Object node, UnaryOperator<Object> mapper) {
         Layout layout = LAYOUTS.get(node.getClass());
         @Nullable Object[] components = null;
         for (int index : layout.childIndexes) {
             Object child = readComponent(node, layout.accessors[index]);
-            Object replacement = child == null ? null : transform(child, mapper);
+            Object replacement = child == null ? null : mapRoots(child, mapper);
             if (replacement != child) {
                 components = components != null ? components : readComponents(node, layout);
                 components[index] = replacement;

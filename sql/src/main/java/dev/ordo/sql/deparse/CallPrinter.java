@@ -35,7 +35,7 @@ record CallPrinter(PrintContext context) {
     private static final Set<String> SYNTAX_NAMES =
             Set.of("extract", "position", "substring", "overlay", "trim", "overlaps");
 
-    private static final Set<String> SPECIAL_FORMS = Set.of("coalesce", "nullif", "greatest", "least");
+    private static final Set<String> SPECIAL_FORMS = Set.of("coalesce", "nullif", "greatest", "least", "grouping");
 
     static boolean hasCallSyntax(Object node) {
         return switch (node) {

@@ -159,7 +159,9 @@ final class ExpressionCompiler {
                                         aggregate.isDistinct(),
                                         aggregate.orderBy(),
                                         aggregate.filter()));
-            case BoundExpression.WindowCall call ->
+            case BoundExpression.Grouping _ -> createInteger(0); // Grouping sets have replaced it.
+case BoundExpression.GroupingSets _ -> throw new IllegalArgumentException("grouping sets outside GROUP BY");
+case BoundExpression.WindowCall call ->
                 requireNonNull(scope.block).windows.compileCall(this, call);
             case BoundExpression.And and -> SpecialFormExpression.createAnd(compileAll(and.operands()));
             case BoundExpression.Or or -> SpecialFormExpression.createOr(compileAll(or.operands()));

@@ -1,5 +1,6 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.bound.GroupingPlan;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.error.SqlException;
@@ -31,6 +32,7 @@ final class SelectCompiler {
     private final ExpressionCompiler expressions;
     private final LockedTables lockedTables;
     private final SelectBlock block;
+private final @Nullable GroupingSetCompiler groupingSets;
 
     /** The result columns, followed by the other expressions of ORDER BY and DISTINCT ON. */
     private List<NamedValue> targets = new ArrayList<>();
@@ -46,13 +48,15 @@ final class SelectCompiler {
             RangeScope outerScope,
             QueryPosition position) {
         this.context = context;
-        this.query = query;
-        this.select = select;
+        GroupingPlan groupingPlan = GroupingPlan.tryCreate(query.id(), select.columns(), select.groupBy());
+this.groupingSets = groupingPlan == null ? null : new GroupingSetCompiler(context, groupingPlan);
+this.query = groupingPlan == null ? query : groupingPlan.replaceKeys(query);
+this.select = groupingPlan == null ? select : (BoundQuery.Select) this.query.body();
         this.position = position;
         this.lockedTables = new LockedTables(context, query, position);
         this.from = new FromCompiler(context, outerScope, lockedTables)
                 .compileItems(FromCompiler.From.EMPTY, select.from());
-        this.expressions = new ExpressionCompiler(context, from.createScope(outerScope));
+        this.expressions = new ExpressionCompiler(context, from.createScope(groupingSets == null ? outerScope : groupingSets.createScope(query.id(), outerScope)));
         this.block = new SelectBlock(context, query.id());
         this.source = from.source();
         expressions.scope.block = block;
@@ -207,7 +211,11 @@ final class SelectCompiler {
     }
 
     private void group(List<Scalar> having) {
-        List<Scalar> keys = new ArrayList<>();
+        if (groupingSets != null) {
+source = groupingSets.group(source, expressions, block, collectReadSlots(having)).filter(having);
+return;
+}
+List<Scalar> keys = new ArrayList<>();
         select.groupBy().forEach(key -> keys.add(compileGroupKey(key, having)));
         if (!groupedSetSlots.isEmpty()) {
             source = SelectBlock.expandSets(
@@ -219,13 +227,18 @@ final class SelectCompiler {
                     context.budget.allocateSlots(1));
             block.setCalls.removeIf(call -> groupedSetSlots.get(call.slot()));
         }
-        List<Scalar> consumers = LogicalPlan.concatenate(NamedValue.getValues(targets), having);
+        BitSet groupSlots = LogicalPlan.intersect(collectReadSlots(having), source.outputs);
+source = new LogicalPlan.Grouping(source, keys, groupSlots, block.aggregates).filter(having);
+}
+
+/** Returns the slots that the expressions after the grouping read. */
+private BitSet collectReadSlots(List<Scalar> having) {
+List<Scalar> consumers = LogicalPlan.concatenate(NamedValue.getValues(targets), having);
         consumers.addAll(block.windows.getInputExpressions());
 block.aggregates.forEach(call -> consumers.addAll(call.getDirectArguments()));
         block.setCalls.forEach(call -> consumers.addAll(call.arguments()));
 
-        BitSet groupSlots = LogicalPlan.intersect(LogicalPlan.collectSlots(consumers), source.outputs);
-        source = new LogicalPlan.Grouping(source, keys, groupSlots, block.aggregates).filter(having);
+        return LogicalPlan.collectSlots(consumers);
     }
 
     /** Returns the index of the result column that key refers to, or -1. */

@@ -112,7 +112,7 @@ class ParserTest {
             CREATE EVENT TRIGGER t ON sql_drop | 0A000 | 8 | CREATE EVENT TRIGGER
             CREATE MATERIALIZED VIEW v AS SELECT 1 | 0A000 | 8 | CREATE MATERIALIZED VIEW
             CLUSTER t | 0A000 | 1 | CLUSTER
-            SELECT 1 GROUP BY ROLLUP (a) | 0A000 | 19 | ROLLUP
+            SELECT 1 INTO t | 0A000 | 10 | SELECT INTO
             CREATE INDEX ON t USING gin (a) | 0A000 | 25 | gin
             """)
     void reportsErrorWithPosition(String script, String code, int position, String messagePart) {
