@@ -38,6 +38,7 @@ class ScriptedComparisonTest {
                 "ranges",
                 "partitions",
                 "merge",
+"extensions_and_routine_options",
 "reports",
 "table_templates",
                 "stored_definitions",

@@ -1,5 +1,7 @@
 package dev.ordo.sql.analyzer;
 
+import dev.ordo.sql.function.ExtensionFunctions;
+import dev.ordo.sql.function.OrderedSetAggregates;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -221,7 +223,21 @@ return function;
             throw SqlException.unsupported("the function " + name);
         }
         // A qualified name, or one with named arguments, matches no built-in function.
-        boolean isUserOnly = hasRoutines() && (call.name().schema() != null || !argumentNames.isEmpty());
+boolean isUserOnly = hasRoutines() && (call.name().schema() != null || !argumentNames.isEmpty());
+if (hasRoutines() && !isUserOnly && !call.isWithinGroup() && (ExtensionFunctions.NAMES.contains(name) || OrderedSetAggregates.NAMES.contains(name))) {
+// Applications define these names for servers without the extension or the syntax, and must keep their routines.
+try {
+return resolveOverload(true);
+} catch (SqlException e) {
+if (e.state() != SqlState.UNDEFINED_FUNCTION) {
+throw e;
+}
+}
+}
+return resolveOverload(isUserOnly);
+}
+
+private ResolvedFunction resolveOverload(boolean isUserOnly) {
         String lookupName = isUserOnly
                 ? analyzer.catalog.getQualifiedName(routines.getFirst()).toString()
                 : name;

@@ -82,7 +82,15 @@ public sealed interface DdlStatement extends Statement {
             @Nullable List<String> searchPath)
             implements DdlStatement {}
 
-    /** One parameter of CREATE FUNCTION. */
+    /**
+ * ALTER FUNCTION, PROCEDURE or ROUTINE with options. A null keeps the option's value.
+ *
+ * @param hasFunctionOption whether an option is one that a procedure cannot have
+ * @param changesSearchPath whether searchPath, which is null for RESET, replaces that of the routine
+ */
+record AlterRoutine(ObjectName object, @Nullable String volatility, @Nullable Boolean isStrict, @Nullable Boolean isSecurityDefiner, boolean hasFunctionOption, boolean changesSearchPath, @Nullable List<String> searchPath) implements DdlStatement {}
+
+/** One parameter of CREATE FUNCTION. */
     record FunctionParameter(
             @Nullable String name,
             ParameterMode mode,

@@ -147,6 +147,10 @@ public record Routine(
     }
 
     public Routine withSearchPath(List<String> newSearchPath) {
+return withOptions(volatility, isStrict, isSecurityDefiner, newSearchPath);
+}
+
+public Routine withOptions(Volatility newVolatility, boolean newIsStrict, boolean newIsSecurityDefiner, @Nullable List<String> newSearchPath) {
         return new Routine(
                 header,
                 isProcedure,
@@ -156,11 +160,7 @@ public record Routine(
                 returnsSet,
                 language,
                 body,
-                standardBody,
-                volatility,
-                isStrict,
-                isSecurityDefiner,
-                newSearchPath,
+                standardBody, newVolatility, newIsStrict, newIsSecurityDefiner, newSearchPath,
                 hasAmbiguousBody,
                 awaitsMigration);
     }

@@ -78,7 +78,8 @@ public final class DdlExecutor {
             case DdlStatement.AddEnumLabel add -> new EnumCommands(context).addLabel(add);
             case DdlStatement.RenameEnumLabel rename -> new EnumCommands(context).renameLabel(rename);
             case DdlStatement.CreateFunction create -> new RoutineCommands(context).createRoutine(create);
-            case DdlStatement.CreateTrigger create -> new TriggerCommands(context).createTrigger(create);
+            case DdlStatement.AlterRoutine alter -> new RoutineCommands(context).alterRoutine(alter);
+case DdlStatement.CreateTrigger create -> new TriggerCommands(context).createTrigger(create);
             case DdlStatement.Rename rename -> new ObjectCommands(context).rename(rename);
             case DdlStatement.ChangeOwner change -> new ObjectCommands(context).changeOwner(change);
             case DdlStatement.ChangeSchema change -> new ObjectCommands(context).changeSchema(change);
@@ -138,7 +139,8 @@ public final class DdlExecutor {
             case DdlStatement.CreateEnum _ -> "CREATE TYPE";
             case DdlStatement.AddEnumLabel _, DdlStatement.RenameEnumLabel _ -> "ALTER TYPE";
             case DdlStatement.CreateFunction create -> create.isProcedure() ? "CREATE PROCEDURE" : "CREATE FUNCTION";
-            case DdlStatement.CreateTrigger _ -> "CREATE TRIGGER";
+            case DdlStatement.AlterRoutine alter -> "ALTER " + alter.object().kind();
+case DdlStatement.CreateTrigger _ -> "CREATE TRIGGER";
             case DdlStatement.Rename rename -> "ALTER " + rename.object().kind();
             case DdlStatement.ChangeOwner change -> "ALTER " + change.object().kind();
             case DdlStatement.ChangeSchema change -> "ALTER " + change.object().kind();

@@ -129,6 +129,7 @@ public final class FunctionRegistry {
         LikeOperators.register(all);
         RegexFunctions.register(all);
         BinaryFunctions.register(all);
+ExtensionFunctions.register(all);
         ArrayFunctions.register(all);
         RangeFunctions.register(all);
         JsonAccessors.register(all);

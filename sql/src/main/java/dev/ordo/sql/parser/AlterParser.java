@@ -56,6 +56,7 @@ final class AlterParser {
             case PUBLICATION ->
                 new PublicationParser(tokens).parseAlter(object.name().name());
             case TYPE -> parseAlterEnum(object.name());
+case FUNCTION, PROCEDURE, ROUTINE -> new RoutineParser(parser).parseAlterRoutine(object);
             case ROLE -> {
                 if (tokens.isAtAny("set", "reset")) {
                     yield new AccessControlParser(parser)

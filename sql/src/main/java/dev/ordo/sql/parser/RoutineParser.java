@@ -1,5 +1,7 @@
 package dev.ordo.sql.parser;
 
+import dev.ordo.sql.ast.ObjectName;
+import java.util.Objects;
 import com.google.common.base.Ascii;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DdlStatement.FunctionParameter;
@@ -13,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Parses one CREATE FUNCTION or CREATE PROCEDURE, or the parameter list that identifies a function. */
+/** Parses one CREATE or ALTER of a function or procedure, or the parameter list that identifies a function. */
 final class RoutineParser {
     private final Parser parser;
     private final TokenStream tokens;
@@ -21,9 +23,10 @@ final class RoutineParser {
     private @Nullable String body;
     private boolean hasStandardBody;
     private boolean hasReturnBody;
-    private String volatility = "volatile";
-    private boolean isStrict;
-    private boolean isSecurityDefiner;
+    private @Nullable String volatility;
+private @Nullable Boolean isStrict;
+private @Nullable Boolean isSecurityDefiner;
+private boolean changesSearchPath;
     private @Nullable List<String> searchPath;
 
     RoutineParser(Parser parser) {
@@ -47,18 +50,7 @@ final class RoutineParser {
             returnType = parseType();
         }
         while (!tokens.isAtStatementEnd()) {
-            if (isProcedure
-                    && tokens.isAtAny(
-                            "strict",
-                            "called",
-                            "returns",
-                            "immutable",
-                            "stable",
-                            "volatile",
-                            "leakproof",
-                            "cost",
-                            "rows",
-                            "parallel")) {
+            if (isProcedure && isAtFunctionOption()) {
                 throw new SqlException(
                         SqlState.INVALID_FUNCTION_DEFINITION,
                         "invalid attribute in procedure definition: "
@@ -84,12 +76,33 @@ final class RoutineParser {
                 language,
                 body,
                 hasStandardBody,
-                hasReturnBody,
-                volatility,
-                isStrict,
-                isSecurityDefiner,
-                searchPath);
-    }
+                hasReturnBody, Objects.requireNonNullElse(volatility, "volatile"), Boolean.TRUE.equals(isStrict), Boolean.TRUE.equals(isSecurityDefiner), searchPath);
+}
+
+/** Parses the options that follow the name of object. */
+DdlStatement parseAlterRoutine(ObjectName object) {
+boolean hasFunctionOption = false;
+do {
+tokens.rejectAny("ALTER " + object.kind() + " ... ", "depends", "no");
+if (tokens.isAtAny("as", "return", "begin", "language")) {
+throw tokens.createSyntaxError();
+}
+hasFunctionOption |= isAtFunctionOption();
+if (!tokens.accept("reset")) {
+parseOption();
+} else if (tokens.acceptAny("all", "search_path")) {
+changesSearchPath = true;
+searchPath = null;
+} else {
+tokens.expectQualifiedName(); // A routine has no other setting.
+}
+} while (!tokens.accept("restrict") && !tokens.isAtStatementEnd());
+return new DdlStatement.AlterRoutine(object, volatility, isStrict, isSecurityDefiner, hasFunctionOption, changesSearchPath, searchPath);
+}
+
+private boolean isAtFunctionOption() {
+return tokens.isAtAny("strict", "called", "returns", "immutable", "stable", "volatile", "leakproof", "cost", "rows", "parallel");
+}
 
     List<FunctionParameter> parseParameters() {
         return tokens.parseArgumentList(this::parseParameter);
@@ -170,6 +183,7 @@ final class RoutineParser {
                 throw tokens.createUnsupportedError("a function setting other than SET search_path TO schemas");
             }
             tokens.expectAny("to", "=");
+changesSearchPath = true;
             searchPath = tokens.accept("default") ? null : tokens.parseList(tokens::expectLabelOrString);
         } else if (tokens.acceptAny("cost", "rows", "parallel")) {
             tokens.expectOptionValue();

@@ -95,6 +95,9 @@ class PostgresComparisonTest {
     @BeforeEach
     void connect() throws Exception {
         connection = PostgresServer.connectToNewDatabase();
+try (var statement = connection.createStatement()) {
+statement.execute("CREATE EXTENSION pgcrypto; CREATE EXTENSION unaccent");
+}
         assertThat(queryPostgres("set_config('TimeZone', 'Europe/Berlin', false)"))
                 .isEqualTo("text [Europe/Berlin]");
     }
