@@ -27,3 +27,10 @@ CREATE FUNCTION count_trips() RETURNS bigint IMMUTABLE
     RETURN (WITH trips AS (SELECT * FROM trips) SELECT count(*) FROM trips) + (jsonb_populate_record(NULL::trips, '{"id": 1}')).id;
 CREATE TABLE reports (id int CHECK (count_trips() > 0));
 INSERT INTO reports VALUES (1);
+
+CREATE TABLE staged_reports (LIKE reports INCLUDING ALL, price int DEFAULT 1);
+CREATE VIEW report_totals AS SELECT id, grouping(id), percentile_cont(0.5) WITHIN GROUP (ORDER BY price) FROM staged_reports GROUP BY ROLLUP (id);
+CREATE PROCEDURE merge_reports() BEGIN ATOMIC
+    MERGE INTO staged_reports s USING reports r ON s.id = r.id WHEN MATCHED THEN UPDATE SET price = 2 WHEN NOT MATCHED THEN INSERT VALUES (r.id);
+END;
+ALTER PROCEDURE merge_reports SECURITY DEFINER SET search_path = public;

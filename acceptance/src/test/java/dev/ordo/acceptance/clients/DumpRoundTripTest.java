@@ -21,8 +21,10 @@ class DumpRoundTripTest extends SingleSiteFixture {
         assertThat(target.run("psql", "-XqAt", "-c", """
                         SELECT * FROM empty_trips;
                         SELECT book_trip('north'), compute_fare(), email FROM customers;
-                        INSERT INTO trips VALUES (2) RETURNING currency, countries""").lines())
-                .containsExactly("north", "1|100|a@example.com", "EUR|{DE,FR}");
+                        INSERT INTO trips VALUES (2) RETURNING currency, countries;
+                        CALL merge_reports();
+                        SELECT * FROM report_totals ORDER BY id""").lines())
+                .containsExactly("north", "1|100|a@example.com", "EUR|{DE,FR}", "1|0|1", "|1|1");
     }
 
     @Test
