@@ -28,7 +28,9 @@ public interface DdlSupport {
         CHECK,
         /** Columns and immutable functions: an index key or predicate, or a generated column. */
         IMMUTABLE,
-        /** The records OLD and NEW. Such an expression can be bound, but not evaluated on a row. */
+        /** Columns and subqueries. */
+POLICY,
+/** The records OLD and NEW. Such an expression can be bound, but not evaluated on a row. */
         TRIGGER_CONDITION
     }
 

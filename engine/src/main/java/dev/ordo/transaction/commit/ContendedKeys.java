@@ -28,7 +28,7 @@ public record ContendedKeys(LocalDatabase database, DetachedContexts contexts) {
         Role role = catalog.findRole(roleName);
         return role != null
                 && (catalog.findObject(description.tableOid()) instanceof Table table
-                        ? new AccessControl(catalog, role).hasPrivilege(table, Privilege.SELECT)
+                        ? new AccessControl(catalog, role).canReadAllRows(table)
                         : role.isSuperuser());
     }
 }

@@ -1,5 +1,6 @@
 package dev.ordo.sql.ast;
 
+import java.util.Map;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,10 @@ public sealed interface DdlStatement extends Statement {
     /** A statement on partitions. */
     record ChangePartitions(PartitionCommand command) implements DdlStatement {}
 
-    /** CREATE INDEX. */
+    /** {@code verb POLICY}, where verb is CREATE, ALTER or DROP. */
+record ChangePolicy(String verb, PolicyCommand command) implements DdlStatement {}
+
+/** CREATE INDEX. */
     record CreateIndex(
             @Nullable String name,
             QualifiedName table,
@@ -34,8 +38,10 @@ public sealed interface DdlStatement extends Statement {
     record IndexElement(SourceExpression expression, boolean descending, boolean nullsFirst) {}
 
     /** CREATE VIEW. */
-    record CreateView(QualifiedName name, boolean orReplace, List<String> columnNames, String queryText)
-            implements DdlStatement {}
+    record CreateView(QualifiedName name, boolean orReplace, List<String> columnNames, Map<String, String> options, String queryText) implements DdlStatement {}
+
+/** ALTER VIEW ... SET, or RESET of the keys of options. */
+record SetViewOptions(ObjectName view, boolean ifExists, boolean isReset, Map<String, String> options) implements DdlStatement {}
 
     /** CREATE SEQUENCE. */
     record CreateSequence(QualifiedName name, boolean ifNotExists, List<SequenceOption> options)
@@ -204,6 +210,7 @@ record AlterRoutine(ObjectName object, @Nullable String volatility, @Nullable Bo
             @Nullable Boolean isSuperuser,
             @Nullable Boolean canLogin,
             @Nullable Boolean canReplicate,
+@Nullable Boolean bypassesRowSecurity,
             @Nullable String password,
             @Nullable Integer connectionLimit,
             List<String> inRoles) {

@@ -69,7 +69,18 @@ public final class AccessControl {
         return canActAs(object.header().ownerOid()) || isGranted(object.header().grants(), privilege);
     }
 
-    public boolean hasPrivilege(Schema schema, Privilege privilege) {
+    /** Returns whether the policies of table restrict the role. */
+public boolean isSubjectToPolicies(Table table) {
+RowSecurity security = table.rowSecurity();
+return security != null && security.isEnabled() && !role.isSuperuser() && !role.bypassesRowSecurity() && (security.isForced() || !isMemberOf(table.header().ownerOid()));
+}
+
+/** Returns whether the role may read every row of table, so that a message may show any of them. */
+public boolean canReadAllRows(Table table) {
+return hasPrivilege(table, Privilege.SELECT) && !isSubjectToPolicies(table);
+}
+
+public boolean hasPrivilege(Schema schema, Privilege privilege) {
         return canActAs(schema.ownerOid()) || isGranted(schema.grants(), privilege);
     }
 

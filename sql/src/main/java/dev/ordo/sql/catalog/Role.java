@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param connectionLimit the most sessions at one site, or null for any number
  * @param settings the defaults of its sessions, by name in lower case
  * @param canReplicate whether it may use slots and read the change stream; not inherited
+ * @param bypassesRowSecurity not inherited
  */
 public record Role(
         int oid,
@@ -27,8 +28,8 @@ public record Role(
         List<Integer> memberOf,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer connectionLimit,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> settings,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean canReplicate)
-        implements CatalogObject {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean canReplicate,
+@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean bypassesRowSecurity) implements CatalogObject {
     /** The grantee that stands for every role. */
     public static final int PUBLIC_OID = 0;
 
@@ -47,7 +48,7 @@ public record Role(
             boolean canCreateSchemas,
             @Nullable String passwordVerifier,
             List<Integer> memberOf) {
-        this(oid, name, isSuperuser, canLogin, canCreateSchemas, passwordVerifier, memberOf, null, Map.of(), false);
+        this(oid, name, isSuperuser, canLogin, canCreateSchemas, passwordVerifier, memberOf, null, Map.of(), false, false);
     }
 
     /** Returns {@code connectionLimit}, or -1 for none. */
@@ -66,7 +67,7 @@ public record Role(
                 memberOf,
                 connectionLimit,
                 newSettings,
-                canReplicate);
+                canReplicate, bypassesRowSecurity);
     }
 
     public Role withName(String newName) {
@@ -80,7 +81,7 @@ public record Role(
                 memberOf,
                 connectionLimit,
                 settings,
-                canReplicate);
+                canReplicate, bypassesRowSecurity);
     }
 
     public Role withSchemaCreation(boolean isAllowed) {
@@ -94,7 +95,7 @@ public record Role(
                 memberOf,
                 connectionLimit,
                 settings,
-                canReplicate);
+                canReplicate, bypassesRowSecurity);
     }
 
     public Role withMemberships(List<Integer> newMemberOf) {
@@ -108,7 +109,7 @@ public record Role(
                 newMemberOf,
                 connectionLimit,
                 settings,
-                canReplicate);
+                canReplicate, bypassesRowSecurity);
     }
 
     @Override

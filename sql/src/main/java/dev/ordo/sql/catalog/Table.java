@@ -36,8 +36,12 @@ public record Table(
         List<Trigger> triggers,
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionKey partitionKey,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Partition partition)
-        implements Relation {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Partition partition,
+@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowSecurity rowSecurity) implements Relation {
+public Table withRowSecurity(RowSecurity security) {
+return new Table(header, storageId, lastColumnId, columns, indexes, checks, foreignKeys, hasFullIdentity, triggers, partitionKey, partition, security.equals(RowSecurity.NONE) ? null : security);
+}
+
     /** Returns whether its rows are stored in partitions. */
     public boolean isPartitioned() {
         return partitionKey != null;
@@ -55,7 +59,7 @@ public record Table(
                 hasFullIdentity,
                 triggers,
                 newKey,
-                partition);
+                partition, rowSecurity);
     }
 
     public Table withPartition(@Nullable Partition newPartition) {
@@ -70,7 +74,7 @@ public record Table(
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                newPartition);
+                newPartition, rowSecurity);
     }
 
     /** Returns the index whose key is the key of the rows, or null if that is a hidden row id. */
@@ -126,7 +130,7 @@ public record Table(
                 isFull,
                 triggers,
                 partitionKey,
-                partition);
+                partition, rowSecurity);
     }
 
     /** Returns the constraints: primary key and unique indexes, checks, then foreign keys. */
@@ -189,6 +193,7 @@ public record Table(
                         checks.stream().map(CheckConstraint::condition),
                         indexes.stream().flatMap(index -> index.getExpressions().stream()),
                         triggers.stream().map(Trigger::condition),
+RowSecurity.of(this).policies().stream().flatMap(policy -> policy.listTrees().stream()),
                         Stream.ofNullable(partitionKey).flatMap(key -> key.listExpressions().stream()))
                 .flatMap(trees -> trees)
                 .filter(Objects::nonNull)
@@ -247,7 +252,7 @@ public record Table(
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                partition);
+                partition, rowSecurity);
     }
 
     public Table withStorage(int newStorageId, List<Index> newIndexes) {
@@ -262,7 +267,7 @@ public record Table(
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                partition);
+                partition, rowSecurity);
     }
 
     public Table withColumns(List<Column> newColumns) {
@@ -280,7 +285,7 @@ public record Table(
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                partition);
+                partition, rowSecurity);
     }
 
     public Table withIndexes(List<Index> newIndexes) {
@@ -299,7 +304,7 @@ public record Table(
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                partition);
+                partition, rowSecurity);
     }
 
     public Table withForeignKeys(List<ForeignKey> newForeignKeys) {
@@ -314,7 +319,7 @@ public record Table(
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                partition);
+                partition, rowSecurity);
     }
 
     /** Returns the trigger called {@code triggerName}, or null. */
@@ -352,6 +357,6 @@ public record Table(
                 hasFullIdentity,
                 newTriggers.toList(),
                 partitionKey,
-                partition);
+                partition, rowSecurity);
     }
 }

@@ -1,5 +1,6 @@
 package dev.ordo.sql.catalog;
 
+import java.util.Map;
 import dev.ordo.sql.bound.Dependency;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
@@ -27,7 +28,7 @@ final class TextFormats {
         @Override
         public View convert() {
             return new View(
-                    header, columns, StoredTree.ofText(new DefinitionText(queryText, searchPath, dependencies, false)));
+                    header, columns, StoredTree.ofText(new DefinitionText(queryText, searchPath, dependencies, false)), Map.of());
         }
     }
 

@@ -131,7 +131,8 @@ final class ColumnTypeChange {
                 case DependencyFinder.DependentObject(View _) -> "by a view or rule";
                 case DependencyFinder.DependentObject _ -> "by a function or procedure";
                 case DependencyFinder.DependentTrigger _ -> "in a trigger definition";
-                case DependencyFinder.DependentColumn _ -> "by a generated column";
+                case DependencyFinder.DependentPolicy _ -> "in a policy definition";
+case DependencyFinder.DependentColumn _ -> "by a generated column";
                 default -> "by a row constructor";
             };
             if (usage != null) {

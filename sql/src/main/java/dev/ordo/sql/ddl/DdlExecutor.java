@@ -79,6 +79,8 @@ public final class DdlExecutor {
             case DdlStatement.RenameEnumLabel rename -> new EnumCommands(context).renameLabel(rename);
             case DdlStatement.CreateFunction create -> new RoutineCommands(context).createRoutine(create);
             case DdlStatement.AlterRoutine alter -> new RoutineCommands(context).alterRoutine(alter);
+case DdlStatement.ChangePolicy change -> new PolicyCommands(context).execute(change.command());
+case DdlStatement.SetViewOptions set -> new ViewCommands(context).setOptions(set);
 case DdlStatement.CreateTrigger create -> new TriggerCommands(context).createTrigger(create);
             case DdlStatement.Rename rename -> new ObjectCommands(context).rename(rename);
             case DdlStatement.ChangeOwner change -> new ObjectCommands(context).changeOwner(change);
@@ -140,6 +142,8 @@ case DdlStatement.CreateTrigger create -> new TriggerCommands(context).createTri
             case DdlStatement.AddEnumLabel _, DdlStatement.RenameEnumLabel _ -> "ALTER TYPE";
             case DdlStatement.CreateFunction create -> create.isProcedure() ? "CREATE PROCEDURE" : "CREATE FUNCTION";
             case DdlStatement.AlterRoutine alter -> "ALTER " + alter.object().kind();
+case DdlStatement.ChangePolicy change -> change.verb() + " POLICY";
+case DdlStatement.SetViewOptions _ -> "ALTER VIEW";
 case DdlStatement.CreateTrigger _ -> "CREATE TRIGGER";
             case DdlStatement.Rename rename -> "ALTER " + rename.object().kind();
             case DdlStatement.ChangeOwner change -> "ALTER " + change.object().kind();

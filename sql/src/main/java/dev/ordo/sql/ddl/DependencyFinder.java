@@ -1,5 +1,7 @@
 package dev.ordo.sql.ddl;
 
+import dev.ordo.sql.catalog.Policy;
+import dev.ordo.sql.catalog.RowSecurity;
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.bound.Dependency;
 import dev.ordo.sql.catalog.Catalog;
@@ -33,7 +35,9 @@ final class DependencyFinder {
 
     record DependentTrigger(Table table, Trigger trigger) implements Dependent {}
 
-    record DependentColumn(Table table, Column column) implements Dependent {}
+    record DependentPolicy(Table table, Policy policy) implements Dependent {}
+
+record DependentColumn(Table table, Column column) implements Dependent {}
 
     record DependentDefault(Table table, Column column) implements Dependent {}
 
@@ -113,7 +117,12 @@ final class DependencyFinder {
                 dependents.add(new DependentTrigger(table, trigger));
             }
         }
-        for (CheckConstraint check : table.checks()) {
+        for (Policy policy : RowSecurity.of(table).policies()) {
+if (policy.listTrees().stream().anyMatch(isDependent)) {
+dependents.add(new DependentPolicy(table, policy));
+}
+}
+for (CheckConstraint check : table.checks()) {
             if (isDependent.test(check.condition())) {
                 dependents.add(new DependentMember(table, check));
             }

@@ -1,5 +1,6 @@
 package dev.ordo.sql.ddl;
 
+import dev.ordo.sql.catalog.Policy;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.ObjectName;
@@ -263,7 +264,8 @@ final class DropCommands {
                 case DependentObject(SchemaObject object) -> dropObject(object);
                 case DependentMember member -> dropMember(ownerOid, member.member());
                 case DependentTrigger trigger -> dropTrigger(ownerOid, trigger.trigger());
-                case DependentColumn column -> dropColumn(ownerOid, column.column());
+                case DependencyFinder.DependentPolicy part -> new PolicyCommands(context).replacePolicy(context.getTable(ownerOid), part.policy().oid(), null);
+case DependentColumn column -> dropColumn(ownerOid, column.column());
                 case DependentDefault(Table _, Column column) -> {
                     Table table = context.getTable(ownerOid);
                     if (table.findColumn(column.name()) != null) {
@@ -281,7 +283,8 @@ final class DropCommands {
             case DependentObject(SchemaObject object) -> object.oid();
             case DependentMember part -> part.table().oid();
             case DependentTrigger part -> part.table().oid();
-            case DependentColumn part -> part.table().oid();
+            case DependencyFinder.DependentPolicy part -> part.table().oid();
+case DependentColumn part -> part.table().oid();
             case DependentDefault part -> part.table().oid();
         };
     }
@@ -299,7 +302,8 @@ final class DropCommands {
                         : "constraint " + member.name() + " on " + describe(table);
             case DependentTrigger(Table table, Trigger trigger) ->
                 "trigger " + trigger.name() + " on " + describe(table);
-            case DependentColumn(Table table, Column column) -> "column " + column.name() + " of " + describe(table);
+            case DependencyFinder.DependentPolicy(Table table, Policy policy) -> "policy " + policy.name() + " on " + describe(table);
+case DependentColumn(Table table, Column column) -> "column " + column.name() + " of " + describe(table);
             case DependentDefault(Table table, Column column) ->
                 "default value for column " + column.name() + " of " + describe(table);
         };

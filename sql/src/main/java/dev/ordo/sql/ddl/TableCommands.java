@@ -118,9 +118,7 @@ case TableConstraint.ForeignKey _ -> FOREIGN_KEY_RANK;
                 List.of(),
                 List.of(),
                 false,
-                List.of(),
-                null,
-                null);
+                List.of(), null, null, null);
         context.editor.put(table);
         return table;
     }
@@ -250,7 +248,8 @@ case TableConstraint.ForeignKey _ -> FOREIGN_KEY_RANK;
             case AlterTableAction.AddIdentity add -> columns.addIdentity(table, add);
             case AlterTableAction.SetReplicaIdentity identity ->
                 new PublicationCommands(context).setIdentity(table, identity.isFull());
-            case AlterTableAction.SetTriggersEnabled set -> new TriggerCommands(context).setEnabled(table, set);
+            case AlterTableAction.SetRowSecurity set -> new PolicyCommands(context).setRowSecurity(table, set);
+case AlterTableAction.SetTriggersEnabled set -> new TriggerCommands(context).setEnabled(table, set);
             case AlterTableAction.AlterIdentity alter -> columns.alterIdentity(table, alter);
             case AlterTableAction.DropIdentity drop -> columns.dropIdentity(table, drop);
             case AlterTableAction.AddConstraint add -> constraints.addConstraint(table, add.constraint());

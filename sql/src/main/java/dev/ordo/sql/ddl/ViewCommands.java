@@ -1,5 +1,10 @@
 package dev.ordo.sql.ddl;
 
+import com.google.common.collect.Maps;
+import dev.ordo.sql.function.ConstantContext;
+import dev.ordo.sql.type.TextFormat;
+import java.util.HashMap;
+import java.util.Map;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.QualifiedName;
@@ -23,7 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** CREATE VIEW. */
+/** CREATE VIEW, and the options of views. */
 final class ViewCommands {
     private final DdlContext context;
 
@@ -65,8 +70,33 @@ final class ViewCommands {
             context.checkRelationName(schema.oid(), name, false);
             header = context.createHeader(schema, name);
         }
-        context.editor.put(new View(header, columns, storedQuery));
-    }
+        context.editor.put(new View(header, columns, storedQuery, normalizeOptions(statement.options())));
+}
+
+void setOptions(DdlStatement.SetViewOptions statement) {
+if (new ObjectResolver(context).findOwnedObject(statement.view(), statement.ifExists()) instanceof View view) {
+Map<String, String> options = new HashMap<>(view.options());
+options.keySet().removeAll(statement.options().keySet());
+options.putAll(statement.isReset() ? Map.of() : normalizeOptions(statement.options()));
+context.editor.put(new View(view.header(), view.columns(), view.query(), options));
+}
+}
+
+private static Map<String, String> normalizeOptions(Map<String, String> options) {
+return Map.copyOf(Maps.transformEntries(options, (name, value) -> switch (name) {
+case View.SECURITY_BARRIER, View.SECURITY_INVOKER -> parseBoolean(name, value);
+case "check_option" -> throw SqlException.unsupported("WITH CHECK OPTION");
+default -> throw SqlException.invalidParameter("unrecognized parameter \"" + name + "\"");
+}));
+}
+
+private static String parseBoolean(String name, String value) {
+try {
+return TextFormat.parse(Types.BOOL, value, ConstantContext.INSTANCE).toString();
+} catch (SqlException e) {
+throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "invalid value for boolean option \"%s\": %s".formatted(name, value), e);
+}
+}
 
     /** Binds a query whose source positions do not refer to the statement's text. */
     private BoundStatement analyzeQuery(Query query) {

@@ -59,7 +59,10 @@ final class RangeNames {
         PMap<Integer, BoundStatement.CommonTable> outerTables = commonTablesById;
         PSortedSet<String> outerNames = usedNames;
         int outerUnqualifiedId = unqualifiedRangeId;
-        String text = printer.get();
+        if (unqualifiedRangeId == BoundExpression.ColumnReference.TABLE_RANGE_ID) {
+unqualifiedRangeId = -1; // A column of a policy's subquery could hide that of the table.
+}
+String text = printer.get();
         rangesById = outerRanges;
         commonTablesById = outerTables;
         usedNames = outerNames;

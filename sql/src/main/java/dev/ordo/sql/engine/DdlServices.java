@@ -118,7 +118,7 @@ final class DdlServices implements DdlSupport {
     /** Returns expression, or raises the errors that only its compilation finds. */
     private BoundExpression checkExpression(
             AnalysisContext context, @Nullable Table table, ExpressionKind kind, BoundExpression expression) {
-        if (!TableCompiler.compileExpression(getEnvironment(context.catalog()), table, expression, context.access())
+        if (kind != ExpressionKind.POLICY && !TableCompiler.compileExpression(getEnvironment(context.catalog()), table, expression, context.access())
                         .isImmutable()
                 && kind == ExpressionKind.IMMUTABLE) {
             throw new SqlException(

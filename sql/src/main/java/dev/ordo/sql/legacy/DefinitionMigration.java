@@ -43,7 +43,7 @@ public final class DefinitionMigration {
                             table.mapExpressions(StoredTree::withoutSource)
                                     .mapTriggerConditions(StoredTree::withoutSource);
                         case View view ->
-                            new View(view.header(), view.columns(), view.query().withoutSource());
+                            new View(view.header(), view.columns(), view.query().withoutSource(), view.options());
                         case Routine routine -> migrateRoutine(routine);
                         default -> object;
                     });

@@ -31,6 +31,7 @@ final class AccessControlParser {
         Boolean isSuperuser = null;
         Boolean canLogin = impliesLogin ? true : null;
         Boolean canReplicate = null;
+Boolean bypassesRowSecurity = null;
         String password = null;
         Integer connectionLimit = null;
         List<String> inRoles = List.of();
@@ -40,7 +41,6 @@ final class AccessControlParser {
                     "the role option ",
                     "createdb",
                     "createrole",
-                    "bypassrls",
                     "noinherit",
                     "valid",
                     "admin",
@@ -53,6 +53,8 @@ final class AccessControlParser {
                 canLogin = tokens.next().is("login");
             } else if (tokens.isAtAny("replication", "noreplication")) {
                 canReplicate = tokens.next().is("replication");
+} else if (tokens.isAtAny("bypassrls", "nobypassrls")) {
+bypassesRowSecurity = tokens.next().is("bypassrls");
             } else if (tokens.accept("password") || tokens.accept("encrypted", "password")) {
                 password = tokens.accept("null") ? "" : tokens.expectString();
             } else if (tokens.accept("connection", "limit")) {
@@ -60,10 +62,10 @@ final class AccessControlParser {
             } else if (tokens.accept("in", "role") || tokens.accept("in", "group")) {
                 inRoles = tokens.parseList(() -> parseRoleName(tokens));
             } else {
-                tokens.expectAny("inherit", "nocreatedb", "nocreaterole", "nobypassrls");
+                tokens.expectAny("inherit", "nocreatedb", "nocreaterole");
             }
         }
-        return new DdlStatement.RoleOptions(isSuperuser, canLogin, canReplicate, password, connectionLimit, inRoles);
+        return new DdlStatement.RoleOptions(isSuperuser, canLogin, canReplicate, bypassesRowSecurity, password, connectionLimit, inRoles);
     }
 
     private int parseConnectionLimit() {

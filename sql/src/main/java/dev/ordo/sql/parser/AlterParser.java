@@ -29,7 +29,10 @@ final class AlterParser {
     }
 
     DdlStatement parseAlter() {
-        ObjectCommandParser objects = new ObjectCommandParser(parser);
+        if (tokens.accept("policy")) {
+return new PolicyParser(parser).parseCommand("ALTER");
+}
+ObjectCommandParser objects = new ObjectCommandParser(parser);
         Kind kind = objects.parseKind("ALTER");
         boolean ifExists = tokens.accept("if", "exists");
         ObjectName object = objects.parseObjectName(kind);
@@ -48,7 +51,10 @@ final class AlterParser {
         if ((kind == Kind.TABLE || kind == Kind.INDEX) && tokens.isAtAny("attach", "detach")) {
             return new PartitionParser(parser).parseAlter(object, ifExists);
         }
-        return switch (kind) {
+        if (kind == Kind.VIEW && tokens.isAtAny("set", "reset")) {
+return new DdlStatement.SetViewOptions(object, ifExists, tokens.next().is("reset"), new CreateParser(parser).parseViewOptions());
+}
+return switch (kind) {
             case TABLE -> new DdlStatement.AlterTable(object.name(), ifExists, parseTableActions());
             case SEQUENCE ->
                 new DdlStatement.AlterSequence(
@@ -121,7 +127,13 @@ case FUNCTION, PROCEDURE, ROUTINE -> new RoutineParser(parser).parseAlterRoutine
     }
 
     private AlterTableAction parseTableAction() {
-        if (tokens.accept("replica", "identity")) {
+        boolean isNegated = tokens.accept("no", "force");
+if (isNegated || (tokens.isAtAny("enable", "disable", "force") && tokens.peek(1).is("row"))) {
+String keyword = isNegated ? "force" : tokens.next().text();
+tokens.expect("row", "level", "security");
+return new AlterTableAction.SetRowSecurity(keyword.equals("force"), !isNegated && !keyword.equals("disable"));
+}
+if (tokens.accept("replica", "identity")) {
             tokens.rejectAny("REPLICA IDENTITY ", "nothing", "using");
             return new AlterTableAction.SetReplicaIdentity(
                     tokens.expectAny("default", "full").equals("full"));

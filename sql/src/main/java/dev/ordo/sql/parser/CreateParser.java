@@ -1,5 +1,8 @@
 package dev.ordo.sql.parser;
 
+import com.google.common.base.Ascii;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.ordo.sql.ast.LikeClause;
 import dev.ordo.sql.ast.ColumnDefinition;
 import dev.ordo.sql.ast.DdlStatement;
@@ -47,7 +50,10 @@ final class CreateParser {
             throw new SqlException(
                     SqlState.DUPLICATE_DATABASE, "database \"" + TokenStream.DATABASE_NAME + "\" already exists");
         }
-        ObjectCommandParser.rejectUnsupportedKind(tokens, "CREATE ");
+        if (!orReplace && tokens.accept("policy")) {
+return new PolicyParser(parser).parseCommand("CREATE");
+}
+ObjectCommandParser.rejectUnsupportedKind(tokens, "CREATE ");
         if (tokens.isAtAny("temp", "temporary", "local", "global")) {
             throw tokens.createUnsupportedError("CREATE TEMPORARY");
         }
@@ -185,15 +191,22 @@ likeClauses.add(elements.parseLikeClause(columns.size()));
     private DdlStatement parseCreateView(boolean orReplace) {
         QualifiedName name = tokens.expectQualifiedName();
         List<String> columnNames = tokens.parseOptionalIdentifierList();
-        tokens.rejectAny("CREATE VIEW ... ", "with");
+        Map<String, String> options = tokens.accept("with") ? parseViewOptions() : Map.of();
         tokens.expect("as");
         Token first = tokens.peek();
         parser.queries.parseQuery();
         if (tokens.isAt("with")) {
             throw tokens.createUnsupportedError("WITH CHECK OPTION");
         }
-        return new DdlStatement.CreateView(name, orReplace, columnNames, tokens.getTextFrom(first));
-    }
+        return new DdlStatement.CreateView(name, orReplace, columnNames, options, tokens.getTextFrom(first));
+}
+
+Map<String, String> parseViewOptions() {
+Map<String, String> options = new LinkedHashMap<>();
+tokens.parseParenthesizedList(() -> Map.entry(tokens.expectLabel(), tokens.accept("=") ? Ascii.toLowerCase(tokens.expectOptionValue()) : "true"))
+.forEach(option -> options.put(option.getKey(), option.getValue()));
+return options;
+}
 
     private DdlStatement parseCreateSchema() {
         boolean ifNotExists = parseIfNotExists();

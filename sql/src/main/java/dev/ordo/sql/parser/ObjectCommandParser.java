@@ -129,7 +129,10 @@ final class ObjectCommandParser {
     }
 
     DdlStatement parseDrop() {
-        Kind kind = parseKind("DROP");
+        if (tokens.accept("policy")) {
+return new PolicyParser(parser).parseCommand("DROP");
+}
+Kind kind = parseKind("DROP");
         if (kind == Kind.INDEX) {
             tokens.accept("concurrently");
         }

@@ -1,5 +1,10 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.bound.BoundQuery;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.rewrite.ViewExpander;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.bound.BoundExpression;
@@ -51,7 +56,16 @@ final class CompilerContext extends PlanningContext {
     @Nullable
     AccessControl access;
 
-    /** Whether the owners of the definitions that the statement uses need their privileges. */
+    /** The statement's own role, with which a view that has security_invoker runs. */
+final @Nullable AccessControl invokerAccess;
+
+/** Whether the statement is a referential action, which must reach the rows that policies hide from the owner. */
+boolean isReferentialAction;
+
+/** The tables whose policies are being compiled. */
+final Set<Integer> activePolicyTableOids = new HashSet<>();
+
+/** Whether the owners of the definitions that the statement uses need their privileges. */
     boolean checksDefinitions = true;
 
     /** Whether the statement is the query of a cursor that skips the locked rows which have changed since it was opened. */
@@ -80,6 +94,7 @@ final class CompilerContext extends PlanningContext {
         this.environment = environment;
 
         this.access = access;
+this.invokerAccess = access;
     }
 
     void checkPrivilege(SchemaObject object, Privilege privilege) {
@@ -90,10 +105,21 @@ final class CompilerContext extends PlanningContext {
 
     /** Runs action, which compiles a part of the stored definition of object, with the privileges of its owner. */
     <T> T compileDefinition(SchemaObject object, Supplier<T> action) {
-        AccessControl outerAccess = access;
-        access = access == null || !checksDefinitions
-                ? null
-                : new AccessControl(catalog, catalog.getRole(object.header().ownerOid()));
+        if (access == null || !checksDefinitions) {
+return compileDefinitionAs(null, action);
+}
+return compileDefinitionAs(object instanceof View view && view.isOptionOn(View.SECURITY_INVOKER) ? invokerAccess : new AccessControl(catalog, catalog.getRole(object.header().ownerOid())), action);
+}
+
+/** Returns tree with its views expanded, and records what it depends on. */
+<T> T expandViews(T tree, PlanningBudget expansionBudget) {
+dependencies.addTree(tree);
+return !dependencies.hasView() ? tree : new ViewExpander(catalog, view -> dependencies.addTree(view.query().decode(catalog, BoundQuery.class)), expansionBudget).expand(tree);
+}
+
+<T> T compileDefinitionAs(@Nullable AccessControl definitionAccess, Supplier<T> action) {
+AccessControl outerAccess = access;
+access = definitionAccess;
         definitionNesting++;
         T result = action.get();
         definitionNesting--;

@@ -45,7 +45,7 @@ final class ExportedColumns {
 
     /** Returns the columns of table with a stored value that a restore would not compute. Their code runs as its owner. */
     private static List<Integer> listDifferingColumnIds(Environment environment, Table table, Execution execution) {
-        if (!execution.getAccessControl().hasPrivilege(table, Privilege.SELECT)) {
+        if (!execution.getAccessControl().canReadAllRows(table)) {
             return List.of();
         }
         return execution.runAsTableOwner(table, () -> compareRows(environment.getWriter(table), execution));

@@ -1,5 +1,7 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.ast.PolicyCommand;
+import java.util.function.UnaryOperator;
 import com.google.common.collect.Lists;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.ast.FromItem.JoinType;
@@ -104,17 +106,27 @@ final class FromCompiler {
 
     private void checkPrivileges(BoundFromItem.Range range, Relation relation) {
         context.checkPrivilege(relation, Privilege.SELECT);
-        if (lockedTables != null && !lockedTables.listClauses(range.id()).isEmpty()) {
-            context.checkPrivilege(relation, Privilege.UPDATE);
-        }
-    }
+        if (isLocked(range)) {
+context.checkPrivilege(relation, Privilege.UPDATE);
+}
+}
+
+private boolean isLocked(BoundFromItem.Range range) {
+return lockedTables != null && !lockedTables.listClauses(range.id()).isEmpty();
+}
 
     private From compileRelation(BoundFromItem.RelationRange range) {
         Relation relation = context.catalog.getObject(range.relationOid(), Relation.class);
         checkPrivileges(range, relation);
         Environment environment = context.environment;
         return switch (relation) {
-            case Table table -> scanTable(context, range, table);
+            case Table table -> {
+From from = scanTable(context, range, table);
+if (table.rowSecurity() != null) {
+new PolicyCompiler(context, table).restrictRows((LogicalPlan.TableRows) from.source, isLocked(range) ? PolicyCommand.Operation.UPDATE : PolicyCommand.Operation.SELECT, true);
+}
+yield from;
+}
             case SystemRelation system ->
                 scanVirtual(range, system, execution -> {
                     execution.reportCatalogRead();
@@ -147,8 +159,17 @@ final class FromCompiler {
         checkPrivileges(range, view);
         CompiledQuery query = context.compileDefinition(
                 view, () -> context.queries.compile(range.query(), RangeScope.EMPTY, getPositionOf(range)));
-        return createDerived(range, withOrigin(query, view), CompiledRange::ofRelation);
-    }
+        return createDerived(range, withOrigin(view.isOptionOn(View.SECURITY_BARRIER) ? addBarrier(query) : query, view), CompiledRange::ofRelation);
+}
+
+/** Returns query such that only leakproof conditions see the rows that it rejects. */
+private CompiledQuery addBarrier(CompiledQuery query) {
+CompiledQuery projected = query.project(context);
+projected.columns().forEach(context::readColumn);
+LogicalPlan.Planned barrier = new LogicalPlan.Planned(context.planner.plan(projected.source()), projected.source(), List.of(), new BitSet());
+barrier.pushdown = new FilterPushdown(projected.source(), UnaryOperator.identity(), false, true);
+return new CompiledQuery(barrier, projected.columns());
+}
 
     /** Returns query with the names and identities of the columns of relation. */
     private static CompiledQuery withOrigin(CompiledQuery query, Relation relation) {

@@ -1,5 +1,7 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.ast.PolicyCommand;
+import dev.ordo.sql.executor.operator.RowCheck;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.ast.DmlStatement.Overriding;
 import dev.ordo.sql.bound.BoundExpression;
@@ -106,12 +108,15 @@ final class InsertCompiler {
                 new ExpressionCompiler(
                         context,
                         modification.targetFrom.createScope(new RangeScope(outerScope, List.of(systemColumns)))));
-        PhysicalPlan plan = context.planner.plan(prepared.source());
+        boolean updatesRows = onConflict != null && onConflict.assignments() != null;
+RowCheck.Checks checks = new RowCheck.Checks(modification.compileChecks(PolicyCommand.Operation.INSERT, true),
+updatesRows ? modification.compileChecks(PolicyCommand.Operation.UPDATE, true) : List.of(),
+updatesRows ? modification.compileChecks(PolicyCommand.Operation.UPDATE, false) : List.of());
+PhysicalPlan plan = context.planner.plan(prepared.source());
         return modification.createResult(
                 plan,
                 new Modifications.Insert(
-                        plan.operator(),
-                        modification.target,
+                        plan.operator(), modification.createTarget(checks),
                         PhysicalPlanner.toArray(prepared.getValues()),
                         onConflict,
                         xmax.getIndex(),
@@ -185,7 +190,7 @@ final class InsertCompiler {
         }
         boolean hasTarget = !clause.keys().isEmpty() || clause.constraintOid() != 0;
         if (hasTarget) {
-            context.checkPrivilege(table, Privilege.SELECT);
+            modification.markTargetRead();
         }
         if (clause.assignments().isEmpty()) {
             return new Modifications.ConflictAction(arbiters, hasTarget, null, null, 0);
@@ -216,7 +221,7 @@ final class InsertCompiler {
     }
 
     private List<IndexLayout> findArbiters(BoundStatement.OnConflict clause) {
-        List<IndexLayout> candidates = modification.target.writer().getIndexes().stream()
+        List<IndexLayout> candidates = modification.writer.getIndexes().stream()
                 .filter(layout -> layout.getIndex().kind() != Index.Kind.PLAIN)
                 .filter(layout ->
                         clause.constraintOid() == 0 || layout.getIndex().oid() == clause.constraintOid())

@@ -1,5 +1,8 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.ast.PolicyCommand;
+import dev.ordo.sql.executor.operator.RowCheck;
+import java.util.function.Supplier;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.catalog.Privilege;
@@ -40,22 +43,18 @@ final class MergeCompiler {
                 context,
                 new RangeScope(outerScope, LogicalPlan.concatenate(modification.targetFrom.ranges(), source.ranges())));
         List<Scalar> conditions = expressions.compileConjuncts(merge.condition());
-        List<Merge.Clause> clauses = merge.clauses().stream()
-                .map(clause -> new Merge.Clause(
-                        clause.isMatched(),
-                        expressions.compileOptional(clause.condition()),
-                        compileAction(clause.action(), source.createScope(outerScope), expressions)))
-                .toList();
-        if (context.referencedSlots.intersects(modification.rows.outputs)
-                || !hasAction(BoundStatement.Modification.class)) {
-            context.checkPrivilege(modification.table, Privilege.SELECT);
-        }
+List<Supplier<Merge.Clause>> clauseFactories = merge.clauses().stream().map(clause -> compileClause(clause, source.createScope(outerScope), expressions)).toList();
+if (context.referencedSlots.intersects(modification.rows.outputs) || !hasAction(BoundStatement.Modification.class)) {
+modification.markTargetRead();
+modification.restrictRows(PolicyCommand.Operation.SELECT);
+}
+List<Merge.Clause> clauses = clauseFactories.stream().map(Supplier::get).toList();
         context.referencedSlots.or(modification.rows.outputs);
         LogicalPlan join = hasAction(BoundStatement.Insert.class)
                 ? new LogicalPlan.OuterJoin(source.source(), modification.rows, conditions, false)
                 : LogicalPlan.InnerJoin.create(List.of(source.source(), modification.rows), conditions);
         PhysicalPlan plan = context.planner.plan(join);
-        Operator root = new Merge(plan.operator(), modification.target, clauses);
+        Operator root = new Merge(plan.operator(), modification.createTarget(RowCheck.Checks.NONE), clauses);
         root = addStatementTriggers(root, BoundStatement.Delete.class, TriggerEvent.DELETE);
         root = addStatementTriggers(root, BoundStatement.Update.class, TriggerEvent.UPDATE);
         root = addStatementTriggers(root, BoundStatement.Insert.class, TriggerEvent.INSERT);
@@ -67,33 +66,29 @@ final class MergeCompiler {
         return merge.clauses().stream().anyMatch(clause -> actionClass.isInstance(clause.action()));
     }
 
-    private @Nullable Operator compileAction(
-            BoundStatement.@Nullable Modification action, RangeScope sourceScope, ExpressionCompiler expressions) {
-        return switch (action) {
-            case null -> null;
-            case BoundStatement.Insert insert -> {
-                Operator operator = context.planner
-                        .plan(new InsertCompiler(context, sourceScope, insert)
-                                .compile()
-                                .source())
-                        .operator();
-                yield operator instanceof Modifications.StatementTriggers triggers ? triggers.input() : operator;
-            }
-            case BoundStatement.Update update -> {
-                context.checkPrivilege(modification.table, Privilege.UPDATE);
-                Map<Integer, Scalar> assignments = modification.compileAssignments(update.assignments(), expressions);
-                yield new Modifications.Update(
-                        Operators.ValuesScan.SINGLE_ROW, modification.createTarget(modification.target.writer()),
-                        modification.createAssignments(
-                                assignments, List.copyOf(assignments.values()), selectTriggers(TriggerEvent.UPDATE)));
-            }
-            default -> {
-                context.checkPrivilege(modification.table, Privilege.DELETE);
-                yield new Modifications.Delete(
-                        Operators.ValuesScan.SINGLE_ROW, modification.createTarget(modification.target.writer()), selectTriggers(TriggerEvent.DELETE));
-            }
-        };
-    }
+/** The result adds the policies, which depend on whether any clause reads the target. */
+private Supplier<Merge.Clause> compileClause(BoundStatement.MergeClause clause, RangeScope sourceScope, ExpressionCompiler expressions) {
+Scalar condition = expressions.compileOptional(clause.condition());
+return switch (clause.action()) {
+case null -> () -> new Merge.Clause(clause.isMatched(), condition, List.of(), null);
+case BoundStatement.Insert insert -> {
+Operator operator = context.planner.plan(new InsertCompiler(context, sourceScope, insert).compile().source()).operator();
+yield () -> new Merge.Clause(false, condition, List.of(), operator instanceof Modifications.StatementTriggers triggers ? triggers.input() : operator);
+}
+case BoundStatement.Update update -> {
+context.checkPrivilege(modification.table, Privilege.UPDATE);
+Map<Integer, Scalar> values = modification.compileAssignments(update.assignments(), expressions);
+Modifications.Assignments assignments = modification.createAssignments(values, List.copyOf(values.values()), selectTriggers(TriggerEvent.UPDATE));
+yield () -> new Merge.Clause(true, condition, modification.compileChecks(PolicyCommand.Operation.UPDATE, false),
+new Modifications.Update(Operators.ValuesScan.SINGLE_ROW, modification.createTarget(new RowCheck.Checks(List.of(), modification.compileChecks(PolicyCommand.Operation.UPDATE, true), List.of())), assignments));
+}
+default -> {
+context.checkPrivilege(modification.table, Privilege.DELETE);
+yield () -> new Merge.Clause(true, condition, modification.compileChecks(PolicyCommand.Operation.DELETE, false),
+new Modifications.Delete(Operators.ValuesScan.SINGLE_ROW, modification.createTarget(RowCheck.Checks.NONE), selectTriggers(TriggerEvent.DELETE)));
+}
+};
+}
 
     /** As in PostgreSQL, UPDATE OF matches the columns that any clause assigns. */
     private TableTriggers.@Nullable Selection selectTriggers(TriggerEvent event) {
@@ -108,7 +103,7 @@ final class MergeCompiler {
                                         columnIndexes.add(modification.table.getColumnIndex(target.columnId()))));
             }
         }
-        return modification.target.writer().selectTriggers(event, columnIndexes);
+        return modification.writer.selectTriggers(event, columnIndexes);
     }
 
     private Operator addStatementTriggers(Operator input, Class<?> actionClass, TriggerEvent event) {

@@ -1,5 +1,7 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.ast.PolicyCommand;
+import dev.ordo.sql.executor.operator.RowCheck;
 import dev.ordo.sql.executor.table.TableWriter;
 import com.google.common.collect.Lists;
 import dev.ordo.sql.analyzer.TargetTables;
@@ -46,7 +48,12 @@ final class ModificationCompiler {
     final Table table;
     final FromCompiler.From targetFrom;
     final LogicalPlan.TableRows rows;
-    final Modifications.Target target;
+    final TableWriter writer;
+final PolicyCompiler policies;
+
+/** Whether the statement reads the target's columns, and so needs SELECT and its policies. */
+private boolean isTargetRead;
+
 
     private final CompilerContext context;
     private final RangeScope outerScope;
@@ -66,9 +73,10 @@ final class ModificationCompiler {
         this.table = TargetTables.omitGenerations(definition, restoredColumnNames);
         this.targetFrom = FromCompiler.scanTable(context, range, definition);
         this.rows = (LogicalPlan.TableRows) targetFrom.source();
-        this.target = createTarget(restoredColumnNames.isEmpty()
+        this.policies = new PolicyCompiler(context, definition);
+this.writer = restoredColumnNames.isEmpty()
 ? context.environment.getWriter(table)
-: TableCompiler.compileWriter(context.environment, definition, table, true));
+: TableCompiler.compileWriter(context.environment, definition, table, true);
         context.needsSnapshot |=
                 table.isPartitioned() && context.getPartitionTree(definition).hasBeforeTriggers();
         context.isModifying = true;
@@ -76,9 +84,24 @@ final class ModificationCompiler {
     }
 
     /** The result serves one operator, because its routing keeps that operator's copy for each partition. */
-Modifications.Target createTarget(TableWriter writer) {
+Modifications.Target createTarget(RowCheck.Checks checks) {
 return new Modifications.Target(writer, rows.firstSlot, table.columns().size(),
-table.isPartitioned() ? new PartitionedTarget(context.getPartitionTree(rows.table)) : null);
+table.isPartitioned() ? new PartitionedTarget(context.getPartitionTree(rows.table)) : null, checks);
+}
+
+void markTargetRead() {
+context.checkPrivilege(table, Privilege.SELECT);
+isTargetRead = true;
+}
+
+/** Call it after the last clause that can read the target. */
+void restrictRows(PolicyCommand.Operation operation) {
+policies.restrictRows(rows, operation, isTargetRead);
+}
+
+/** As {@link PolicyCompiler#compileChecks}. Call it after the last clause that can read the target. */
+List<RowCheck> compileChecks(PolicyCommand.Operation operation, boolean isNewRow) {
+return policies.compileChecks(operation, isTargetRead, isNewRow);
 }
 
 CompiledQuery compileUpdate(BoundStatement.Update update) {
@@ -89,7 +112,9 @@ CompiledQuery compileUpdate(BoundStatement.Update update) {
         Map<Integer, Scalar> assignments = compileAssignments(update.assignments(), expressions);
         TableTriggers.Selection triggers = selectTriggers(TriggerEvent.UPDATE, assignments.keySet());
         List<NamedValue> returning = compileReturning(update.returning(), expressions);
-        requireRowByRowEvaluation(assignments.values(), source, update.returning());
+        restrictRows(PolicyCommand.Operation.UPDATE);
+Modifications.Target target = createTarget(new RowCheck.Checks(List.of(), compileChecks(PolicyCommand.Operation.UPDATE, true), List.of()));
+requireRowByRowEvaluation(assignments.values(), source, update.returning());
         CompiledQuery prepared = prepareInput(source, List.copyOf(assignments.values()), readWholeRow(), true);
         PhysicalPlan plan = context.planner.plan(prepared.source());
         return createResult(
@@ -128,9 +153,10 @@ CompiledQuery compileUpdate(BoundStatement.Update update) {
         ExpressionCompiler expressions = new ExpressionCompiler(context, from.createScope(outerScope));
         LogicalPlan source = from.source().filter(expressions.compileConjuncts(delete.where()));
         List<NamedValue> returning = compileReturning(delete.returning(), expressions);
+restrictRows(PolicyCommand.Operation.DELETE);
         CompiledQuery prepared = prepareInput(source, List.of(), readWholeRow(), true);
         PhysicalPlan plan = context.planner.plan(prepared.source());
-        return createResult(plan, new Modifications.Delete(plan.operator(), target, triggers), prepared, returning);
+        return createResult(plan, new Modifications.Delete(plan.operator(), createTarget(RowCheck.Checks.NONE), triggers), prepared, returning);
     }
 
     private FromCompiler.From joinTarget(List<BoundFromItem> items) {
@@ -140,7 +166,7 @@ CompiledQuery compileUpdate(BoundStatement.Update update) {
     }
 
     TableTriggers.@Nullable Selection selectTriggers(TriggerEvent event, Set<Integer> columnIndexes) {
-        TableTriggers.Selection triggers = target.writer().selectTriggers(event, columnIndexes);
+        TableTriggers.Selection triggers = writer.selectTriggers(event, columnIndexes);
         if (triggers != null) {
             context.needsSnapshot |= triggers.hasBeforeTriggers();
             if (triggers.hasStatementTriggers()) {
@@ -218,7 +244,7 @@ CompiledQuery compileUpdate(BoundStatement.Update update) {
         return new Modifications.Assignments(
                 assignments.keySet().stream().mapToInt(Integer::intValue).toArray(),
                 PhysicalPlanner.toArray(values),
-                target.writer().findKeptColumns(assignments.keySet()),
+                writer.findKeptColumns(assignments.keySet()),
                 triggers);
     }
 
@@ -228,7 +254,7 @@ CompiledQuery compileUpdate(BoundStatement.Update update) {
         List<NamedValue> columns = expressions.compileColumns(items);
         context.needsSnapshot |= context.getSnapshotReaderCount() != readerCount;
         if (context.referencedSlots.intersects(rows.outputs)) {
-            context.checkPrivilege(table, Privilege.SELECT);
+markTargetRead();
         }
         return columns;
     }

@@ -100,7 +100,13 @@ public final class StatementPlanner {
         return this;
     }
 
-    /** Only analyzes statement, and returns the parameter types that its uses determine. */
+    /** Makes the statement a referential action, to which no policy applies. */
+public StatementPlanner omitPolicies() {
+context.isReferentialAction = true;
+return this;
+}
+
+/** Only analyzes statement, and returns the parameter types that its uses determine. */
     public List<SqlType> inferParameterTypes(Statement statement) {
         switch (statement) {
             case DmlStatement dml -> analyzer.analyzeStatement(dml);
@@ -152,15 +158,7 @@ public final class StatementPlanner {
     }
 
     private <T> T rewrite(T tree) {
-        context.dependencies.addTree(tree);
-        if (!context.dependencies.hasView()) {
-            return tree;
-        }
-        return new ViewExpander(
-                        context.catalog,
-                        view -> context.dependencies.addTree(view.query().decode(context.catalog, BoundQuery.class)),
-                        analysisBudget)
-                .expand(tree);
+return context.expandViews(tree, analysisBudget);
     }
 
     /** Plans the query of COPY TO for a table. */
@@ -277,6 +275,9 @@ public final class StatementPlanner {
                 ? TargetTables.omitGenerations(definition, columnNames)
                 : definition;
         access.checkPrivilege(table, Privilege.INSERT);
+if (access.isSubjectToPolicies(table)) {
+throw SqlException.unsupported("COPY FROM with row-level security").withHint("Use INSERT statements instead.");
+}
         List<Column> columns = TargetTables.getCopyColumns(table, columnNames);
         List<Scalar> values = new ArrayList<>();
         for (Column column : table.columns()) {

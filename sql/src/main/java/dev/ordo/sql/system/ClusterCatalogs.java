@@ -71,7 +71,7 @@ final class ClusterCatalogs {
                 .add("rolconnlimit int4", Role::getMaxSessionCount)
                 .addConstants("rolpassword text", MASKED_PASSWORD)
                 .addConstants("rolvaliduntil timestamptz", null)
-                .addConstants("rolbypassrls bool", false)
+                .add("rolbypassrls bool", role -> role.bypassesRowSecurity() || role.oid() == Role.BOOTSTRAP_OID)
                 .add("rolconfig _text", ClusterCatalogs::formatSettings)
                 .add("oid oid", Role::oid)
                 .build();
@@ -89,7 +89,7 @@ final class ClusterCatalogs {
                 .addConstants("usecreatedb bool", false)
                 .add("usesuper bool", Role::isSuperuser)
                 .add("userepl bool", role -> role.canReplicate() || role.isSuperuser())
-                .addConstants("usebypassrls bool", false)
+                .add("usebypassrls bool", role -> role.bypassesRowSecurity() || role.oid() == Role.BOOTSTRAP_OID)
                 .addConstants("passwd text", MASKED_PASSWORD)
                 .addConstants("valuntil timestamptz", null)
                 .add("useconfig _text", ClusterCatalogs::formatSettings)

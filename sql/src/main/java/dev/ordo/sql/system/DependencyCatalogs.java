@@ -1,5 +1,7 @@
 package dev.ordo.sql.system;
 
+import dev.ordo.sql.catalog.Policy;
+import dev.ordo.sql.catalog.RowSecurity;
 import static dev.ordo.sql.system.RelationBuilder.inPgCatalog;
 
 import dev.ordo.sql.bound.Dependency;
@@ -100,6 +102,10 @@ final class DependencyCatalogs {
                 addTreeDependencies(SystemOids.PG_PROC, routine.oid(), routine.listTrees(), dependencies);
             } else if (object instanceof Table table) {
                 addMemberDependencies(catalog, table, dependencies);
+for (Policy policy : RowSecurity.of(table).policies()) {
+dependencies.add(new DependencyRow(PolicyCatalogs.PG_POLICY, policy.oid(), table.oid(), 0, 'a'));
+addTreeDependencies(PolicyCatalogs.PG_POLICY, policy.oid(), policy.listTrees(), dependencies);
+}
                 table.checks()
                         .forEach(check -> addTreeDependencies(
                                 SystemOids.PG_CONSTRAINT, check.oid(), List.of(check.condition()), dependencies));

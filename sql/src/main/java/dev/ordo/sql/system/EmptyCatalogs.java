@@ -75,9 +75,6 @@ final class EmptyCatalogs {
                 create(2616, "pg_opclass", """
                         oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid,
                         opcintype oid, opcdefault bool, opckeytype oid"""),
-                create(3256, "pg_policy", """
-                        oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid,
-                        polqual pg_node_tree, polwithcheck pg_node_tree"""),
                 create(6237, "pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"),
                 create(3592, "pg_shseclabel", "objoid oid, classoid oid, provider text, label text"),
                 create(2396, "pg_shdescription", "objoid oid, classoid oid, description text"),
@@ -88,10 +85,6 @@ final class EmptyCatalogs {
                         12_008,
                         "pg_matviews",
                         "schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, ispopulated bool, definition text"),
-                create(
-                        12_040,
-                        "pg_policies",
-                        "schemaname name, tablename name, policyname name, permissive text, roles _name, cmd text, qual text, with_check text"),
                 createInInformationSchema(
                         13_031,
                         "domains",

@@ -1,5 +1,6 @@
 package dev.ordo.sql.system;
 
+import dev.ordo.sql.catalog.Table;
 import static dev.ordo.sql.type.Types.BOOL;
 import static dev.ordo.sql.type.Types.NAME;
 import static dev.ordo.sql.type.Types.OID;
@@ -27,6 +28,7 @@ final class PrivilegeFunctions {
     private PrivilegeFunctions() {}
 
     static void addAll(FunctionList functions) {
+functions.add("row_security_active", List.of(Types.REGCLASS), Types.BOOL, call -> call.findObject() instanceof Table table && new AccessControl(call.getCatalog(), call.getCatalog().getRole(call.context().getRoleName())).isSubjectToPolicies(table));
         functions.add(
                 "acldefault",
                 List.of(Types.CHAR, OID),

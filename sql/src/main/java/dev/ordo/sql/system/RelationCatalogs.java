@@ -1,5 +1,6 @@
 package dev.ordo.sql.system;
 
+import dev.ordo.sql.catalog.RowSecurity;
 import static dev.ordo.sql.system.RelationBuilder.inPgCatalog;
 
 import dev.ordo.sql.catalog.Catalog;
@@ -128,7 +129,8 @@ final class RelationCatalogs {
                         "relhassubclass bool",
                         (catalog, entry) -> entry.relation() instanceof Table table
                                 && !Partitions.listChildren(catalog, table).isEmpty())
-                .addConstants("relrowsecurity bool, relforcerowsecurity bool", false)
+                .add("relrowsecurity bool", entry -> RowSecurity.of(entry.findTable()).isEnabled())
+.add("relforcerowsecurity bool", entry -> RowSecurity.of(entry.findTable()).isForced())
                 .addConstants("relispopulated bool", true)
                 .add(
                         "relreplident char",
@@ -141,7 +143,7 @@ final class RelationCatalogs {
                         "relacl _aclitem",
                         (catalog, entry) ->
                                 entry.index() != null ? null : AccessLists.format(catalog, entry.relation()))
-                .addConstants("reloptions _text", null)
+                .add("reloptions _text", entry -> entry.relation() instanceof View view && !view.options().isEmpty() ? view.options().entrySet().stream().map(option -> option.getKey() + "=" + option.getValue()).toList() : null)
                 .add(
                         "relpartbound pg_node_tree",
                         entry -> entry.index() == null
@@ -231,7 +233,7 @@ final class RelationCatalogs {
                 .add("hasindexes bool", table -> !table.indexes().isEmpty())
                 .addConstants("hasrules bool", false)
                 .add("hastriggers bool", RelationCatalogs::hasTriggers)
-                .addConstants("rowsecurity bool", false)
+                .add("rowsecurity bool", table -> RowSecurity.of(table).isEnabled())
                 .build();
     }
 

@@ -10,6 +10,7 @@ public final class SystemRelations {
                     RelationCatalogs.createAll(),
                     ConstraintCatalogs.createAll(),
                     TriggerCatalogs.createAll(),
+PolicyCatalogs.createAll(),
                     PartitionCatalogs.createAll(),
                     DependencyCatalogs.createAll(),
                     TypeCatalogs.createAll(),

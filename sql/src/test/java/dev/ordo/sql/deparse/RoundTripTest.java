@@ -123,8 +123,7 @@ class RoundTripTest {
                 BoundExpression tree = stored.decodeExpression(catalog, table);
                 DdlSupport.ExpressionKind kind =
                         table.triggers().stream().anyMatch(trigger -> stored.equals(trigger.condition()))
-                                ? DdlSupport.ExpressionKind.TRIGGER_CONDITION
-                                : DdlSupport.ExpressionKind.CHECK;
+                                ? DdlSupport.ExpressionKind.TRIGGER_CONDITION : table.rowSecurity() != null ? DdlSupport.ExpressionKind.POLICY : DdlSupport.ExpressionKind.CHECK;
                 checkTree(
                         table.name(),
                         tree,

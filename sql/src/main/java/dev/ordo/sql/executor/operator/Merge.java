@@ -13,11 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the first of clauses that applies to each row of input, in which the target's key is null unless a row has matched. */
 public record Merge(Operator input, Modifications.Target target, List<Clause> clauses) implements Operator {
-    /** A WHEN clause. action changes at most one row, and is null for DO NOTHING. */
+    /** A WHEN clause. action changes at most one row, which must pass checks, and is null for DO NOTHING. */
     public record Clause(
             boolean isMatched,
-            @Nullable Scalar condition,
-            @Nullable Operator action) {}
+            @Nullable Scalar condition, List<RowCheck> checks, @Nullable Operator action) {}
 
     @Override
     public Cursor open(Frame frame) {
@@ -58,7 +57,8 @@ target.storeRow(frame, oldRow, key); // The input expects its slots as it left t
     private @Nullable Operator findAction(boolean isMatched, Frame frame) {
         for (Clause clause : clauses) {
             if (clause.isMatched == isMatched && (clause.condition == null || clause.condition.isTrue(frame))) {
-                return clause.action;
+                RowCheck.checkRow(clause.checks, target.loadRow(frame), frame);
+return clause.action;
             }
         }
         return null;

@@ -67,7 +67,7 @@ public final class Modifications {
             TableWriter writer,
             int firstSlot,
             int columnCount,
-            @Nullable Routing routing) {
+            @Nullable Routing routing, RowCheck.Checks checks) {
         @Nullable
         Object[] loadRow(Frame frame) {
             return Arrays.copyOfRange(frame.slots, firstSlot, firstSlot + columnCount);
@@ -138,7 +138,8 @@ public final class Modifications {
             if (newRow == null) {
                 return null;
             }
-            if (target.routing != null && !target.writer.isWithinBounds(Frame.forRow(frame.execution, newRow))) {
+            RowCheck.checkRow(target.checks.updatedRows(), newRow, frame);
+if (target.routing != null && !target.writer.isWithinBounds(Frame.forRow(frame.execution, newRow))) {
                 return target.routing.moveRow(target, key, oldRow, newRow, frame);
             }
             EscrowWrites escrowWrites =
@@ -237,7 +238,8 @@ public final class Modifications {
             if (proposedRow == null) {
                 return false;
             }
-            Frame row = target.writer.completeRow(proposedRow, frame.execution);
+            RowCheck.checkRow(target.checks.insertedRows(), proposedRow, frame);
+Frame row = target.writer.completeRow(proposedRow, frame.execution);
             target.writer.checkDefinitionIsCurrent(frame.execution);
             if (onConflict != null) {
                 for (IndexLayout arbiter : onConflict.arbiters) {
@@ -294,6 +296,7 @@ public final class Modifications {
             }
             byte[] stored = requireNonNull(frame.execution.readTracedRow(transaction, key));
             @Nullable Object[] oldRow = layout.decodeTracedRow(key, stored, frame.execution);
+RowCheck.checkRow(target.checks.existingRows(), oldRow, frame);
             target.storeRow(frame, oldRow, key);
             System.arraycopy(proposed.slots, 0, frame.slots, action.firstExcludedSlot, target.columnCount);
             if (action.condition != null && !action.condition.isTrue(frame)) {

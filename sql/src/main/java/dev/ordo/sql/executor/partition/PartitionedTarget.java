@@ -1,5 +1,6 @@
 package dev.ordo.sql.executor.partition;
 
+import dev.ordo.sql.executor.operator.RowCheck;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
@@ -103,7 +104,7 @@ public final class PartitionedTarget implements Modifications.Routing {
     }
 
     private Target createTarget(Target rootTarget, Table leaf) {
-        return new Target(tree.getWriter(leaf), rootTarget.firstSlot(), rootTarget.columnCount(), this);
+        return new Target(tree.getWriter(leaf), rootTarget.firstSlot(), rootTarget.columnCount(), this, rootTarget.checks());
     }
 
     /** As in PostgreSQL, the triggers of DELETE and INSERT fire, and foreign keys see an update. */
@@ -129,7 +130,8 @@ public final class PartitionedTarget implements Modifications.Routing {
         @Nullable Object[] insertedRow = triggers == null ? newRow : triggers.fireBeforeRow(null, newRow, execution);
         byte[] newKey = null;
         if (insertedRow != null) {
-            writer.checkDefinitionIsCurrent(execution);
+            RowCheck.checkRow(source.checks().updatedRows(), insertedRow, frame);
+writer.checkDefinitionIsCurrent(execution);
             int firstEventIndex = StatementEvents.countPending(execution);
             Frame row = writer.completeRow(insertedRow, execution);
             newKey = writer.insertRow(row);

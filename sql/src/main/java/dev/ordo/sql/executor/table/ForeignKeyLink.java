@@ -1,5 +1,6 @@
 package dev.ordo.sql.executor.table;
 
+import dev.ordo.sql.catalog.RowSecurity;
 import com.google.common.base.Suppliers;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
@@ -406,10 +407,8 @@ public final class ForeignKeyLink {
                     true,
                     () -> execution.runNested(
                             ACTION_DEPTH,
-                            () -> execution
-                                    .getRunner()
-                                    .getPlan(text, types, execution)
-                                    .countRows(parameters, execution)));
+                            () -> (RowSecurity.of(child).isForced() ? execution.getRunner().getPlanWithoutPolicies(text, types, execution) : execution.getRunner().getPlan(text, types, execution))
+.countRows(parameters, execution)));
         } finally {
             execution.triggerDepth--;
         }

@@ -404,7 +404,7 @@ public final class TableWriter {
     static SqlException createViolation(
             SqlState state, String message, Table table, String detail, Execution execution) {
         return new SqlException(state, message)
-                .withDetail(execution.getAccessControl().hasPrivilege(table, Privilege.SELECT) ? detail : null)
+                .withDetail(execution.getAccessControl().canReadAllRows(table) ? detail : null)
                 .withSchema(execution.getCatalog().getSchema(table.schemaOid()).name())
                 .withTable(table.name());
     }

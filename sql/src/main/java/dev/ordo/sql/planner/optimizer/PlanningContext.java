@@ -104,7 +104,7 @@ public abstract class PlanningContext {
                         .intersects(commonTableSlots)
                 && isRepeatable(filters)
                 && switch (source) {
-                    case LogicalPlan.TableRows _ -> true;
+                    case LogicalPlan.TableRows rows -> isRepeatable(rows.policyConditions);
                     case LogicalPlan.InnerJoin join ->
                         isRepeatable(join.conditions)
                                 && join.inputs.stream().allMatch(input -> isRestartable(input, List.of()));
