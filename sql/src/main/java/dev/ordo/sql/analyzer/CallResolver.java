@@ -1,7 +1,7 @@
 package dev.ordo.sql.analyzer;
 
+import dev.ordo.sql.bound.FunctionId;
 import dev.ordo.sql.function.ExtensionFunctions;
-import dev.ordo.sql.function.OrderedSetAggregates;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -224,7 +224,7 @@ return function;
         }
         // A qualified name, or one with named arguments, matches no built-in function.
 boolean isUserOnly = hasRoutines() && (call.name().schema() != null || !argumentNames.isEmpty());
-if (hasRoutines() && !isUserOnly && !call.isWithinGroup() && (ExtensionFunctions.NAMES.contains(name) || OrderedSetAggregates.NAMES.contains(name))) {
+if (hasRoutines() && !isUserOnly && !call.isWithinGroup() && (ExtensionFunctions.NAMES.contains(name) || FunctionId.ORDERED_SET_NAMES.contains(name))) {
 // Applications define these names for servers without the extension or the syntax, and must keep their routines.
 try {
 return resolveOverload(true);

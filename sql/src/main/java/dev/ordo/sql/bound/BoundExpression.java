@@ -1,7 +1,6 @@
 package dev.ordo.sql.bound;
 
 import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.function.OrderedSetAggregates;
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
@@ -130,7 +129,7 @@ public sealed interface BoundExpression {
             implements BoundExpression {
 /** Returns whether orderBy is that of WITHIN GROUP. The last argument of call is then a null of its type. */
 public boolean isOrderedSet() {
-return OrderedSetAggregates.NAMES.contains(call.function().name());
+return FunctionId.ORDERED_SET_NAMES.contains(call.function().name());
 }
 
 /** Returns the arguments before WITHIN GROUP, which have one value for each group. */

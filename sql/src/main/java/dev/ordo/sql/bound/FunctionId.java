@@ -1,5 +1,6 @@
 package dev.ordo.sql.bound;
 
+import java.util.Set;
 import java.util.List;
 
 /**
@@ -9,7 +10,10 @@ import java.util.List;
  * @param parameterTypeOids the declared types, which may be polymorphic
  */
 public record FunctionId(String name, List<Integer> parameterTypeOids) {
-    public boolean isOperator() {
+    /** The aggregates that need WITHIN GROUP. */
+public static final Set<String> ORDERED_SET_NAMES = Set.of("percentile_cont", "percentile_disc", "mode");
+
+public boolean isOperator() {
         return !Character.isLetter(name.charAt(0)) && name.charAt(0) != '_';
     }
 }

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** CREATE TABLE, ALTER TABLE and TRUNCATE. */
 final class TableCommands {
     private static final int LAST_ACTION_RANK = 5;
-private static final int FOREIGN_KEY_RANK = 3;
+private static final int FOREIGN_KEY_RANK = 2;
 
     private final DdlContext context;
     private final ColumnCommands columns;
@@ -101,8 +101,7 @@ return constraint instanceof TableConstraint.Key key
         return switch (constraint) {
             case TableConstraint.Key key -> key.isPrimary() ? 0 : 1;
             case TableConstraint.Exclusion _ -> 1;
-            case TableConstraint.Check _ -> 2;
-case TableConstraint.ForeignKey _ -> FOREIGN_KEY_RANK;
+            case TableConstraint.Check _, TableConstraint.ForeignKey _ -> FOREIGN_KEY_RANK;
         };
     }
 

@@ -18,8 +18,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 /** The percentiles and the mode. */
-public final class OrderedSetAggregates {
-public static final Set<String> NAMES = Set.of("percentile_cont", "percentile_disc", "mode");
+final class OrderedSetAggregates {
 
 /** Computes the value that lies the fraction proportion of the way from low to high. */
 private interface Interpolation {

@@ -1,5 +1,6 @@
 package dev.ordo.sql.function;
 
+import dev.ordo.sql.bound.FunctionId;
 import static dev.ordo.sql.type.SampleValues.CONTEXT;
 import static dev.ordo.sql.type.Types.BOOL;
 import static dev.ordo.sql.type.Types.BPCHAR;
@@ -196,8 +197,8 @@ statement.execute("CREATE EXTENSION pgcrypto; CREATE EXTENSION unaccent");
     @Test
     void overloadsAgree() {
         for (String name : REGISTRY.listNames()) {
-if (OrderedSetAggregates.NAMES.contains(name)) {
-continue; // They need WITHIN GROUP, and reports.sql compares them.
+if (FunctionId.ORDERED_SET_NAMES.contains(name) || name.equals("gen_random_bytes") || name.equals("unaccent")) {
+continue; // They need WITHIN GROUP, are random, or take a regdictionary. ScriptedComparisonTest compares them.
 }
             for (FunctionDefinition overload : REGISTRY.getOverloads(name)) {
                 // The one-argument age depends on the current date.
