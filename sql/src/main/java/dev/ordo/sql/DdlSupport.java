@@ -1,5 +1,6 @@
 package dev.ordo.sql;
 
+import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Expression;
@@ -132,4 +133,7 @@ POLICY,
 
     /** Raises 0A000 if a routine that oldCatalog lacks captures a call in another role's {@link Routine#hasAmbiguousBody} body. */
     void checkAmbiguousBodies(Catalog oldCatalog, Catalog catalog);
+
+/** Passes the rows of query, which is stored in view, to consumer. It runs as the owner of view. */
+void runQueryAsOwner(Catalog catalog, Table view, BoundQuery query, Consumer<@Nullable Object[]> consumer);
 }

@@ -13,10 +13,11 @@ public sealed interface DdlStatement extends Statement {
     record CreateTable(
             QualifiedName name, boolean ifNotExists, List<ColumnDefinition> columns, List<TableConstraint> constraints, List<LikeClause> likeClauses) implements DdlStatement {}
 
-    /** CREATE TABLE AS. */
-    record CreateTableAs(
-            QualifiedName name, boolean ifNotExists, List<String> columnNames, Query query, boolean withData)
-            implements DdlStatement {}
+    /** CREATE TABLE AS, or CREATE MATERIALIZED VIEW. */
+record CreateTableAs(QualifiedName name, boolean ifNotExists, List<String> columnNames, Query query, boolean withData, boolean isMaterializedView) implements DdlStatement {}
+
+/** REFRESH MATERIALIZED VIEW. */
+record Refresh(QualifiedName name, boolean isConcurrent, boolean withData) implements DdlStatement {}
 
     /** A statement on partitions. */
     record ChangePartitions(PartitionCommand command) implements DdlStatement {}

@@ -26,8 +26,7 @@ public record ObjectName(
     public enum Kind {
         TABLE,
         INDEX,
-        VIEW,
-        SEQUENCE,
+        VIEW, MATERIALIZED_VIEW, SEQUENCE,
         SCHEMA,
         TYPE,
         FUNCTION,
@@ -39,7 +38,11 @@ public record ObjectName(
         COLUMN,
         CONSTRAINT,
         TRIGGER,
-        DATABASE,
-        EXTENSION
-    }
+        DATABASE, EXTENSION;
+
+@Override
+public String toString() {
+return name().replace('_', ' ');
+}
+}
 }

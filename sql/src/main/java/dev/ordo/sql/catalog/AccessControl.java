@@ -43,7 +43,8 @@ public final class AccessControl {
     /** Returns the word for the kind of {@code object} in messages. */
     public static String describeKind(SchemaObject object) {
         return switch (object) {
-            case Table _, SystemRelation _ -> "table";
+            case Table table when table.materialization() != null -> "materialized view";
+case Table _, SystemRelation _ -> "table";
             case View _ -> "view";
             case Sequence _ -> "sequence";
             case EnumDefinition _ -> "type";

@@ -38,7 +38,7 @@ public record Publication(
 
     public static List<Publication> listByTable(Catalog catalog, int tableOid) {
         return catalog.getObjects(Publication.class).stream()
-                .filter(publication -> publication.hasAllTables
+.filter(publication -> (publication.hasAllTables && Materialization.find(catalog.findObject(tableOid)) == null)
                         || publication.tableOids.contains(tableOid)
                         || (catalog.findObject(tableOid) instanceof Table table
                                 && Partitions.listPathToRoot(catalog, table).stream()
@@ -50,7 +50,7 @@ public record Publication(
     public List<Table> listTables(Catalog catalog) {
         return hasAllTables
                 ? catalog.getObjects(Table.class).stream()
-                        .filter(table -> !table.isPartitioned())
+                        .filter(table -> !table.isPartitioned() && table.materialization() == null)
                         .toList()
                 : tableOids.stream()
                         .flatMap(oid -> Partitions.listLeaves(catalog, catalog.getTable(oid)).stream())

@@ -37,9 +37,14 @@ public record Table(
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionKey partitionKey,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Partition partition,
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowSecurity rowSecurity) implements Relation {
+@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowSecurity rowSecurity,
+@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Materialization materialization) implements Relation {
+public Table withMaterialization(Materialization newMaterialization) {
+return new Table(header, storageId, lastColumnId, columns, indexes, checks, foreignKeys, hasFullIdentity, triggers, partitionKey, partition, rowSecurity, newMaterialization);
+}
+
 public Table withRowSecurity(RowSecurity security) {
-return new Table(header, storageId, lastColumnId, columns, indexes, checks, foreignKeys, hasFullIdentity, triggers, partitionKey, partition, security.equals(RowSecurity.NONE) ? null : security);
+return new Table(header, storageId, lastColumnId, columns, indexes, checks, foreignKeys, hasFullIdentity, triggers, partitionKey, partition, security.equals(RowSecurity.NONE) ? null : security, materialization);
 }
 
     /** Returns whether its rows are stored in partitions. */
@@ -59,7 +64,7 @@ return new Table(header, storageId, lastColumnId, columns, indexes, checks, fore
                 hasFullIdentity,
                 triggers,
                 newKey,
-                partition, rowSecurity);
+                partition, rowSecurity, materialization);
     }
 
     public Table withPartition(@Nullable Partition newPartition) {
@@ -74,7 +79,7 @@ return new Table(header, storageId, lastColumnId, columns, indexes, checks, fore
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                newPartition, rowSecurity);
+                newPartition, rowSecurity, materialization);
     }
 
     /** Returns the index whose key is the key of the rows, or null if that is a hidden row id. */
@@ -130,7 +135,7 @@ return new Table(header, storageId, lastColumnId, columns, indexes, checks, fore
                 isFull,
                 triggers,
                 partitionKey,
-                partition, rowSecurity);
+                partition, rowSecurity, materialization);
     }
 
     /** Returns the constraints: primary key and unique indexes, checks, then foreign keys. */
@@ -193,6 +198,7 @@ return new Table(header, storageId, lastColumnId, columns, indexes, checks, fore
                         checks.stream().map(CheckConstraint::condition),
                         indexes.stream().flatMap(index -> index.getExpressions().stream()),
                         triggers.stream().map(Trigger::condition),
+Stream.ofNullable(materialization).map(Materialization::query),
 RowSecurity.of(this).policies().stream().flatMap(policy -> policy.listTrees().stream()),
                         Stream.ofNullable(partitionKey).flatMap(key -> key.listExpressions().stream()))
                 .flatMap(trees -> trees)
@@ -252,7 +258,7 @@ RowSecurity.of(this).policies().stream().flatMap(policy -> policy.listTrees().st
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                partition, rowSecurity);
+                partition, rowSecurity, materialization);
     }
 
     public Table withStorage(int newStorageId, List<Index> newIndexes) {
@@ -267,7 +273,7 @@ RowSecurity.of(this).policies().stream().flatMap(policy -> policy.listTrees().st
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                partition, rowSecurity);
+                partition, rowSecurity, materialization);
     }
 
     public Table withColumns(List<Column> newColumns) {
@@ -285,7 +291,7 @@ RowSecurity.of(this).policies().stream().flatMap(policy -> policy.listTrees().st
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                partition, rowSecurity);
+                partition, rowSecurity, materialization);
     }
 
     public Table withIndexes(List<Index> newIndexes) {
@@ -304,7 +310,7 @@ RowSecurity.of(this).policies().stream().flatMap(policy -> policy.listTrees().st
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                partition, rowSecurity);
+                partition, rowSecurity, materialization);
     }
 
     public Table withForeignKeys(List<ForeignKey> newForeignKeys) {
@@ -319,7 +325,7 @@ RowSecurity.of(this).policies().stream().flatMap(policy -> policy.listTrees().st
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                partition, rowSecurity);
+                partition, rowSecurity, materialization);
     }
 
     /** Returns the trigger called {@code triggerName}, or null. */
@@ -357,6 +363,6 @@ RowSecurity.of(this).policies().stream().flatMap(policy -> policy.listTrees().st
                 hasFullIdentity,
                 newTriggers.toList(),
                 partitionKey,
-                partition, rowSecurity);
+                partition, rowSecurity, materialization);
     }
 }

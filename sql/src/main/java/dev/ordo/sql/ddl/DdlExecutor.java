@@ -81,6 +81,7 @@ public final class DdlExecutor {
             case DdlStatement.AlterRoutine alter -> new RoutineCommands(context).alterRoutine(alter);
 case DdlStatement.ChangePolicy change -> new PolicyCommands(context).execute(change.command());
 case DdlStatement.SetViewOptions set -> new ViewCommands(context).setOptions(set);
+case DdlStatement.Refresh refresh -> new ViewCommands(context).refreshView(refresh);
 case DdlStatement.CreateTrigger create -> new TriggerCommands(context).createTrigger(create);
             case DdlStatement.Rename rename -> new ObjectCommands(context).rename(rename);
             case DdlStatement.ChangeOwner change -> new ObjectCommands(context).changeOwner(change);
@@ -129,7 +130,8 @@ case DdlStatement.CreateTrigger create -> new TriggerCommands(context).createTri
             case DdlStatement.CreateSchema _ -> "CREATE SCHEMA";
             case DdlStatement.CreateExtension _ -> "CREATE EXTENSION";
             case DdlStatement.CreateTable _ -> "CREATE TABLE";
-            case DdlStatement.CreateTableAs _ -> "CREATE TABLE AS";
+            case DdlStatement.CreateTableAs create -> create.isMaterializedView() ? "CREATE MATERIALIZED VIEW" : "CREATE TABLE AS";
+case DdlStatement.Refresh _ -> "REFRESH MATERIALIZED VIEW";
             case DdlStatement.ChangePartitions change -> change.command().getCommandTag();
             case DdlStatement.AlterTable _ -> "ALTER TABLE";
             case DdlStatement.Truncate _ -> "TRUNCATE TABLE";

@@ -98,7 +98,11 @@ record DependentColumn(Table table, Column column) implements Dependent {}
     /** Adds the parts of table that have a dependent tree, or the type or trigger function with referencedOid. */
     private static void addTableParts(
             Table table, int referencedOid, Predicate<StoredTree> isDependent, List<Dependent> dependents) {
-        if (table.oid() != referencedOid
+        if (table.materialization() != null && (isDependent.test(table.materialization().query()) || table.columns().stream().anyMatch(column -> column.type().scalarType().oid() == referencedOid))) {
+dependents.add(new DependentObject(table));
+return;
+}
+if (table.oid() != referencedOid
                 && table.partitionKey() != null
                 && table.partitionKey().listExpressions().stream().anyMatch(isDependent)) {
             dependents.add(new DependentObject(table));

@@ -1,5 +1,6 @@
 package dev.ordo.sql.ddl;
 
+import dev.ordo.sql.catalog.Materialization;
 import dev.ordo.sql.catalog.Policy;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.DdlStatement;
@@ -80,7 +81,7 @@ final class DropCommands {
     }
 
     private void checkDroppable(ObjectName name, Object object) {
-        if (name.kind() == ObjectName.Kind.TABLE && !(object instanceof Table)) {
+        if (name.kind() == ObjectName.Kind.TABLE && (!(object instanceof Table) || Materialization.find(object) != null)) {
             throw ObjectResolver.createWrongKindError(name);
         }
         if (object instanceof TableIndex(Table table, Index index) && index.isConstraint()) {

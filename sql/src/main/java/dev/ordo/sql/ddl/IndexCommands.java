@@ -27,7 +27,7 @@ final class IndexCommands {
     }
 
     void createIndex(DdlStatement.CreateIndex statement) {
-        Table table = context.getTableForChange(statement.table());
+        Table table = context.getStoredRelationForChange(statement.table());
         Index index = defineIndex(table, statement);
         if (index != null) {
             new ConstraintCommands(context).completeMember(table, index);

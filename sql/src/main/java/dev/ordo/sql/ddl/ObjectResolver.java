@@ -1,5 +1,6 @@
 package dev.ordo.sql.ddl;
 
+import dev.ordo.sql.catalog.Materialization;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.ast.ObjectName;
@@ -56,7 +57,7 @@ final class ObjectResolver {
         Catalog catalog = context.getCatalog();
         String simpleName = name.name().name();
         Object object = switch (name.kind()) {
-            case TABLE, VIEW, SEQUENCE, INDEX, COLUMN, CONSTRAINT, TRIGGER -> findRelation(name);
+            case TABLE, VIEW, MATERIALIZED_VIEW, SEQUENCE, INDEX, COLUMN, CONSTRAINT, TRIGGER -> findRelation(name);
             case SCHEMA -> catalog.findSchema(simpleName);
             case PUBLICATION -> Publication.findByName(catalog, simpleName);
             case ROLE ->
@@ -72,7 +73,7 @@ final class ObjectResolver {
         }
         if (object == null) {
             SqlState state = switch (name.kind()) {
-                case TABLE, VIEW, SEQUENCE, COLUMN, CONSTRAINT, TRIGGER -> SqlState.UNDEFINED_TABLE;
+                case TABLE, VIEW, MATERIALIZED_VIEW, SEQUENCE, COLUMN, CONSTRAINT, TRIGGER -> SqlState.UNDEFINED_TABLE;
                 case SCHEMA -> SqlState.INVALID_SCHEMA_NAME;
                 case FUNCTION, PROCEDURE, ROUTINE -> SqlState.UNDEFINED_FUNCTION;
                 default -> SqlState.UNDEFINED_OBJECT;
@@ -98,7 +99,7 @@ final class ObjectResolver {
     }
 
     static String describeKind(Kind kind) {
-        return kind.name().toLowerCase(Locale.ROOT);
+        return kind.toString().toLowerCase(Locale.ROOT);
     }
 
     static SqlException createWrongKindError(ObjectName name) {
@@ -115,6 +116,7 @@ final class ObjectResolver {
         Object object = index != null && (relation == null || name.kind() == Kind.INDEX) ? index : relation;
         boolean hasExpectedKind = switch (name.kind()) {
             case VIEW -> object instanceof View;
+case MATERIALIZED_VIEW -> Materialization.find(object) != null;
             case SEQUENCE -> object instanceof Sequence;
             case INDEX -> object instanceof TableIndex;
             default -> true;

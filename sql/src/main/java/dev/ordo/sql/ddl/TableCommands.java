@@ -1,5 +1,8 @@
 package dev.ordo.sql.ddl;
 
+import dev.ordo.sql.bound.BoundStatement;
+import dev.ordo.sql.catalog.Materialization;
+import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.ColumnDefinition;
@@ -117,7 +120,7 @@ return constraint instanceof TableConstraint.Key key
                 List.of(),
                 List.of(),
                 false,
-                List.of(), null, null, null);
+                List.of(), null, null, null, null);
         context.editor.put(table);
         return table;
     }
@@ -129,12 +132,13 @@ return constraint instanceof TableConstraint.Key key
             return DdlExecutor.getCommandTag(statement);
         }
         Catalog queryCatalog = context.getCatalog();
-        Table table = putEmptyTable(
-                schema,
-                statement.name().name(),
-                ViewCommands.createColumns(
-                        context.support.analyzeStatement(queryCatalog, statement.query(), null),
-                        statement.columnNames()));
+        BoundStatement query = context.support.analyzeStatement(queryCatalog, statement.query(), null);
+Table table = putEmptyTable(schema, statement.name().name(), ViewCommands.createColumns(query, statement.columnNames()));
+if (statement.isMaterializedView()) {
+ViewCommands.checkNoModification(statement.query());
+table = table.withMaterialization(new Materialization(StoredTree.of(query), statement.withData()));
+context.editor.put(table);
+}
         if (!statement.withData()) {
             return DdlExecutor.getCommandTag(statement);
         }

@@ -34,6 +34,7 @@ final class TableCopy {
                 && (from.alias() == null || from.alias().columnNames().isEmpty())
                 && catalog.findRelation(from.name(), context.searchPath) instanceof Table source
                 && !source.isPartitioned()
+&& source.materialization() == null
                 && context.access.canReadAllRows(source)
                 && context.canBuildFrom(source, DdlContext.MAX_TRANSACTIONAL_ROW_COUNT))) {
             return null;

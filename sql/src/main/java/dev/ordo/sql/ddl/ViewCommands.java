@@ -1,5 +1,9 @@
 package dev.ordo.sql.ddl;
 
+import dev.ordo.sql.bound.BoundQuery;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Materialization;
+import dev.ordo.sql.catalog.Table;
 import com.google.common.collect.Maps;
 import dev.ordo.sql.function.ConstantContext;
 import dev.ordo.sql.type.TextFormat;
@@ -28,7 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** CREATE VIEW, and the options of views. */
+/** CREATE VIEW, the options of views, and REFRESH MATERIALIZED VIEW. */
 final class ViewCommands {
     private final DdlContext context;
 
@@ -54,10 +58,7 @@ final class ViewCommands {
         Schema schema = context.getCreationSchema(statement.name());
         String name = statement.name().name();
         Query query = Parser.parseQuery(statement.queryText());
-        if (!SyntaxTrees.findAll(query, DmlStatement.class).stream().allMatch(Query.class::isInstance)) {
-            throw new SqlException(
-                    SqlState.FEATURE_NOT_SUPPORTED, "views must not contain data-modifying statements in WITH");
-        }
+        checkNoModification(query);
         BoundStatement boundQuery = analyzeQuery(query);
         List<Column> columns = createColumns(boundQuery, statement.columnNames());
         StoredTree storedQuery = StoredTree.of(boundQuery);
@@ -71,6 +72,45 @@ final class ViewCommands {
             header = context.createHeader(schema, name);
         }
         context.editor.put(new View(header, columns, storedQuery, normalizeOptions(statement.options())));
+}
+
+static void checkNoModification(Query query) {
+if (!SyntaxTrees.findAll(query, DmlStatement.class).stream().allMatch(Query.class::isInstance)) {
+throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "views must not contain data-modifying statements in WITH");
+}
+}
+
+/** Fills new storage, so readers keep the old rows until the commit, with or without CONCURRENTLY. */
+void refreshView(DdlStatement.Refresh statement) {
+Materialization materialization = Materialization.find(context.getRelation(statement.name()));
+if (materialization == null) {
+throw SqlException.format(SqlState.FEATURE_NOT_SUPPORTED, "\"%s\" is not a materialized view", statement.name().name());
+}
+Table view = context.getStoredRelationForChange(statement.name());
+if (statement.isConcurrent()) {
+checkConcurrentRefresh(view, materialization, statement);
+}
+Catalog queryCatalog = context.getCatalog();
+TableStorage storage = new TableStorage(context);
+Table refreshed = storage.allocateStorage(view).withMaterialization(new Materialization(materialization.query(), statement.withData()));
+context.editor.put(refreshed);
+storage.deleteStorage(view);
+if (statement.withData()) {
+context.support.runQueryAsOwner(queryCatalog, view, materialization.query().decode(queryCatalog, BoundQuery.class), context.support.openRowWriter(context.getCatalog(), refreshed));
+}
+}
+
+private static void checkConcurrentRefresh(Table view, Materialization materialization, DdlStatement.Refresh statement) {
+if (!materialization.isPopulated()) {
+throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "CONCURRENTLY cannot be used when the materialized view is not populated");
+}
+if (!statement.withData()) {
+throw new SqlException(SqlState.SYNTAX_ERROR, "CONCURRENTLY and WITH NO DATA options cannot be used together");
+}
+if (view.indexes().stream().noneMatch(index -> index.isUnique() && index.getExpressions().isEmpty())) {
+throw SqlException.format(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot refresh materialized view \"%s\" concurrently", view.name())
+.withHint("Create a unique index with no WHERE clause on one or more columns of the materialized view.");
+}
 }
 
 void setOptions(DdlStatement.SetViewOptions statement) {

@@ -1,5 +1,6 @@
 package dev.ordo.sql.engine;
 
+import dev.ordo.sql.executor.StatementPlan;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -181,10 +182,19 @@ final class DdlServices implements DdlSupport {
 
     @Override
     public void runQuery(Catalog catalog, Query query, Consumer<@Nullable Object[]> consumer) {
-        try (StatementResult result = new dev.ordo.sql.planner.StatementPlanner(
-                        getEnvironment(catalog), execution, List.of(), null)
-                .planDml(query)
-                .execute(new Object[0], execution)) {
+        runPlan(createPlanner(catalog).planDml(query), consumer);
+}
+
+@Override
+public void runQueryAsOwner(Catalog catalog, Table view, BoundQuery query, Consumer<@Nullable Object[]> consumer) {
+runAsTableOwner(catalog, view, () -> {
+runPlan(createPlanner(catalog).planDml(query), consumer);
+return true;
+});
+}
+
+private void runPlan(StatementPlan plan, Consumer<@Nullable Object[]> consumer) {
+try (StatementResult result = plan.execute(new Object[0], execution)) {
             for (@Nullable Object[] row = result.nextRow(); row != null; row = result.nextRow()) {
                 consumer.accept(row);
             }

@@ -28,7 +28,6 @@ final class CommandParser {
                 "listen",
                 "notify",
                 "cluster",
-                "refresh",
                 "load",
                 "reassign",
                 "security",
@@ -50,6 +49,11 @@ final class CommandParser {
             case "comment" -> new ObjectCommandParser(parser).parseComment();
             case "grant", "revoke" -> new AccessControlParser(parser).parseGrant(keyword.equals("grant"));
             case "truncate" -> parseTruncate();
+case "refresh" -> {
+tokens.expect("materialized", "view");
+boolean isConcurrent = tokens.accept("concurrently");
+yield new DdlStatement.Refresh(tokens.expectQualifiedName(), isConcurrent, new CreateParser(parser).parseWithData());
+}
             case "vacuum" -> parseMaintenance("VACUUM");
             case "analyze", "analyse" -> parseMaintenance("ANALYZE");
             case "schema" -> parseSchemaChange();

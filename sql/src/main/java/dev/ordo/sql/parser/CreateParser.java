@@ -60,7 +60,11 @@ ObjectCommandParser.rejectUnsupportedKind(tokens, "CREATE ");
         if (orReplace) {
             throw tokens.createSyntaxError();
         }
-        if (tokens.accept("publication")) {
+        if (tokens.accept("materialized", "view")) {
+boolean ifNotExists = parseIfNotExists();
+return parseCreateTableAs(tokens.expectQualifiedName(), ifNotExists, true);
+}
+if (tokens.accept("publication")) {
             return new PublicationParser(tokens).parseCreate();
         }
         tokens.accept("unlogged");
@@ -101,7 +105,7 @@ ObjectCommandParser.rejectUnsupportedKind(tokens, "CREATE ");
         if (!tokens.isAt("(")
                 || (tokens.peek(1).isIdentifier()
                         && (tokens.peek(2).is(",") || tokens.peek(2).is(")")))) {
-            return parseCreateTableAs(name, ifNotExists);
+            return parseCreateTableAs(name, ifNotExists, false);
         }
         TableElementParser elements = new TableElementParser(parser);
         List<ColumnDefinition> columns = new ArrayList<>();
@@ -136,11 +140,11 @@ likeClauses.add(elements.parseLikeClause(columns.size()));
         new TableElementParser(parser).skipStorageClauses();
     }
 
-    private Statement parseCreateTableAs(QualifiedName name, boolean ifNotExists) {
+    private Statement parseCreateTableAs(QualifiedName name, boolean ifNotExists, boolean isMaterializedView) {
         List<String> columnNames = tokens.parseOptionalIdentifierList();
         skipTableOptions();
         tokens.expect("as");
-        if (tokens.isAt("execute")) {
+        if (!isMaterializedView && tokens.isAt("execute")) {
             String prefix = "CREATE TABLE " + (ifNotExists ? "IF NOT EXISTS " : "") + Identifiers.quote(name)
                     + (columnNames.isEmpty()
                             ? ""
@@ -150,10 +154,10 @@ likeClauses.add(elements.parseLikeClause(columns.size()));
                     prefix, (SessionStatement.Execute) parser.parseStatement(), parseWithData() ? "" : " WITH NO DATA");
         }
         return new DdlStatement.CreateTableAs(
-                name, ifNotExists, columnNames, parser.queries.parseQuery(), parseWithData());
+                name, ifNotExists, columnNames, parser.queries.parseQuery(), parseWithData(), isMaterializedView);
     }
 
-    private boolean parseWithData() {
+    boolean parseWithData() {
         return tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
     }
 

@@ -29,7 +29,7 @@ final class ObjectCommandParser {
             "foreign table",
             "language",
             "large object",
-            "materialized view",
+            
             "operator",
             "owned",
             "policy",
@@ -69,7 +69,10 @@ final class ObjectCommandParser {
     /** Parses the kind of object that {@code command} acts on. */
     Kind parseKind(String command) {
         rejectUnsupportedKind(tokens, command + " ");
-        if (tokens.acceptAny("user", "group")) {
+        if (tokens.accept("materialized", "view")) {
+return Kind.MATERIALIZED_VIEW;
+}
+if (tokens.acceptAny("user", "group")) {
             return Kind.ROLE;
         }
 
@@ -104,7 +107,7 @@ final class ObjectCommandParser {
                 yield new ObjectName(kind, tokens.expectQualifiedName(), memberName, null);
             }
             case TABLE -> new ObjectName(kind, FromParser.parseTableName(tokens));
-            case INDEX, VIEW, SEQUENCE, TYPE -> new ObjectName(kind, tokens.expectQualifiedName());
+            case INDEX, VIEW, MATERIALIZED_VIEW, SEQUENCE, TYPE -> new ObjectName(kind, tokens.expectQualifiedName());
         };
     }
 

@@ -1,5 +1,6 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.catalog.Materialization;
 import dev.ordo.sql.ast.PolicyCommand;
 import java.util.function.UnaryOperator;
 import com.google.common.collect.Lists;
@@ -121,6 +122,7 @@ return lockedTables != null && !lockedTables.listClauses(range.id()).isEmpty();
         Environment environment = context.environment;
         return switch (relation) {
             case Table table -> {
+checkMaterializedView(range, table);
 From from = scanTable(context, range, table);
 if (table.rowSecurity() != null) {
 new PolicyCompiler(context, table).restrictRows((LogicalPlan.TableRows) from.source, isLocked(range) ? PolicyCommand.Operation.UPDATE : PolicyCommand.Operation.SELECT, true);
@@ -137,7 +139,17 @@ yield from;
         };
     }
 
-    private static List<@Nullable Object[]> readCounter(Sequence sequence, Execution execution) {
+    private void checkMaterializedView(BoundFromItem.Range range, Table table) {
+Materialization materialization = table.materialization();
+if (materialization != null && isLocked(range)) {
+throw SqlException.format(SqlState.WRONG_OBJECT_TYPE, "cannot lock rows in materialized view \"%s\"", table.name());
+}
+if (materialization != null && !materialization.isPopulated() && context.checksDefinitions && context.access != null) {
+throw SqlException.format(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "materialized view \"%s\" has not been populated", table.name()).withHint("Use the REFRESH MATERIALIZED VIEW command.");
+}
+}
+
+private static List<@Nullable Object[]> readCounter(Sequence sequence, Execution execution) {
         SequenceStore.Counter counter = SequenceStore.readCounter(execution.getTransaction(), sequence);
         return List.<@Nullable Object[]>of(new @Nullable Object[] {counter.lastValue(), 0L, counter.isCalled()});
     }

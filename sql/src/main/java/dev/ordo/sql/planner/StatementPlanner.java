@@ -1,5 +1,6 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.catalog.Materialization;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.RowInserter;
 import dev.ordo.sql.analyzer.AnalysisContext;
@@ -166,11 +167,12 @@ return context.expandViews(tree, analysisBudget);
         Relation relation = context.catalog.getRelation(tableName, searchPath);
         if (relation instanceof View
                 || relation instanceof Sequence
+|| Materialization.find(relation) != null
                 || (relation instanceof Table table && table.isPartitioned())) {
             throw SqlException.format(
                             SqlState.WRONG_OBJECT_TYPE,
                             "cannot copy from %s \"%s\"",
-                            relation instanceof Table ? "partitioned table" : AccessControl.describeKind(relation),
+                            relation instanceof Table table && table.isPartitioned() ? "partitioned table" : AccessControl.describeKind(relation),
                             tableName)
                     .withHint("Use COPY (SELECT ...) TO.");
         }

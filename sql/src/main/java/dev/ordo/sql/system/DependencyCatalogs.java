@@ -1,5 +1,8 @@
 package dev.ordo.sql.system;
 
+import dev.ordo.sql.catalog.Materialization;
+import dev.ordo.sql.catalog.Relation;
+import java.util.stream.Stream;
 import dev.ordo.sql.catalog.Policy;
 import dev.ordo.sql.catalog.RowSecurity;
 import static dev.ordo.sql.system.RelationBuilder.inPgCatalog;
@@ -74,7 +77,7 @@ final class DependencyCatalogs {
 
     /** The rule of each view has the view's oid. pg_dump defers the rule of a view that needs a primary key. */
     private static SystemRelation createRewrite() {
-        return inPgCatalog(SystemOids.PG_REWRITE, "pg_rewrite", catalog -> catalog.getObjects(View.class))
+        return inPgCatalog(SystemOids.PG_REWRITE, "pg_rewrite", catalog -> catalog.getObjects(Relation.class).stream().flatMap(relation -> Stream.ofNullable(Materialization.findDefinition(relation))).toList())
                 .add("oid oid", view -> view.oid())
                 .addConstants("rulename name", "_RETURN")
                 .add("ev_class oid", view -> view.oid())
@@ -118,7 +121,8 @@ addTreeDependencies(PolicyCatalogs.PG_POLICY, policy.oid(), policy.listTrees(), 
                                 trigger.oid(),
                                 trigger.condition() == null ? List.of() : List.of(trigger.condition()),
                                 dependencies));
-            } else if (object instanceof View view) {
+            }
+if (Materialization.findDefinition(object) instanceof View view) {
                 dependencies.add(new DependencyRow(SystemOids.PG_REWRITE, view.oid(), view.oid(), 0, 'i'));
                 addTreeDependencies(SystemOids.PG_REWRITE, view.oid(), view.listTrees(), dependencies);
             }

@@ -81,10 +81,6 @@ final class EmptyCatalogs {
                 create(3381, "pg_statistic_ext", """
                         oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4,
                         stxkeys int2vector, stxkind _char, stxexprs pg_node_tree"""),
-                create(
-                        12_008,
-                        "pg_matviews",
-                        "schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, ispopulated bool, definition text"),
                 createInInformationSchema(
                         13_031,
                         "domains",

@@ -1,5 +1,6 @@
 package dev.ordo.sql.system;
 
+import dev.ordo.sql.catalog.Materialization;
 import static dev.ordo.sql.catalog.Catalog.DATABASE_NAME;
 import static dev.ordo.sql.system.RelationBuilder.inInformationSchema;
 
@@ -54,7 +55,7 @@ final class InformationSchemaObjects {
 
     private static List<Relation> listTablesAndViews(Catalog catalog) {
         return catalog.getObjects(Relation.class).stream()
-                .filter(relation -> !(relation instanceof Sequence))
+                .filter(relation -> !(relation instanceof Sequence) && Materialization.find(relation) == null)
                 .toList();
     }
 

@@ -1,5 +1,7 @@
 package dev.ordo.sql.system;
 
+import dev.ordo.sql.catalog.Materialization;
+import static java.util.Objects.requireNonNull;
 import dev.ordo.sql.catalog.RowSecurity;
 import static dev.ordo.sql.system.RelationBuilder.inPgCatalog;
 
@@ -44,7 +46,7 @@ final class RelationCatalogs {
             return index != null
                     ? (index.table().isPartitioned() ? 'I' : 'i')
                     : switch (relation) {
-                        case Table table -> table.isPartitioned() ? 'p' : 'r';
+                        case Table table -> table.materialization() != null ? 'm' : table.isPartitioned() ? 'p' : 'r';
                         case View _ -> 'v';
                         case Sequence _ -> 'S';
                         case SystemRelation system -> RelationBuilder.isView(system) ? 'v' : 'r';
@@ -69,7 +71,7 @@ final class RelationCatalogs {
 
     static List<SystemRelation> createAll() {
         return List.of(
-                createClass(), createAttribute(), createSequence(), createTables(), createViews(), createSequences());
+                createClass(), createAttribute(), createSequence(), createTables(), createViews(), createMaterializedViews(), createSequences());
     }
 
     private static List<ClassEntry> listClasses(Catalog catalog) {
@@ -99,7 +101,7 @@ final class RelationCatalogs {
                 .addConstants("reltype oid, reloftype oid", 0)
                 .add("relowner oid", entry -> entry.relation().header().ownerOid())
                 .add("relam oid", entry -> switch (entry.getKind()) {
-                    case 'r' -> SystemOids.HEAP_ACCESS_METHOD;
+                    case 'r', 'm' -> SystemOids.HEAP_ACCESS_METHOD;
                     case 'i', 'I' ->
                         SystemOids.ACCESS_METHODS.getOrDefault(
                                 Objects.requireNonNull(entry.index()).index().getMethod(), 0);
@@ -131,7 +133,7 @@ final class RelationCatalogs {
                                 && !Partitions.listChildren(catalog, table).isEmpty())
                 .add("relrowsecurity bool", entry -> RowSecurity.of(entry.findTable()).isEnabled())
 .add("relforcerowsecurity bool", entry -> RowSecurity.of(entry.findTable()).isForced())
-                .addConstants("relispopulated bool", true)
+                .add("relispopulated bool", entry -> !(Materialization.find(entry.findTable()) instanceof Materialization found) || found.isPopulated())
                 .add(
                         "relreplident char",
                         entry -> entry.findTable() != null ? (entry.findTable().hasFullIdentity() ? 'f' : 'd') : 'n')
@@ -225,7 +227,7 @@ final class RelationCatalogs {
     }
 
     private static SystemRelation createTables() {
-        return inPgCatalog(12_000, "pg_tables", catalog -> catalog.getObjects(Table.class))
+        return inPgCatalog(12_000, "pg_tables", catalog -> listTables(catalog, false))
                 .add("schemaname name", CatalogEntries::getSchemaName)
                 .add("tablename name", Table::name)
                 .add("tableowner name", CatalogEntries::getOwnerName)
@@ -246,7 +248,23 @@ final class RelationCatalogs {
                 .build();
     }
 
-    private static SystemRelation createSequences() {
+    private static List<Table> listTables(Catalog catalog, boolean areMaterializedViews) {
+return catalog.getObjects(Table.class).stream().filter(table -> (table.materialization() != null) == areMaterializedViews).toList();
+}
+
+private static SystemRelation createMaterializedViews() {
+return inPgCatalog(12_008, "pg_matviews", catalog -> listTables(catalog, true))
+.add("schemaname name", CatalogEntries::getSchemaName)
+.add("matviewname name", Table::name)
+.add("matviewowner name", CatalogEntries::getOwnerName)
+.addConstants("tablespace name", null)
+.add("hasindexes bool", view -> !view.indexes().isEmpty())
+.add("ispopulated bool", view -> requireNonNull(view.materialization()).isPopulated())
+.add("definition text", (catalog, view) -> new DefinitionFormatter(catalog).formatView(requireNonNull(Materialization.findDefinition(view)), false))
+.build();
+}
+
+private static SystemRelation createSequences() {
         return inPgCatalog(12_002, "pg_sequences", catalog -> catalog.getObjects(Sequence.class))
                 .add("schemaname name", CatalogEntries::getSchemaName)
                 .add("sequencename name", Sequence::name)

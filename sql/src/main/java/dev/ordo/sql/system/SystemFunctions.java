@@ -1,5 +1,6 @@
 package dev.ordo.sql.system;
 
+import dev.ordo.sql.catalog.Materialization;
 import static dev.ordo.sql.type.Types.BOOL;
 import static dev.ordo.sql.type.Types.INT4;
 import static dev.ordo.sql.type.Types.NAME;
@@ -220,7 +221,7 @@ public final class SystemFunctions {
     }
 
     private static @Nullable String formatView(Call call, int oid) {
-        return call.getCatalog().findObject(oid) instanceof View view
+        return Materialization.findDefinition(call.getCatalog().findObject(oid)) instanceof View view
                 ? call.getFormatter().formatView(view, call.getFlag())
                 : null;
     }

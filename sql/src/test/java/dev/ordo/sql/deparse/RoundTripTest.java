@@ -1,5 +1,6 @@
 package dev.ordo.sql.deparse;
 
+import dev.ordo.sql.catalog.Materialization;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -102,7 +103,7 @@ class RoundTripTest {
 
     private void checkDefinitions(SchemaObject object) {
         Catalog catalog = loadCatalog();
-        if (object instanceof View view) {
+        if (Materialization.findDefinition(object) instanceof View view) {
             BoundQuery query = view.query().decode(catalog, BoundQuery.class);
             checkTree(
                     view.name(),

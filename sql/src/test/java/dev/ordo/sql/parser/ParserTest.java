@@ -110,7 +110,7 @@ class ParserTest {
             SELECT E'\\xff' | 22021 | 8 | invalid byte sequence
             SELECT $0 | 42P02 | 8 | $0
             CREATE EVENT TRIGGER t ON sql_drop | 0A000 | 8 | CREATE EVENT TRIGGER
-            CREATE MATERIALIZED VIEW v AS SELECT 1 | 0A000 | 8 | CREATE MATERIALIZED VIEW
+            CREATE RECURSIVE VIEW v AS SELECT 1 | 0A000 | 8 | CREATE RECURSIVE VIEW
             CLUSTER t | 0A000 | 1 | CLUSTER
             SELECT 1 INTO t | 0A000 | 10 | SELECT INTO
             CREATE INDEX ON t USING gin (a) | 0A000 | 25 | gin
