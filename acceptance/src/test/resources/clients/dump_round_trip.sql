@@ -34,3 +34,10 @@ CREATE PROCEDURE merge_reports() BEGIN ATOMIC
     MERGE INTO staged_reports s USING reports r ON s.id = r.id WHEN MATCHED THEN UPDATE SET price = 2 WHEN NOT MATCHED THEN INSERT VALUES (r.id);
 END;
 ALTER PROCEDURE merge_reports SECURITY DEFINER SET search_path = public;
+
+CREATE VIEW own_reports WITH (security_invoker, security_barrier) AS SELECT * FROM reports;
+ALTER TABLE reports ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+CREATE POLICY staged ON reports AS RESTRICTIVE FOR UPDATE USING (EXISTS (SELECT FROM staged_reports s WHERE s.id = reports.id)) WITH CHECK (id > 0);
+CREATE MATERIALIZED VIEW report_count AS SELECT count(*) FROM reports;
+CREATE UNIQUE INDEX ON report_count (count);
+CREATE MATERIALIZED VIEW doubled_count AS SELECT 2 * count AS total FROM report_count;

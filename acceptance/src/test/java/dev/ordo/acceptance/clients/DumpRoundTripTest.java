@@ -23,8 +23,10 @@ class DumpRoundTripTest extends SingleSiteFixture {
                         SELECT book_trip('north'), compute_fare(), email FROM customers;
                         INSERT INTO trips VALUES (2) RETURNING currency, countries;
                         CALL merge_reports();
-                        SELECT * FROM report_totals ORDER BY id""").lines())
-                .containsExactly("north", "1|100|a@example.com", "EUR|{DE,FR}", "1|0|1", "|1|1");
+                        SELECT * FROM report_totals ORDER BY id;
+                        SELECT total, cmd, with_check FROM doubled_count, pg_policies;
+                        SELECT count(*) FROM pg_class WHERE relforcerowsecurity OR cardinality(reloptions) = 2""").lines())
+                .containsExactly("north", "1|100|a@example.com", "EUR|{DE,FR}", "1|0|1", "|1|1", "2|UPDATE|(id > 0)", "2");
     }
 
     @Test
