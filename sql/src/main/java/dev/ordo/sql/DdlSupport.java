@@ -1,11 +1,11 @@
 package dev.ordo.sql;
 
-import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
@@ -30,8 +30,8 @@ public interface DdlSupport {
         /** Columns and immutable functions: an index key or predicate, or a generated column. */
         IMMUTABLE,
         /** Columns and subqueries. */
-POLICY,
-/** The records OLD and NEW. Such an expression can be bound, but not evaluated on a row. */
+        POLICY,
+        /** The records OLD and NEW. Such an expression can be bound, but not evaluated on a row. */
         TRIGGER_CONDITION
     }
 
@@ -134,6 +134,6 @@ POLICY,
     /** Raises 0A000 if a routine that oldCatalog lacks captures a call in another role's {@link Routine#hasAmbiguousBody} body. */
     void checkAmbiguousBodies(Catalog oldCatalog, Catalog catalog);
 
-/** Passes the rows of query, which is stored in view, to consumer. It runs as the owner of view. */
-void runQueryAsOwner(Catalog catalog, Table view, BoundQuery query, Consumer<@Nullable Object[]> consumer);
+    /** Passes the rows of query, which is stored in view, to consumer. It runs as the owner of view. */
+    void runQueryAsOwner(Catalog catalog, Table view, BoundQuery query, Consumer<@Nullable Object[]> consumer);
 }

@@ -26,7 +26,8 @@ class DumpRoundTripTest extends SingleSiteFixture {
                         SELECT * FROM report_totals ORDER BY id;
                         SELECT total, cmd, with_check FROM doubled_count, pg_policies;
                         SELECT count(*) FROM pg_class WHERE relforcerowsecurity OR cardinality(reloptions) = 2""").lines())
-                .containsExactly("north", "1|100|a@example.com", "EUR|{DE,FR}", "1|0|1", "|1|1", "2|UPDATE|(id > 0)", "2");
+                .containsExactly(
+                        "north", "1|100|a@example.com", "EUR|{DE,FR}", "1|0|1", "|1|1", "2|UPDATE|(id > 0)", "2");
     }
 
     @Test

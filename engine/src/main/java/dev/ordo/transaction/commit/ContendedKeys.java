@@ -3,7 +3,6 @@ package dev.ordo.transaction.commit;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
-import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.engine.KeyDescription;

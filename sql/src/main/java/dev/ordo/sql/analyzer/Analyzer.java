@@ -107,7 +107,8 @@ public final class Analyzer {
         BoundExpression value = targetType == null
                 ? coercions.resolveUnknown(bound)
                 : coercions.assign(bound, targetType, "expression");
-        if (kind != DdlSupport.ExpressionKind.POLICY && !BoundTrees.findAll(value, BoundQuery.class).isEmpty()) {
+        if (kind != DdlSupport.ExpressionKind.POLICY
+                && !BoundTrees.findAll(value, BoundQuery.class).isEmpty()) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "cannot use subquery in a default, check, generation, index expression or trigger condition");

@@ -1,24 +1,24 @@
 package dev.ordo.sql.analyzer;
 
-import dev.ordo.sql.function.ResolvedFunction;
-import java.util.ArrayList;
-import java.util.function.Supplier;
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Analyzes what has the syntax of a call: a scalar, aggregate, window or set-returning function, a special form, or a cast. */
@@ -42,9 +42,9 @@ final class CallAnalyzer {
     }
 
     BoundExpression analyze() {
-if (call.isWithinGroup()) {
-return analyzeOrderedSet();
-}
+        if (call.isWithinGroup()) {
+            return analyzeOrderedSet();
+        }
         if (call.window() != null) {
             SelectState select =
                     getSelect(SelectState.Position::allowsWindows, SqlState.WINDOWING_ERROR, "window functions");
@@ -118,9 +118,9 @@ return analyzeOrderedSet();
             return new ComparisonAnalyzer(expressions).createNullIf(values.get(0), values.get(1));
         }
         if (!arguments.isEmpty() && name.equals("grouping")) {
-return analyzeGrouping();
-}
-if (WindowAnalyzer.isWindowFunction(name)) {
+            return analyzeGrouping();
+        }
+        if (WindowAnalyzer.isWindowFunction(name)) {
             throw SqlException.format(SqlState.WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", name);
         }
         return arguments.size() == 1 ? analyzeFunctionStyleCast(arguments.getFirst()) : null;
@@ -156,39 +156,47 @@ if (WindowAnalyzer.isWindowFunction(name)) {
     }
 
     private BoundExpression analyzeOrderedSet() {
-if (call.window() != null || WindowAnalyzer.isWindowFunction(name)) {
-throw SqlException.unsupported("WITHIN GROUP in a window function or a hypothetical-set aggregate");
-}
-List<BoundExpression> arguments = new ArrayList<>(analyzeArguments(() -> expressions.analyzeAll(call.arguments())));
-call.orderBy().forEach(key -> arguments.add(analyzeArguments(() -> expressions.analyze(key.expression()))));
-BoundExpression filter = call.filter() == null ? null : analyzeArguments(() -> expressions.analyzeCondition(call.filter(), "FILTER"));
-ResolvedFunction function = resolver.resolveOrderedSet(arguments);
-List<BoundExpression> values = new ArrayList<>(coercions.coerceArguments(function, arguments));
-// The call holds a null in place of the sorted value, so that the tree has no second copy of it.
-BoundExpression value = values.removeLast();
-values.add(new BoundExpression.Constant(value.type(), null));
-SelectState owner = findOwner(RangeVariable.findReadIds(Arrays.asList(values, value, filter)));
-owner.hasAggregate = true;
-return new BoundExpression.Aggregate(owner.queryId, coercions.createCall(function, values), false,
-List.of(ExpressionAnalyzer.createSortKey(value, call.orderBy().getFirst())), filter);
-}
+        if (call.window() != null || WindowAnalyzer.isWindowFunction(name)) {
+            throw SqlException.unsupported("WITHIN GROUP in a window function or a hypothetical-set aggregate");
+        }
+        List<BoundExpression> arguments =
+                new ArrayList<>(analyzeArguments(() -> expressions.analyzeAll(call.arguments())));
+        call.orderBy().forEach(key -> arguments.add(analyzeArguments(() -> expressions.analyze(key.expression()))));
+        BoundExpression filter = call.filter() == null
+                ? null
+                : analyzeArguments(() -> expressions.analyzeCondition(call.filter(), "FILTER"));
+        ResolvedFunction function = resolver.resolveOrderedSet(arguments);
+        List<BoundExpression> values = new ArrayList<>(coercions.coerceArguments(function, arguments));
+        // The call holds a null in place of the sorted value, so that the tree has no second copy of it.
+        BoundExpression value = values.removeLast();
+        values.add(new BoundExpression.Constant(value.type(), null));
+        SelectState owner = findOwner(RangeVariable.findReadIds(Arrays.asList(values, value, filter)));
+        owner.hasAggregate = true;
+        return new BoundExpression.Aggregate(
+                owner.queryId,
+                coercions.createCall(function, values),
+                false,
+                List.of(ExpressionAnalyzer.createSortKey(value, call.orderBy().getFirst())),
+                filter);
+    }
 
-private BoundExpression analyzeGrouping() {
-if (call.arguments().size() >= Integer.SIZE) {
-throw new SqlException(SqlState.TOO_MANY_ARGUMENTS, "GROUPING must have fewer than 32 arguments");
-}
-List<BoundExpression> keys = analyzeArguments(() -> call.arguments().stream().map(expressions::analyzeTyped).toList());
-SelectState owner = findOwner(RangeVariable.findReadIds(keys));
-owner.hasAggregate = true;
-return new BoundExpression.Grouping(owner.queryId, keys);
-}
+    private BoundExpression analyzeGrouping() {
+        if (call.arguments().size() >= Integer.SIZE) {
+            throw new SqlException(SqlState.TOO_MANY_ARGUMENTS, "GROUPING must have fewer than 32 arguments");
+        }
+        List<BoundExpression> keys = analyzeArguments(
+                () -> call.arguments().stream().map(expressions::analyzeTyped).toList());
+        SelectState owner = findOwner(RangeVariable.findReadIds(keys));
+        owner.hasAggregate = true;
+        return new BoundExpression.Grouping(owner.queryId, keys);
+    }
 
-private <T> T analyzeArguments(Supplier<T> action) {
-SelectState select = expressions.scope.select;
-return select == null ? action.get() : select.analyzeAt(SelectState.Position.AGGREGATE_ARGUMENT, action);
-}
+    private <T> T analyzeArguments(Supplier<T> action) {
+        SelectState select = expressions.scope.select;
+        return select == null ? action.get() : select.analyzeAt(SelectState.Position.AGGREGATE_ARGUMENT, action);
+    }
 
-/** An aggregate belongs to the innermost query whose columns it reads. readIds are those of its arguments. */
+    /** An aggregate belongs to the innermost query whose columns it reads. readIds are those of its arguments. */
     private SelectState findOwner(BitSet readIds) {
         for (Scope scope = expressions.scope; scope != null; scope = scope.parent) {
             if (scope.select != null && readIds.get(scope.select.queryId)) {

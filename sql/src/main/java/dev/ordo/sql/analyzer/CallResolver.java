@@ -1,18 +1,18 @@
 package dev.ordo.sql.analyzer;
 
-import dev.ordo.sql.bound.FunctionId;
-import dev.ordo.sql.function.ExtensionFunctions;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.FunctionId;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.error.PostgresNames;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.function.ExtensionFunctions;
 import dev.ordo.sql.function.FunctionBody;
 import dev.ordo.sql.function.FunctionDefinition;
 import dev.ordo.sql.function.FunctionRegistry;
@@ -83,9 +83,10 @@ final class CallResolver {
         analyzeArguments(isProcedure);
         ResolvedFunction function = resolveOverload();
         if (function.body() instanceof FunctionBody.OrderedSet) {
-throw SqlException.format(SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate %s", name);
-}
-if (!(function.body() instanceof RoutineOverload(Routine routine))) {
+            throw SqlException.format(
+                    SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate %s", name);
+        }
+        if (!(function.body() instanceof RoutineOverload(Routine routine))) {
             return new Resolution(
                     analyzer.coercions.createCall(function, arguments),
                     function.body() instanceof FunctionBody.Aggregate
@@ -122,19 +123,26 @@ if (!(function.body() instanceof RoutineOverload(Routine routine))) {
     }
 
     /** Chooses the aggregate of a call with WITHIN GROUP. values are the direct arguments, and then the sort keys. */
-ResolvedFunction resolveOrderedSet(List<BoundExpression> values) {
-arguments.addAll(values);
-ResolvedFunction function = resolveOverload();
-if (!(function.body() instanceof FunctionBody.OrderedSet)) {
-throw SqlException.format(SqlState.WRONG_OBJECT_TYPE, "%s is not an ordered-set aggregate, so it cannot have WITHIN GROUP", name);
-}
-if (call.orderBy().size() != 1) {
-throw SqlException.format(SqlState.UNDEFINED_FUNCTION, "ordered-set aggregate %s takes one sort key, not %d", name, call.orderBy().size());
-}
-return function;
-}
+    ResolvedFunction resolveOrderedSet(List<BoundExpression> values) {
+        arguments.addAll(values);
+        ResolvedFunction function = resolveOverload();
+        if (!(function.body() instanceof FunctionBody.OrderedSet)) {
+            throw SqlException.format(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "%s is not an ordered-set aggregate, so it cannot have WITHIN GROUP",
+                    name);
+        }
+        if (call.orderBy().size() != 1) {
+            throw SqlException.format(
+                    SqlState.UNDEFINED_FUNCTION,
+                    "ordered-set aggregate %s takes one sort key, not %d",
+                    name,
+                    call.orderBy().size());
+        }
+        return function;
+    }
 
-/** Resolves a function that returns records, whose fields a column definition list gives as shape. */
+    /** Resolves a function that returns records, whose fields a column definition list gives as shape. */
     BoundExpression resolveWithShape(SqlType shape) {
         ResolvedFunction builtin = call.arguments().size() == 1 ? JsonRecords.find(name, shape) : null;
         if (builtin != null) {
@@ -223,21 +231,25 @@ return function;
             throw SqlException.unsupported("the function " + name);
         }
         // A qualified name, or one with named arguments, matches no built-in function.
-boolean isUserOnly = hasRoutines() && (call.name().schema() != null || !argumentNames.isEmpty());
-if (hasRoutines() && !isUserOnly && !call.isWithinGroup() && (ExtensionFunctions.NAMES.contains(name) || FunctionId.ORDERED_SET_NAMES.contains(name))) {
-// Applications define these names for servers without the extension or the syntax, and must keep their routines.
-try {
-return resolveOverload(true);
-} catch (SqlException e) {
-if (e.state() != SqlState.UNDEFINED_FUNCTION) {
-throw e;
-}
-}
-}
-return resolveOverload(isUserOnly);
-}
+        boolean isUserOnly = hasRoutines() && (call.name().schema() != null || !argumentNames.isEmpty());
+        if (hasRoutines()
+                && !isUserOnly
+                && !call.isWithinGroup()
+                && (ExtensionFunctions.NAMES.contains(name) || FunctionId.ORDERED_SET_NAMES.contains(name))) {
+            // Applications define these names for servers without the extension or the syntax, and must keep their
+            // routines.
+            try {
+                return resolveOverload(true);
+            } catch (SqlException e) {
+                if (e.state() != SqlState.UNDEFINED_FUNCTION) {
+                    throw e;
+                }
+            }
+        }
+        return resolveOverload(isUserOnly);
+    }
 
-private ResolvedFunction resolveOverload(boolean isUserOnly) {
+    private ResolvedFunction resolveOverload(boolean isUserOnly) {
         String lookupName = isUserOnly
                 ? analyzer.catalog.getQualifiedName(routines.getFirst()).toString()
                 : name;

@@ -131,7 +131,7 @@ final class ExpressionAnalyzer {
             case Expression.Case choice -> analyzeCase(choice);
             case Expression.FunctionCall call -> new CallAnalyzer(this, call).analyze();
             case Expression.GroupingSets _ -> throw new IllegalArgumentException("grouping sets outside GROUP BY");
-case Expression.Default _ ->
+            case Expression.Default _ ->
                 throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
             case Expression.VariadicArgument _ ->
                 throw SqlException.unsupported("a VARIADIC argument of a built-in function");

@@ -1,11 +1,11 @@
 package dev.ordo.sql.analyzer;
 
-import dev.ordo.sql.bound.GroupingPlan;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundTrees;
+import dev.ordo.sql.bound.GroupingPlan;
 import dev.ordo.sql.bound.OutputColumn;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
@@ -69,13 +69,16 @@ final class GroupingCheck {
             return;
         }
         switch (node) {
-            case BoundExpression.Aggregate aggregate when aggregate.queryId() == queryId -> aggregate.getDirectArguments().forEach(argument -> checkNode(argument, isInSubquery));
-            case BoundExpression.Grouping grouping when grouping.queryId() == queryId -> {
-if (!keys.containsAll(grouping.keys())) {
-throw GroupingPlan.createNonKeyError();
-}
-}
-case BoundExpression.ColumnReference column -> checkColumn(column, isInSubquery);
+            case BoundExpression.Aggregate aggregate
+            when aggregate.queryId() == queryId ->
+                aggregate.getDirectArguments().forEach(argument -> checkNode(argument, isInSubquery));
+            case BoundExpression.Grouping grouping
+            when grouping.queryId() == queryId -> {
+                if (!keys.containsAll(grouping.keys())) {
+                    throw GroupingPlan.createNonKeyError();
+                }
+            }
+            case BoundExpression.ColumnReference column -> checkColumn(column, isInSubquery);
             case BoundExpression.WholeRow row
             when variablesByRangeId.containsKey(row.rangeId()) ->
                 requireNonNull(variablesByRangeId.get(row.rangeId()))

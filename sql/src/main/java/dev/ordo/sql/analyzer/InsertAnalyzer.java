@@ -1,6 +1,5 @@
 package dev.ordo.sql.analyzer;
 
-import org.jspecify.annotations.Nullable;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
@@ -18,6 +17,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Types;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Analyzes one INSERT. */
 final class InsertAnalyzer {
@@ -69,11 +69,11 @@ final class InsertAnalyzer {
     }
 
     BoundStatement analyze() {
-return analyze(modification.with.getClause());
-}
+        return analyze(modification.with.getClause());
+    }
 
-/** @param with null in MERGE, which holds the clause itself */
-BoundStatement.Insert analyze(BoundStatement.@Nullable With with) {
+    /** @param with null in MERGE, which holds the clause itself */
+    BoundStatement.Insert analyze(BoundStatement.@Nullable With with) {
         List<BoundStatement.Target> targets = analyzeTargets();
         BoundQuery source = insert.source() == null ? null : analyzeSource(insert.source(), targets);
         BoundStatement.OnConflict onConflict =
@@ -82,7 +82,8 @@ BoundStatement.Insert analyze(BoundStatement.@Nullable With with) {
         BoundExpression xmax = new BoundExpression.ColumnReference(
                 modification.getRange().id(), 0, BoundExpression.ColumnReference.XMAX_COLUMN_ID, Types.INT8);
         Scope systemScope = new Scope(outerScope, List.of(), List.of(new OutputColumn("xmax", xmax)));
-        return new BoundStatement.Insert(with,
+        return new BoundStatement.Insert(
+                with,
                 modification.getRange(),
                 targets.subList(
                         0, source == null ? 0 : source.listResultFields().size()),

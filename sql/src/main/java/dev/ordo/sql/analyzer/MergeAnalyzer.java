@@ -53,8 +53,7 @@ record MergeAnalyzer(ModificationAnalyzer modification) {
                 .analyzeClause(clause.condition());
         BoundStatement.Modification action = switch (clause.action()) {
             case null -> null;
-            case DmlStatement.Insert insert ->
-                new InsertAnalyzer(modification, insert, scope).analyze(null);
+            case DmlStatement.Insert insert -> new InsertAnalyzer(modification, insert, scope).analyze(null);
             case DmlStatement.Update update ->
                 new BoundStatement.Update(
                         null,

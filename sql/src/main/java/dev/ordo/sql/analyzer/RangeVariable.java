@@ -113,7 +113,7 @@ record RangeVariable(
                 case BoundExpression.WholeRow row -> ids.set(row.rangeId());
                 case BoundExpression.OutputReference output -> ids.set(output.queryId());
                 case BoundExpression.Aggregate aggregate -> ids.set(aggregate.queryId());
-case BoundExpression.Grouping grouping -> ids.set(grouping.queryId());
+                case BoundExpression.Grouping grouping -> ids.set(grouping.queryId());
                 default -> {}
             }
         });

@@ -1,16 +1,15 @@
 package dev.ordo.sql.analyzer;
 
-import dev.ordo.sql.bound.GroupingPlan;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundTrees;
+import dev.ordo.sql.bound.GroupingPlan;
 import dev.ordo.sql.bound.OutputColumn;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -73,7 +72,13 @@ final class SelectAnalyzer {
                 .toList();
         state.position = SelectState.Position.GROUP_KEY;
         List<BoundExpression> groupBy = analyzeGroupItems(select.groupBy());
-List<Integer> groupingKeyOids = isGrouped ? checkGrouped(groupBy, Stream.of(Stream.ofNullable(having).toList(), orderBy, distinctOn).<Object>flatMap(List::stream).toList()) : List.of();
+        List<Integer> groupingKeyOids = isGrouped
+                ? checkGrouped(
+                        groupBy,
+                        Stream.of(Stream.ofNullable(having).toList(), orderBy, distinctOn)
+                                .<Object>flatMap(List::stream)
+                                .toList())
+                : List.of();
         return new QueryAnalyzer.OrderedBody(
                 new BoundQuery.Select(
                         select.isDistinct(),
@@ -172,30 +177,46 @@ List<Integer> groupingKeyOids = isGrouped ? checkGrouped(groupBy, Stream.of(Stre
     }
 
     /** Checks the select list and otherNodes, and returns the result of {@link GroupingCheck#checkGrouped}. */
-private List<Integer> checkGrouped(List<BoundExpression> groupBy, List<Object> otherNodes) {
-GroupingPlan plan = GroupingPlan.tryCreate(state.queryId, columns, groupBy);
-if (plan == null) {
-return new GroupingCheck(state.queryId, from.variables(), groupBy.stream().map(this::getKeyValue).toList()).checkGrouped(List.of(columns, otherNodes));
-}
-analyzer.budget.chargeSteps(plan.getSets().size());
-return new GroupingCheck(state.queryId, from.variables(), plan.listCommonKeys()).checkGrouped(List.of(plan.listGroupedColumns(), plan.replaceKeys(otherNodes)));
-}
+    private List<Integer> checkGrouped(List<BoundExpression> groupBy, List<Object> otherNodes) {
+        GroupingPlan plan = GroupingPlan.tryCreate(state.queryId, columns, groupBy);
+        if (plan == null) {
+            return new GroupingCheck(
+                            state.queryId,
+                            from.variables(),
+                            groupBy.stream().map(this::getKeyValue).toList())
+                    .checkGrouped(List.of(columns, otherNodes));
+        }
+        analyzer.budget.chargeSteps(plan.getSets().size());
+        return new GroupingCheck(state.queryId, from.variables(), plan.listCommonKeys())
+                .checkGrouped(List.of(plan.listGroupedColumns(), plan.replaceKeys(otherNodes)));
+    }
 
-/** Analyzes items of GROUP BY, in which a row stands for its fields. */
-private List<BoundExpression> analyzeGroupItems(List<Expression> items) {
-return items.stream().flatMap(item -> item instanceof Expression.Row row ? analyzeGroupItems(row.fields()).stream() : Stream.of(analyzeGroupItem(item))).toList();
-}
+    /** Analyzes items of GROUP BY, in which a row stands for its fields. */
+    private List<BoundExpression> analyzeGroupItems(List<Expression> items) {
+        return items.stream()
+                .flatMap(item -> item instanceof Expression.Row row
+                        ? analyzeGroupItems(row.fields()).stream()
+                        : Stream.of(analyzeGroupItem(item)))
+                .toList();
+    }
 
-private BoundExpression analyzeGroupItem(Expression item) {
-return switch (item) {
-case Expression.Row row -> new BoundExpression.GroupingSets(Expression.GroupingKind.LIST, analyzeGroupItems(row.fields()));
-case Expression.GroupingSets sets -> new BoundExpression.GroupingSets(sets.kind(),
-sets.kind() == Expression.GroupingKind.DISTINCT ? analyzeGroupItems(sets.elements()) : sets.elements().stream().map(this::analyzeGroupItem).toList());
-default -> analyzeGroupKey(item);
-};
-}
+    private BoundExpression analyzeGroupItem(Expression item) {
+        return switch (item) {
+            case Expression.Row row ->
+                new BoundExpression.GroupingSets(Expression.GroupingKind.LIST, analyzeGroupItems(row.fields()));
+            case Expression.GroupingSets sets ->
+                new BoundExpression.GroupingSets(
+                        sets.kind(),
+                        sets.kind() == Expression.GroupingKind.DISTINCT
+                                ? analyzeGroupItems(sets.elements())
+                                : sets.elements().stream()
+                                        .map(this::analyzeGroupItem)
+                                        .toList());
+            default -> analyzeGroupKey(item);
+        };
+    }
 
-private BoundExpression analyzeGroupKey(Expression expression) {
+    private BoundExpression analyzeGroupKey(Expression expression) {
         boolean isInputColumn = expression instanceof Expression.ColumnReference reference
                 && (reference.table() != null || Scope.findColumn(scope.columns, reference) != null);
         int index = isInputColumn ? -1 : findNamedColumn(columns, expression, "GROUP BY");

@@ -21,8 +21,10 @@ public final class TargetTables {
     public static Table getTable(Relation relation, QualifiedName name) {
         checkOnly(relation, name);
         return switch (relation) {
-            case Table table when table.materialization() != null -> throw SqlException.format(SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view \"%s\"", name);
-case Table table -> table;
+            case Table table
+            when table.materialization() != null ->
+                throw SqlException.format(SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view \"%s\"", name);
+            case Table table -> table;
             case View _ -> throw SqlException.unsupported("changing the rows of the view \"" + name + "\"");
             case Sequence _ ->
                 throw SqlException.format(SqlState.WRONG_OBJECT_TYPE, "cannot change sequence \"%s\"", name);

@@ -72,6 +72,6 @@ public sealed interface AlterTableAction {
     /** VALIDATE CONSTRAINT. */
     record ValidateConstraint(String name) implements AlterTableAction {}
 
-/** ENABLE or DISABLE ROW LEVEL SECURITY, or if isForce, FORCE or NO FORCE. */
-record SetRowSecurity(boolean isForce, boolean isOn) implements AlterTableAction {}
+    /** ENABLE or DISABLE ROW LEVEL SECURITY, or if isForce, FORCE or NO FORCE. */
+    record SetRowSecurity(boolean isForce, boolean isOn) implements AlterTableAction {}
 }

@@ -1,7 +1,7 @@
 package dev.ordo.sql.ast;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that changes the catalog, or a maintenance command. */
@@ -11,21 +11,33 @@ public sealed interface DdlStatement extends Statement {
 
     /** CREATE TABLE. Key, check and reference constraints written on a column are in {@code constraints}. */
     record CreateTable(
-            QualifiedName name, boolean ifNotExists, List<ColumnDefinition> columns, List<TableConstraint> constraints, List<LikeClause> likeClauses) implements DdlStatement {}
+            QualifiedName name,
+            boolean ifNotExists,
+            List<ColumnDefinition> columns,
+            List<TableConstraint> constraints,
+            List<LikeClause> likeClauses)
+            implements DdlStatement {}
 
     /** CREATE TABLE AS, or CREATE MATERIALIZED VIEW. */
-record CreateTableAs(QualifiedName name, boolean ifNotExists, List<String> columnNames, Query query, boolean withData, boolean isMaterializedView) implements DdlStatement {}
+    record CreateTableAs(
+            QualifiedName name,
+            boolean ifNotExists,
+            List<String> columnNames,
+            Query query,
+            boolean withData,
+            boolean isMaterializedView)
+            implements DdlStatement {}
 
-/** REFRESH MATERIALIZED VIEW. */
-record Refresh(QualifiedName name, boolean isConcurrent, boolean withData) implements DdlStatement {}
+    /** REFRESH MATERIALIZED VIEW. */
+    record Refresh(QualifiedName name, boolean isConcurrent, boolean withData) implements DdlStatement {}
 
     /** A statement on partitions. */
     record ChangePartitions(PartitionCommand command) implements DdlStatement {}
 
     /** {@code verb POLICY}, where verb is CREATE, ALTER or DROP. */
-record ChangePolicy(String verb, PolicyCommand command) implements DdlStatement {}
+    record ChangePolicy(String verb, PolicyCommand command) implements DdlStatement {}
 
-/** CREATE INDEX. */
+    /** CREATE INDEX. */
     record CreateIndex(
             @Nullable String name,
             QualifiedName table,
@@ -39,10 +51,17 @@ record ChangePolicy(String verb, PolicyCommand command) implements DdlStatement 
     record IndexElement(SourceExpression expression, boolean descending, boolean nullsFirst) {}
 
     /** CREATE VIEW. */
-    record CreateView(QualifiedName name, boolean orReplace, List<String> columnNames, Map<String, String> options, String queryText) implements DdlStatement {}
+    record CreateView(
+            QualifiedName name,
+            boolean orReplace,
+            List<String> columnNames,
+            Map<String, String> options,
+            String queryText)
+            implements DdlStatement {}
 
-/** ALTER VIEW ... SET, or RESET of the keys of options. */
-record SetViewOptions(ObjectName view, boolean ifExists, boolean isReset, Map<String, String> options) implements DdlStatement {}
+    /** ALTER VIEW ... SET, or RESET of the keys of options. */
+    record SetViewOptions(ObjectName view, boolean ifExists, boolean isReset, Map<String, String> options)
+            implements DdlStatement {}
 
     /** CREATE SEQUENCE. */
     record CreateSequence(QualifiedName name, boolean ifNotExists, List<SequenceOption> options)
@@ -90,14 +109,22 @@ record SetViewOptions(ObjectName view, boolean ifExists, boolean isReset, Map<St
             implements DdlStatement {}
 
     /**
- * ALTER FUNCTION, PROCEDURE or ROUTINE with options. A null keeps the option's value.
- *
- * @param hasFunctionOption whether an option is one that a procedure cannot have
- * @param changesSearchPath whether searchPath, which is null for RESET, replaces that of the routine
- */
-record AlterRoutine(ObjectName object, @Nullable String volatility, @Nullable Boolean isStrict, @Nullable Boolean isSecurityDefiner, boolean hasFunctionOption, boolean changesSearchPath, @Nullable List<String> searchPath) implements DdlStatement {}
+     * ALTER FUNCTION, PROCEDURE or ROUTINE with options. A null keeps the option's value.
+     *
+     * @param hasFunctionOption whether an option is one that a procedure cannot have
+     * @param changesSearchPath whether searchPath, which is null for RESET, replaces that of the routine
+     */
+    record AlterRoutine(
+            ObjectName object,
+            @Nullable String volatility,
+            @Nullable Boolean isStrict,
+            @Nullable Boolean isSecurityDefiner,
+            boolean hasFunctionOption,
+            boolean changesSearchPath,
+            @Nullable List<String> searchPath)
+            implements DdlStatement {}
 
-/** One parameter of CREATE FUNCTION. */
+    /** One parameter of CREATE FUNCTION. */
     record FunctionParameter(
             @Nullable String name,
             ParameterMode mode,
@@ -211,7 +238,7 @@ record AlterRoutine(ObjectName object, @Nullable String volatility, @Nullable Bo
             @Nullable Boolean isSuperuser,
             @Nullable Boolean canLogin,
             @Nullable Boolean canReplicate,
-@Nullable Boolean bypassesRowSecurity,
+            @Nullable Boolean bypassesRowSecurity,
             @Nullable String password,
             @Nullable Integer connectionLimit,
             List<String> inRoles) {

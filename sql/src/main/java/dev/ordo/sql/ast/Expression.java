@@ -145,20 +145,20 @@ public sealed interface Expression {
     record WhenClause(Expression condition, Expression result) {}
 
     /** An item of GROUP BY that stands for grouping sets. Its elements are keys or further such items. */
-record GroupingSets(GroupingKind kind, List<Expression> elements) implements Expression {}
+    record GroupingSets(GroupingKind kind, List<Expression> elements) implements Expression {}
 
-/** How the elements of {@link GroupingSets} combine. */
-enum GroupingKind {
-/** {@code (a, b)} or {@code ()}: one set. */
-LIST,
-ROLLUP,
-CUBE,
-GROUPING_SETS,
-/** GROUP BY DISTINCT, with all items of the clause. */
-DISTINCT
-}
+    /** How the elements of {@link GroupingSets} combine. */
+    enum GroupingKind {
+        /** {@code (a, b)} or {@code ()}: one set. */
+        LIST,
+        ROLLUP,
+        CUBE,
+        GROUPING_SETS,
+        /** GROUP BY DISTINCT, with all items of the clause. */
+        DISTINCT
+    }
 
-/** {@code name => value}, valid only as a function argument. */
+    /** {@code name => value}, valid only as a function argument. */
     record NamedArgument(String name, Expression value) implements Expression {}
 
     /** {@code VARIADIC array}, valid only as the last argument of a function. */
@@ -175,7 +175,9 @@ DISTINCT
             List<Expression> arguments,
             boolean isStar,
             boolean isDistinct,
-            List<SortKey> orderBy, boolean isWithinGroup, @Nullable Expression filter,
+            List<SortKey> orderBy,
+            boolean isWithinGroup,
+            @Nullable Expression filter,
             @Nullable WindowSpecification window)
             implements Expression {
         /** Creates a call without aggregate or window clauses. */

@@ -26,7 +26,9 @@ public record ObjectName(
     public enum Kind {
         TABLE,
         INDEX,
-        VIEW, MATERIALIZED_VIEW, SEQUENCE,
+        VIEW,
+        MATERIALIZED_VIEW,
+        SEQUENCE,
         SCHEMA,
         TYPE,
         FUNCTION,
@@ -38,11 +40,12 @@ public record ObjectName(
         COLUMN,
         CONSTRAINT,
         TRIGGER,
-        DATABASE, EXTENSION;
+        DATABASE,
+        EXTENSION;
 
-@Override
-public String toString() {
-return name().replace('_', ' ');
-}
-}
+        @Override
+        public String toString() {
+            return name().replace('_', ' ');
+        }
+    }
 }

@@ -1,7 +1,7 @@
 package dev.ordo.sql.bound;
 
-import dev.ordo.sql.ast.Expression;
 import com.google.common.collect.Iterables;
+import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
@@ -127,15 +127,15 @@ public sealed interface BoundExpression {
             List<BoundQuery.SortKey> orderBy,
             @Nullable BoundExpression filter)
             implements BoundExpression {
-/** Returns whether orderBy is that of WITHIN GROUP. The last argument of call is then a null of its type. */
-public boolean isOrderedSet() {
-return FunctionId.ORDERED_SET_NAMES.contains(call.function().name());
-}
+        /** Returns whether orderBy is that of WITHIN GROUP. The last argument of call is then a null of its type. */
+        public boolean isOrderedSet() {
+            return FunctionId.ORDERED_SET_NAMES.contains(call.function().name());
+        }
 
-/** Returns the arguments before WITHIN GROUP, which have one value for each group. */
-public List<BoundExpression> getDirectArguments() {
-return isOrderedSet() ? call.arguments().subList(0, call.arguments().size() - 1) : List.of();
-}
+        /** Returns the arguments before WITHIN GROUP, which have one value for each group. */
+        public List<BoundExpression> getDirectArguments() {
+            return isOrderedSet() ? call.arguments().subList(0, call.arguments().size() - 1) : List.of();
+        }
 
         @Override
         public SqlType type() {
@@ -152,22 +152,22 @@ return isOrderedSet() ? call.arguments().subList(0, call.arguments().size() - 1)
     }
 
     /** An item of GROUP BY that stands for grouping sets. Its elements are keys or further such items. */
-record GroupingSets(Expression.GroupingKind kind, List<BoundExpression> elements) implements BoundExpression {
-@Override
-public SqlType type() {
-return Types.VOID;
-}
-}
+    record GroupingSets(Expression.GroupingKind kind, List<BoundExpression> elements) implements BoundExpression {
+        @Override
+        public SqlType type() {
+            return Types.VOID;
+        }
+    }
 
-/** {@code GROUPING(keys)} in the query with queryId: a bit for each of keys that the current grouping set lacks. */
-record Grouping(int queryId, List<BoundExpression> keys) implements BoundExpression {
-@Override
-public SqlType type() {
-return Types.INT4;
-}
-}
+    /** {@code GROUPING(keys)} in the query with queryId: a bit for each of keys that the current grouping set lacks. */
+    record Grouping(int queryId, List<BoundExpression> keys) implements BoundExpression {
+        @Override
+        public SqlType type() {
+            return Types.INT4;
+        }
+    }
 
-/** A conjunction of two or more operands. */
+    /** A conjunction of two or more operands. */
     record And(List<BoundExpression> operands) implements Condition {}
 
     /** A disjunction of two or more operands. */

@@ -93,8 +93,8 @@ public final class BoundTreeCodec {
             BoundWindow.FrameBound.class,
             BoundStatement.Merge.class,
             BoundStatement.MergeClause.class,
-BoundExpression.GroupingSets.class,
-BoundExpression.Grouping.class);
+            BoundExpression.GroupingSets.class,
+            BoundExpression.Grouping.class);
 
     private static final List<NodeLayout> LAYOUTS =
             NODE_CLASSES.stream().map(NodeLayout::create).toList();

@@ -85,11 +85,11 @@ public final class BoundTrees {
 
     /** Returns tree with each node replaced by the result of mapper, children before their parents. Unchanged parts are shared. */
     public static <T> T transform(T tree, UnaryOperator<Object> mapper) {
-return mapRoots(tree, node -> mapper.apply(mapChildren(node, child -> transform(child, mapper))));
-}
+        return mapRoots(tree, node -> mapper.apply(mapChildren(node, child -> transform(child, mapper))));
+    }
 
-@SuppressWarnings({"unchecked", "ReferenceEquality"})
-private static <T> T mapRoots(T tree, UnaryOperator<Object> mapper) {
+    @SuppressWarnings({"unchecked", "ReferenceEquality"})
+    private static <T> T mapRoots(T tree, UnaryOperator<Object> mapper) {
         if (tree instanceof List<?> list) {
             List<Object> copy = null;
             for (int i = 0; i < list.size(); i++) {
@@ -101,14 +101,12 @@ private static <T> T mapRoots(T tree, UnaryOperator<Object> mapper) {
             }
             return copy == null ? tree : (T) List.copyOf(copy);
         }
-        return tree instanceof Record && isInPackage(tree.getClass())
-                ? (T) mapper.apply(tree)
-                : tree;
+        return tree instanceof Record && isInPackage(tree.getClass()) ? (T) mapper.apply(tree) : tree;
     }
 
     /** Returns node with each node directly under it replaced by the result of mapper. */
-@SuppressWarnings("ReferenceEquality")
-public static Object mapChildren(Object node, UnaryOperator<Object> mapper) {
+    @SuppressWarnings("ReferenceEquality")
+    public static Object mapChildren(Object node, UnaryOperator<Object> mapper) {
         Layout layout = LAYOUTS.get(node.getClass());
         @Nullable Object[] components = null;
         for (int index : layout.childIndexes) {

@@ -1,7 +1,7 @@
 package dev.ordo.sql.bound;
 
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The identity of a built-in function, aggregate or operator, which no later overload changes.
@@ -11,9 +11,9 @@ import java.util.List;
  */
 public record FunctionId(String name, List<Integer> parameterTypeOids) {
     /** The aggregates that need WITHIN GROUP. */
-public static final Set<String> ORDERED_SET_NAMES = Set.of("percentile_cont", "percentile_disc", "mode");
+    public static final Set<String> ORDERED_SET_NAMES = Set.of("percentile_cont", "percentile_disc", "mode");
 
-public boolean isOperator() {
+    public boolean isOperator() {
         return !Character.isLetter(name.charAt(0)) && name.charAt(0) != '_';
     }
 }

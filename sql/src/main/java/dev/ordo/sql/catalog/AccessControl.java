@@ -44,7 +44,7 @@ public final class AccessControl {
     public static String describeKind(SchemaObject object) {
         return switch (object) {
             case Table table when table.materialization() != null -> "materialized view";
-case Table _, SystemRelation _ -> "table";
+            case Table _, SystemRelation _ -> "table";
             case View _ -> "view";
             case Sequence _ -> "sequence";
             case EnumDefinition _ -> "type";
@@ -71,17 +71,21 @@ case Table _, SystemRelation _ -> "table";
     }
 
     /** Returns whether the policies of table restrict the role. */
-public boolean isSubjectToPolicies(Table table) {
-RowSecurity security = table.rowSecurity();
-return security != null && security.isEnabled() && !role.isSuperuser() && !role.bypassesRowSecurity() && (security.isForced() || !isMemberOf(table.header().ownerOid()));
-}
+    public boolean isSubjectToPolicies(Table table) {
+        RowSecurity security = table.rowSecurity();
+        return security != null
+                && security.isEnabled()
+                && !role.isSuperuser()
+                && !role.bypassesRowSecurity()
+                && (security.isForced() || !isMemberOf(table.header().ownerOid()));
+    }
 
-/** Returns whether the role may read every row of table, so that a message may show any of them. */
-public boolean canReadAllRows(Table table) {
-return hasPrivilege(table, Privilege.SELECT) && !isSubjectToPolicies(table);
-}
+    /** Returns whether the role may read every row of table, so that a message may show any of them. */
+    public boolean canReadAllRows(Table table) {
+        return hasPrivilege(table, Privilege.SELECT) && !isSubjectToPolicies(table);
+    }
 
-public boolean hasPrivilege(Schema schema, Privilege privilege) {
+    public boolean hasPrivilege(Schema schema, Privilege privilege) {
         return canActAs(schema.ownerOid()) || isGranted(schema.grants(), privilege);
     }
 

@@ -167,7 +167,7 @@ public final class CatalogInvalidation {
                 && role.isSuperuser() == other.isSuperuser()
                 && role.canCreateSchemas() == other.canCreateSchemas()
                 && role.canReplicate() == other.canReplicate()
-&& role.bypassesRowSecurity() == other.bypassesRowSecurity()
+                && role.bypassesRowSecurity() == other.bypassesRowSecurity()
                 && role.memberOf().equals(other.memberOf());
     }
 }

@@ -38,11 +38,12 @@ public record Publication(
 
     public static List<Publication> listByTable(Catalog catalog, int tableOid) {
         return catalog.getObjects(Publication.class).stream()
-.filter(publication -> (publication.hasAllTables && Materialization.find(catalog.findObject(tableOid)) == null)
-                        || publication.tableOids.contains(tableOid)
-                        || (catalog.findObject(tableOid) instanceof Table table
-                                && Partitions.listPathToRoot(catalog, table).stream()
-                                        .anyMatch(ancestor -> publication.tableOids.contains(ancestor.oid()))))
+                .filter(publication ->
+                        (publication.hasAllTables && Materialization.find(catalog.findObject(tableOid)) == null)
+                                || publication.tableOids.contains(tableOid)
+                                || (catalog.findObject(tableOid) instanceof Table table
+                                        && Partitions.listPathToRoot(catalog, table).stream()
+                                                .anyMatch(ancestor -> publication.tableOids.contains(ancestor.oid()))))
                 .toList();
     }
 

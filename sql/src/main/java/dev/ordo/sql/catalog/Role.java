@@ -29,7 +29,8 @@ public record Role(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer connectionLimit,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> settings,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean canReplicate,
-@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean bypassesRowSecurity) implements CatalogObject {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean bypassesRowSecurity)
+        implements CatalogObject {
     /** The grantee that stands for every role. */
     public static final int PUBLIC_OID = 0;
 
@@ -48,7 +49,18 @@ public record Role(
             boolean canCreateSchemas,
             @Nullable String passwordVerifier,
             List<Integer> memberOf) {
-        this(oid, name, isSuperuser, canLogin, canCreateSchemas, passwordVerifier, memberOf, null, Map.of(), false, false);
+        this(
+                oid,
+                name,
+                isSuperuser,
+                canLogin,
+                canCreateSchemas,
+                passwordVerifier,
+                memberOf,
+                null,
+                Map.of(),
+                false,
+                false);
     }
 
     /** Returns {@code connectionLimit}, or -1 for none. */
@@ -67,7 +79,8 @@ public record Role(
                 memberOf,
                 connectionLimit,
                 newSettings,
-                canReplicate, bypassesRowSecurity);
+                canReplicate,
+                bypassesRowSecurity);
     }
 
     public Role withName(String newName) {
@@ -81,7 +94,8 @@ public record Role(
                 memberOf,
                 connectionLimit,
                 settings,
-                canReplicate, bypassesRowSecurity);
+                canReplicate,
+                bypassesRowSecurity);
     }
 
     public Role withSchemaCreation(boolean isAllowed) {
@@ -95,7 +109,8 @@ public record Role(
                 memberOf,
                 connectionLimit,
                 settings,
-                canReplicate, bypassesRowSecurity);
+                canReplicate,
+                bypassesRowSecurity);
     }
 
     public Role withMemberships(List<Integer> newMemberOf) {
@@ -109,7 +124,8 @@ public record Role(
                 newMemberOf,
                 connectionLimit,
                 settings,
-                canReplicate, bypassesRowSecurity);
+                canReplicate,
+                bypassesRowSecurity);
     }
 
     @Override

@@ -147,10 +147,14 @@ public record Routine(
     }
 
     public Routine withSearchPath(List<String> newSearchPath) {
-return withOptions(volatility, isStrict, isSecurityDefiner, newSearchPath);
-}
+        return withOptions(volatility, isStrict, isSecurityDefiner, newSearchPath);
+    }
 
-public Routine withOptions(Volatility newVolatility, boolean newIsStrict, boolean newIsSecurityDefiner, @Nullable List<String> newSearchPath) {
+    public Routine withOptions(
+            Volatility newVolatility,
+            boolean newIsStrict,
+            boolean newIsSecurityDefiner,
+            @Nullable List<String> newSearchPath) {
         return new Routine(
                 header,
                 isProcedure,
@@ -160,7 +164,11 @@ public Routine withOptions(Volatility newVolatility, boolean newIsStrict, boolea
                 returnsSet,
                 language,
                 body,
-                standardBody, newVolatility, newIsStrict, newIsSecurityDefiner, newSearchPath,
+                standardBody,
+                newVolatility,
+                newIsStrict,
+                newIsSecurityDefiner,
+                newSearchPath,
                 hasAmbiguousBody,
                 awaitsMigration);
     }

@@ -37,15 +37,42 @@ public record Table(
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionKey partitionKey,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Partition partition,
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowSecurity rowSecurity,
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Materialization materialization) implements Relation {
-public Table withMaterialization(Materialization newMaterialization) {
-return new Table(header, storageId, lastColumnId, columns, indexes, checks, foreignKeys, hasFullIdentity, triggers, partitionKey, partition, rowSecurity, newMaterialization);
-}
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowSecurity rowSecurity,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Materialization materialization)
+        implements Relation {
+    public Table withMaterialization(Materialization newMaterialization) {
+        return new Table(
+                header,
+                storageId,
+                lastColumnId,
+                columns,
+                indexes,
+                checks,
+                foreignKeys,
+                hasFullIdentity,
+                triggers,
+                partitionKey,
+                partition,
+                rowSecurity,
+                newMaterialization);
+    }
 
-public Table withRowSecurity(RowSecurity security) {
-return new Table(header, storageId, lastColumnId, columns, indexes, checks, foreignKeys, hasFullIdentity, triggers, partitionKey, partition, security.equals(RowSecurity.NONE) ? null : security, materialization);
-}
+    public Table withRowSecurity(RowSecurity security) {
+        return new Table(
+                header,
+                storageId,
+                lastColumnId,
+                columns,
+                indexes,
+                checks,
+                foreignKeys,
+                hasFullIdentity,
+                triggers,
+                partitionKey,
+                partition,
+                security.equals(RowSecurity.NONE) ? null : security,
+                materialization);
+    }
 
     /** Returns whether its rows are stored in partitions. */
     public boolean isPartitioned() {
@@ -64,7 +91,9 @@ return new Table(header, storageId, lastColumnId, columns, indexes, checks, fore
                 hasFullIdentity,
                 triggers,
                 newKey,
-                partition, rowSecurity, materialization);
+                partition,
+                rowSecurity,
+                materialization);
     }
 
     public Table withPartition(@Nullable Partition newPartition) {
@@ -79,7 +108,9 @@ return new Table(header, storageId, lastColumnId, columns, indexes, checks, fore
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                newPartition, rowSecurity, materialization);
+                newPartition,
+                rowSecurity,
+                materialization);
     }
 
     /** Returns the index whose key is the key of the rows, or null if that is a hidden row id. */
@@ -135,7 +166,9 @@ return new Table(header, storageId, lastColumnId, columns, indexes, checks, fore
                 isFull,
                 triggers,
                 partitionKey,
-                partition, rowSecurity, materialization);
+                partition,
+                rowSecurity,
+                materialization);
     }
 
     /** Returns the constraints: primary key and unique indexes, checks, then foreign keys. */
@@ -198,8 +231,8 @@ return new Table(header, storageId, lastColumnId, columns, indexes, checks, fore
                         checks.stream().map(CheckConstraint::condition),
                         indexes.stream().flatMap(index -> index.getExpressions().stream()),
                         triggers.stream().map(Trigger::condition),
-Stream.ofNullable(materialization).map(Materialization::query),
-RowSecurity.of(this).policies().stream().flatMap(policy -> policy.listTrees().stream()),
+                        Stream.ofNullable(materialization).map(Materialization::query),
+                        RowSecurity.of(this).policies().stream().flatMap(policy -> policy.listTrees().stream()),
                         Stream.ofNullable(partitionKey).flatMap(key -> key.listExpressions().stream()))
                 .flatMap(trees -> trees)
                 .filter(Objects::nonNull)
@@ -258,7 +291,9 @@ RowSecurity.of(this).policies().stream().flatMap(policy -> policy.listTrees().st
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                partition, rowSecurity, materialization);
+                partition,
+                rowSecurity,
+                materialization);
     }
 
     public Table withStorage(int newStorageId, List<Index> newIndexes) {
@@ -273,7 +308,9 @@ RowSecurity.of(this).policies().stream().flatMap(policy -> policy.listTrees().st
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                partition, rowSecurity, materialization);
+                partition,
+                rowSecurity,
+                materialization);
     }
 
     public Table withColumns(List<Column> newColumns) {
@@ -291,7 +328,9 @@ RowSecurity.of(this).policies().stream().flatMap(policy -> policy.listTrees().st
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                partition, rowSecurity, materialization);
+                partition,
+                rowSecurity,
+                materialization);
     }
 
     public Table withIndexes(List<Index> newIndexes) {
@@ -310,7 +349,9 @@ RowSecurity.of(this).policies().stream().flatMap(policy -> policy.listTrees().st
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                partition, rowSecurity, materialization);
+                partition,
+                rowSecurity,
+                materialization);
     }
 
     public Table withForeignKeys(List<ForeignKey> newForeignKeys) {
@@ -325,7 +366,9 @@ RowSecurity.of(this).policies().stream().flatMap(policy -> policy.listTrees().st
                 hasFullIdentity,
                 triggers,
                 partitionKey,
-                partition, rowSecurity, materialization);
+                partition,
+                rowSecurity,
+                materialization);
     }
 
     /** Returns the trigger called {@code triggerName}, or null. */
@@ -363,6 +406,8 @@ RowSecurity.of(this).policies().stream().flatMap(policy -> policy.listTrees().st
                 hasFullIdentity,
                 newTriggers.toList(),
                 partitionKey,
-                partition, rowSecurity, materialization);
+                partition,
+                rowSecurity,
+                materialization);
     }
 }

@@ -71,7 +71,11 @@ public record TableBuild(
                 List.of(),
                 List.of(),
                 false,
-                List.of(), null, null, null, null);
+                List.of(),
+                null,
+                null,
+                null,
+                null);
     }
 
     public boolean copiesRows() {

@@ -1,9 +1,9 @@
 package dev.ordo.sql.catalog;
 
-import java.util.Map;
 import dev.ordo.sql.bound.Dependency;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The stored forms of views and routines up to release 0.3.0. They are only read. */
@@ -28,7 +28,10 @@ final class TextFormats {
         @Override
         public View convert() {
             return new View(
-                    header, columns, StoredTree.ofText(new DefinitionText(queryText, searchPath, dependencies, false)), Map.of());
+                    header,
+                    columns,
+                    StoredTree.ofText(new DefinitionText(queryText, searchPath, dependencies, false)),
+                    Map.of());
         }
     }
 

@@ -128,11 +128,12 @@ final class ColumnTypeChange {
         for (DependencyFinder.Dependent dependent : new DependencyFinder(context).findDependents(table, column)) {
             String usage = switch (dependent) {
                 case DependencyFinder.DependentMember(Table _, ForeignKey _) -> null;
-                case DependencyFinder.DependentObject(View _), DependencyFinder.DependentObject(Table _) -> "by a view or rule";
+                case DependencyFinder.DependentObject(View _), DependencyFinder.DependentObject(Table _) ->
+                    "by a view or rule";
                 case DependencyFinder.DependentObject _ -> "by a function or procedure";
                 case DependencyFinder.DependentTrigger _ -> "in a trigger definition";
                 case DependencyFinder.DependentPolicy _ -> "in a policy definition";
-case DependencyFinder.DependentColumn _ -> "by a generated column";
+                case DependencyFinder.DependentColumn _ -> "by a generated column";
                 default -> "by a row constructor";
             };
             if (usage != null) {

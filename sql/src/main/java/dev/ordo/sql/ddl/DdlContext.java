@@ -81,8 +81,8 @@ final class DdlContext {
     }
 
     Table getTable(QualifiedName name) {
-Relation relation = getRelation(name);
-if (relation instanceof Table table && table.materialization() == null) {
+        Relation relation = getRelation(name);
+        if (relation instanceof Table table && table.materialization() == null) {
             return table;
         }
         throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + relation.name() + "\" is not a table");
@@ -95,15 +95,15 @@ if (relation instanceof Table table && table.materialization() == null) {
     }
 
     /** As {@link #getTableForChange}, for a statement that also takes a materialized view. */
-Table getStoredRelationForChange(QualifiedName name) {
-if (getRelation(name) instanceof Table table && table.materialization() != null) {
-access.checkOwner(table);
-return new SchemaChangeCommands(this).requireNoChange(table);
-}
-return getTableForChange(name);
-}
+    Table getStoredRelationForChange(QualifiedName name) {
+        if (getRelation(name) instanceof Table table && table.materialization() != null) {
+            access.checkOwner(table);
+            return new SchemaChangeCommands(this).requireNoChange(table);
+        }
+        return getTableForChange(name);
+    }
 
-SqlType getType(TypeName name) {
+    SqlType getType(TypeName name) {
         SqlType type = getCatalog().getType(name, searchPath);
         if (getCatalog().findObject(type.scalarType().oid()) instanceof SchemaObject definition) {
             access.checkSchemaUsage(definition);

@@ -1,7 +1,5 @@
 package dev.ordo.sql.ddl;
 
-import dev.ordo.sql.catalog.Policy;
-import dev.ordo.sql.catalog.RowSecurity;
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.bound.Dependency;
 import dev.ordo.sql.catalog.Catalog;
@@ -11,7 +9,9 @@ import dev.ordo.sql.catalog.EnumDefinition;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Partitions;
+import dev.ordo.sql.catalog.Policy;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.RowSecurity;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
@@ -37,7 +37,7 @@ final class DependencyFinder {
 
     record DependentPolicy(Table table, Policy policy) implements Dependent {}
 
-record DependentColumn(Table table, Column column) implements Dependent {}
+    record DependentColumn(Table table, Column column) implements Dependent {}
 
     record DependentDefault(Table table, Column column) implements Dependent {}
 
@@ -98,11 +98,14 @@ record DependentColumn(Table table, Column column) implements Dependent {}
     /** Adds the parts of table that have a dependent tree, or the type or trigger function with referencedOid. */
     private static void addTableParts(
             Table table, int referencedOid, Predicate<StoredTree> isDependent, List<Dependent> dependents) {
-        if (table.materialization() != null && (isDependent.test(table.materialization().query()) || table.columns().stream().anyMatch(column -> column.type().scalarType().oid() == referencedOid))) {
-dependents.add(new DependentObject(table));
-return;
-}
-if (table.oid() != referencedOid
+        if (table.materialization() != null
+                && (isDependent.test(table.materialization().query())
+                        || table.columns().stream()
+                                .anyMatch(column -> column.type().scalarType().oid() == referencedOid))) {
+            dependents.add(new DependentObject(table));
+            return;
+        }
+        if (table.oid() != referencedOid
                 && table.partitionKey() != null
                 && table.partitionKey().listExpressions().stream().anyMatch(isDependent)) {
             dependents.add(new DependentObject(table));
@@ -122,11 +125,11 @@ if (table.oid() != referencedOid
             }
         }
         for (Policy policy : RowSecurity.of(table).policies()) {
-if (policy.listTrees().stream().anyMatch(isDependent)) {
-dependents.add(new DependentPolicy(table, policy));
-}
-}
-for (CheckConstraint check : table.checks()) {
+            if (policy.listTrees().stream().anyMatch(isDependent)) {
+                dependents.add(new DependentPolicy(table, policy));
+            }
+        }
+        for (CheckConstraint check : table.checks()) {
             if (isDependent.test(check.condition())) {
                 dependents.add(new DependentMember(table, check));
             }

@@ -1,7 +1,5 @@
 package dev.ordo.sql.ddl;
 
-import dev.ordo.sql.catalog.Materialization;
-import dev.ordo.sql.catalog.Policy;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.ObjectName;
@@ -11,7 +9,9 @@ import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Comment;
 import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Materialization;
 import dev.ordo.sql.catalog.Partitions;
+import dev.ordo.sql.catalog.Policy;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Schema;
@@ -81,7 +81,8 @@ final class DropCommands {
     }
 
     private void checkDroppable(ObjectName name, Object object) {
-        if (name.kind() == ObjectName.Kind.TABLE && (!(object instanceof Table) || Materialization.find(object) != null)) {
+        if (name.kind() == ObjectName.Kind.TABLE
+                && (!(object instanceof Table) || Materialization.find(object) != null)) {
             throw ObjectResolver.createWrongKindError(name);
         }
         if (object instanceof TableIndex(Table table, Index index) && index.isConstraint()) {
@@ -265,8 +266,11 @@ final class DropCommands {
                 case DependentObject(SchemaObject object) -> dropObject(object);
                 case DependentMember member -> dropMember(ownerOid, member.member());
                 case DependentTrigger trigger -> dropTrigger(ownerOid, trigger.trigger());
-                case DependencyFinder.DependentPolicy part -> new PolicyCommands(context).replacePolicy(context.getTable(ownerOid), part.policy().oid(), null);
-case DependentColumn column -> dropColumn(ownerOid, column.column());
+                case DependencyFinder.DependentPolicy part ->
+                    new PolicyCommands(context)
+                            .replacePolicy(
+                                    context.getTable(ownerOid), part.policy().oid(), null);
+                case DependentColumn column -> dropColumn(ownerOid, column.column());
                 case DependentDefault(Table _, Column column) -> {
                     Table table = context.getTable(ownerOid);
                     if (table.findColumn(column.name()) != null) {
@@ -285,7 +289,7 @@ case DependentColumn column -> dropColumn(ownerOid, column.column());
             case DependentMember part -> part.table().oid();
             case DependentTrigger part -> part.table().oid();
             case DependencyFinder.DependentPolicy part -> part.table().oid();
-case DependentColumn part -> part.table().oid();
+            case DependentColumn part -> part.table().oid();
             case DependentDefault part -> part.table().oid();
         };
     }
@@ -303,8 +307,9 @@ case DependentColumn part -> part.table().oid();
                         : "constraint " + member.name() + " on " + describe(table);
             case DependentTrigger(Table table, Trigger trigger) ->
                 "trigger " + trigger.name() + " on " + describe(table);
-            case DependencyFinder.DependentPolicy(Table table, Policy policy) -> "policy " + policy.name() + " on " + describe(table);
-case DependentColumn(Table table, Column column) -> "column " + column.name() + " of " + describe(table);
+            case DependencyFinder.DependentPolicy(Table table, Policy policy) ->
+                "policy " + policy.name() + " on " + describe(table);
+            case DependentColumn(Table table, Column column) -> "column " + column.name() + " of " + describe(table);
             case DependentDefault(Table table, Column column) ->
                 "default value for column " + column.name() + " of " + describe(table);
         };

@@ -1,9 +1,9 @@
 package dev.ordo.sql.ddl;
 
-import dev.ordo.sql.catalog.Exclusion;
 import dev.ordo.sql.DdlSupport.ExpressionKind;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CheckConstraint;
+import dev.ordo.sql.catalog.Exclusion;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.PartitionKey;
@@ -238,7 +238,7 @@ record InheritedMembers(DdlContext context) {
                     partition.name());
         }
         Exclusion exclusion = index.exclusion();
-List<String> keyNames = new ArrayList<>();
+        List<String> keyNames = new ArrayList<>();
         List<Index.Key> keys = new ArrayList<>();
         for (Index.Key key : index.keys()) {
             StoredTree expression = key.expression();
@@ -259,14 +259,14 @@ List<String> keyNames = new ArrayList<>();
                 context.getCatalog(),
                 partition,
                 isPrimary ? List.of() : exclusion == null ? keyNames : exclusion.toDeclaredOrder(keyNames),
-isPrimary ? "pkey" : exclusion != null ? "excl" : index.isConstraint() ? "key" : "idx");
+                isPrimary ? "pkey" : exclusion != null ? "excl" : index.isConstraint() ? "key" : "idx");
         StoredTree predicate = index.predicate() == null
                 ? null
                 : copyExpression(parent, index.predicate(), partition, ExpressionKind.IMMUTABLE, Types.BOOL);
         Index copy = new IndexCommands(context)
-.defineIndex(partition, name, index.kind(), keys, predicate)
-.withDeferrability(index.deferrability());
-return exclusion == null ? copy : copy.withExclusion(exclusion);
+                .defineIndex(partition, name, index.kind(), keys, predicate)
+                .withDeferrability(index.deferrability());
+        return exclusion == null ? copy : copy.withExclusion(exclusion);
     }
 
     /** A copy keeps its own state until the parent's trigger differs from that in oldCatalog. */

@@ -1,11 +1,11 @@
 package dev.ordo.sql.ddl;
 
-import dev.ordo.sql.catalog.Materialization;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.ObjectName.Kind;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Materialization;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
@@ -116,7 +116,7 @@ final class ObjectResolver {
         Object object = index != null && (relation == null || name.kind() == Kind.INDEX) ? index : relation;
         boolean hasExpectedKind = switch (name.kind()) {
             case VIEW -> object instanceof View;
-case MATERIALIZED_VIEW -> Materialization.find(object) != null;
+            case MATERIALIZED_VIEW -> Materialization.find(object) != null;
             case SEQUENCE -> object instanceof Sequence;
             case INDEX -> object instanceof TableIndex;
             default -> true;

@@ -1,18 +1,18 @@
 package dev.ordo.sql.ddl;
 
-import dev.ordo.sql.catalog.Policy;
-import dev.ordo.sql.catalog.RowSecurity;
-import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Grant;
+import dev.ordo.sql.catalog.Policy;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.RowSecurity;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.nio.ByteBuffer;
@@ -70,7 +70,7 @@ final class RoleCommands {
                 || options.isSuperuser() != null
                 || options.canLogin() != null
                 || options.canReplicate() != null
-|| options.bypassesRowSecurity() != null
+                || options.bypassesRowSecurity() != null
                 || options.connectionLimit() != null) {
             context.access.checkSuperuser("alter a role, other than its own password");
         }
@@ -123,7 +123,8 @@ final class RoleCommands {
                 role.memberOf(),
                 connectionLimit < 0 ? null : connectionLimit,
                 role.settings(),
-                Objects.requireNonNullElse(options.canReplicate(), role.canReplicate()), Objects.requireNonNullElse(options.bypassesRowSecurity(), role.bypassesRowSecurity())));
+                Objects.requireNonNullElse(options.canReplicate(), role.canReplicate()),
+                Objects.requireNonNullElse(options.bypassesRowSecurity(), role.bypassesRowSecurity())));
         checkAdministratorRemains(Role.PUBLIC_OID);
     }
 
@@ -211,11 +212,13 @@ final class RoleCommands {
                     AccessControl.describeKind(object) + " " + object.name());
         }
         for (Table table : catalog.getObjects(Table.class)) {
-for (Policy policy : RowSecurity.of(table).policies()) {
-policy.roleOids().forEach(oid -> checkIndependent(role, oid, List.of(), PolicyCommands.describe(table, policy.name())));
-}
-}
-for (Publication publication : catalog.getObjects(Publication.class)) {
+            for (Policy policy : RowSecurity.of(table).policies()) {
+                policy.roleOids()
+                        .forEach(oid ->
+                                checkIndependent(role, oid, List.of(), PolicyCommands.describe(table, policy.name())));
+            }
+        }
+        for (Publication publication : catalog.getObjects(Publication.class)) {
             checkIndependent(role, publication.ownerOid(), List.of(), "publication " + publication.name());
         }
         for (Role member : catalog.getObjects(Role.class)) {

@@ -1,7 +1,7 @@
 package dev.ordo.sql.ddl;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
+
 import dev.ordo.sql.DdlSupport.ExpressionKind;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
@@ -30,6 +30,7 @@ import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE and ALTER of functions and procedures. */
@@ -85,16 +86,20 @@ final class RoutineCommands {
     }
 
     void alterRoutine(DdlStatement.AlterRoutine statement) {
-Routine routine = (Routine) requireNonNull(new ObjectResolver(context).findOwnedObject(statement.object(), false));
-checkDefinition(!routine.isProcedure() || !statement.hasFunctionOption(), "invalid attribute in procedure definition");
-context.editor.put(routine.withOptions(
-statement.volatility() == null ? routine.volatility() : Routine.Volatility.valueOf(statement.volatility().toUpperCase(Locale.ROOT)),
-Objects.requireNonNullElse(statement.isStrict(), routine.isStrict()),
-Objects.requireNonNullElse(statement.isSecurityDefiner(), routine.isSecurityDefiner()),
-statement.changesSearchPath() ? statement.searchPath() : routine.searchPath()));
-}
+        Routine routine =
+                (Routine) requireNonNull(new ObjectResolver(context).findOwnedObject(statement.object(), false));
+        checkDefinition(
+                !routine.isProcedure() || !statement.hasFunctionOption(), "invalid attribute in procedure definition");
+        context.editor.put(routine.withOptions(
+                statement.volatility() == null
+                        ? routine.volatility()
+                        : Routine.Volatility.valueOf(statement.volatility().toUpperCase(Locale.ROOT)),
+                Objects.requireNonNullElse(statement.isStrict(), routine.isStrict()),
+                Objects.requireNonNullElse(statement.isSecurityDefiner(), routine.isSecurityDefiner()),
+                statement.changesSearchPath() ? statement.searchPath() : routine.searchPath()));
+    }
 
-/** Binds the text of routine, which was written as a RETURN or BEGIN ATOMIC body. */
+    /** Binds the text of routine, which was written as a RETURN or BEGIN ATOMIC body. */
     private StandardBody analyzeBody(Routine routine, boolean isReturn) {
         checkDefinition(
                 routine.language() == Routine.Language.SQL, "inline SQL function body only valid for language SQL");

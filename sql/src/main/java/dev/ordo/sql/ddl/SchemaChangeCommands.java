@@ -108,7 +108,9 @@ final class SchemaChangeCommands {
         if (name == null || context.getCatalog().findRelation(name, context.searchPath) == null) {
             return DdlExecutor.execute(statement, context);
         }
-        Table table = statement instanceof DdlStatement.CreateIndex ? context.getStoredRelationForChange(name) : context.getTableForChange(name);
+        Table table = statement instanceof DdlStatement.CreateIndex
+                ? context.getStoredRelationForChange(name)
+                : context.getTableForChange(name);
         if (table.isPartitioned()) {
             return DdlExecutor.execute(statement, context);
         }

@@ -55,7 +55,7 @@ public final class SchemaChangeDriver {
         return switch (parsed.statement()) {
             case DdlStatement.Maintenance _,
                     DdlStatement.CreateTableAs _,
-DdlStatement.Refresh _,
+                    DdlStatement.Refresh _,
                     DdlStatement.StartSchemaChange _,
                     DdlStatement.AdvanceSchemaChange _ -> null;
             case DdlStatement statement -> new SchemaChangeDriver(parsed.text(), statement);

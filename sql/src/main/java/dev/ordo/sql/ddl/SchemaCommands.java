@@ -44,7 +44,7 @@ final class SchemaCommands {
             case "pg_stat_statements" -> "the view with its reset function";
             case "btree_gist" -> "the use of scalar types in exclusion constraints";
             case "pgcrypto" -> "the group of digest(), hmac(), gen_random_bytes() and gen_random_uuid()";
-case "unaccent" -> "unaccent()";
+            case "unaccent" -> "unaccent()";
             case "uuid-ossp" -> "uuid_generate_v4()";
             default -> throw SqlException.unsupported("the extension \"" + name + "\"");
         };

@@ -1,8 +1,5 @@
 package dev.ordo.sql.ddl;
 
-import dev.ordo.sql.bound.BoundStatement;
-import dev.ordo.sql.catalog.Materialization;
-import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.ColumnDefinition;
@@ -10,13 +7,16 @@ import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.TableConstraint;
+import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ForeignKey;
+import dev.ordo.sql.catalog.Materialization;
 import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Schema;
+import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableBuild;
 import dev.ordo.sql.catalog.View;
@@ -24,7 +24,6 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -37,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** CREATE TABLE, ALTER TABLE and TRUNCATE. */
 final class TableCommands {
     private static final int LAST_ACTION_RANK = 5;
-private static final int FOREIGN_KEY_RANK = 2;
+    private static final int FOREIGN_KEY_RANK = 2;
 
     private final DdlContext context;
     private final ColumnCommands columns;
@@ -56,49 +55,53 @@ private static final int FOREIGN_KEY_RANK = 2;
         if (!context.checkRelationName(schema.oid(), statement.name().name(), statement.ifNotExists())) {
             return null;
         }
-List<TableTemplate> templates = statement.likeClauses().stream().map(clause -> TableTemplate.resolve(context, clause)).toList();
-int tableOid = putEmptyTable(schema, statement.name().name(), createPlainColumns(statement.columns(), templates)).oid();
-statement.columns().forEach(definition -> columns.defineValueSource(tableOid, definition));
-templates.forEach(template -> template.copyColumnProperties(tableOid));
-ColumnCommands.checkGenerations(context.getCatalog(), context.getTable(tableOid));
+        List<TableTemplate> templates = statement.likeClauses().stream()
+                .map(clause -> TableTemplate.resolve(context, clause))
+                .toList();
+        int tableOid = putEmptyTable(
+                        schema, statement.name().name(), createPlainColumns(statement.columns(), templates))
+                .oid();
+        statement.columns().forEach(definition -> columns.defineValueSource(tableOid, definition));
+        templates.forEach(template -> template.copyColumnProperties(tableOid));
+        ColumnCommands.checkGenerations(context.getCatalog(), context.getTable(tableOid));
 
-// A foreign key may refer to a key of this table, and a unique constraint may repeat the primary key.
-Set<List<Object>> keyDefinitions = new HashSet<>();
-for (int rank = 0; rank <= FOREIGN_KEY_RANK; rank++) {
-if (rank == FOREIGN_KEY_RANK) {
-templates.forEach(template -> template.copyMembers(tableOid));
-}
-for (TableConstraint constraint : statement.constraints()) {
-if (getCreationRank(constraint) == rank && !isRedundant(constraint, keyDefinitions)) {
-constraints.addConstraint(context.getTable(tableOid), constraint);
-}
-}
-}
-return context.getTable(tableOid);
-}
+        // A foreign key may refer to a key of this table, and a unique constraint may repeat the primary key.
+        Set<List<Object>> keyDefinitions = new HashSet<>();
+        for (int rank = 0; rank <= FOREIGN_KEY_RANK; rank++) {
+            if (rank == FOREIGN_KEY_RANK) {
+                templates.forEach(template -> template.copyMembers(tableOid));
+            }
+            for (TableConstraint constraint : statement.constraints()) {
+                if (getCreationRank(constraint) == rank && !isRedundant(constraint, keyDefinitions)) {
+                    constraints.addConstraint(context.getTable(tableOid), constraint);
+                }
+            }
+        }
+        return context.getTable(tableOid);
+    }
 
-private List<Column> createPlainColumns(List<ColumnDefinition> definitions, List<TableTemplate> templates) {
-List<Column> plainColumns = new ArrayList<>();
-for (int index = 0; index <= definitions.size(); index++) {
-for (TableTemplate template : templates) {
-if (template.clause().columnIndex() == index) {
-template.addPlainColumns(plainColumns);
-}
-}
-if (index < definitions.size()) {
-plainColumns.add(columns.createPlainColumn(plainColumns.size() + 1, definitions.get(index)));
-}
-}
-return plainColumns;
-}
+    private List<Column> createPlainColumns(List<ColumnDefinition> definitions, List<TableTemplate> templates) {
+        List<Column> plainColumns = new ArrayList<>();
+        for (int index = 0; index <= definitions.size(); index++) {
+            for (TableTemplate template : templates) {
+                if (template.clause().columnIndex() == index) {
+                    template.addPlainColumns(plainColumns);
+                }
+            }
+            if (index < definitions.size()) {
+                plainColumns.add(columns.createPlainColumn(plainColumns.size() + 1, definitions.get(index)));
+            }
+        }
+        return plainColumns;
+    }
 
-/** Adds a key to keyDefinitions, and returns whether it only repeats an earlier one. */
-private static boolean isRedundant(TableConstraint constraint, Set<List<Object>> keyDefinitions) {
-return constraint instanceof TableConstraint.Key key
-&& !keyDefinitions.add(List.of(key.columns(), key.deferrability()))
-&& !key.isPrimary()
-&& key.name() == null;
-}
+    /** Adds a key to keyDefinitions, and returns whether it only repeats an earlier one. */
+    private static boolean isRedundant(TableConstraint constraint, Set<List<Object>> keyDefinitions) {
+        return constraint instanceof TableConstraint.Key key
+                && !keyDefinitions.add(List.of(key.columns(), key.deferrability()))
+                && !key.isPrimary()
+                && key.name() == null;
+    }
 
     private static int getCreationRank(TableConstraint constraint) {
         return switch (constraint) {
@@ -120,7 +123,11 @@ return constraint instanceof TableConstraint.Key key
                 List.of(),
                 List.of(),
                 false,
-                List.of(), null, null, null, null);
+                List.of(),
+                null,
+                null,
+                null,
+                null);
         context.editor.put(table);
         return table;
     }
@@ -133,12 +140,13 @@ return constraint instanceof TableConstraint.Key key
         }
         Catalog queryCatalog = context.getCatalog();
         BoundStatement query = context.support.analyzeStatement(queryCatalog, statement.query(), null);
-Table table = putEmptyTable(schema, statement.name().name(), ViewCommands.createColumns(query, statement.columnNames()));
-if (statement.isMaterializedView()) {
-ViewCommands.checkNoModification(statement.query());
-table = table.withMaterialization(new Materialization(StoredTree.of(query), statement.withData()));
-context.editor.put(table);
-}
+        Table table = putEmptyTable(
+                schema, statement.name().name(), ViewCommands.createColumns(query, statement.columnNames()));
+        if (statement.isMaterializedView()) {
+            ViewCommands.checkNoModification(statement.query());
+            table = table.withMaterialization(new Materialization(StoredTree.of(query), statement.withData()));
+            context.editor.put(table);
+        }
         if (!statement.withData()) {
             return DdlExecutor.getCommandTag(statement);
         }
@@ -252,7 +260,7 @@ context.editor.put(table);
             case AlterTableAction.SetReplicaIdentity identity ->
                 new PublicationCommands(context).setIdentity(table, identity.isFull());
             case AlterTableAction.SetRowSecurity set -> new PolicyCommands(context).setRowSecurity(table, set);
-case AlterTableAction.SetTriggersEnabled set -> new TriggerCommands(context).setEnabled(table, set);
+            case AlterTableAction.SetTriggersEnabled set -> new TriggerCommands(context).setEnabled(table, set);
             case AlterTableAction.AlterIdentity alter -> columns.alterIdentity(table, alter);
             case AlterTableAction.DropIdentity drop -> columns.dropIdentity(table, drop);
             case AlterTableAction.AddConstraint add -> constraints.addConstraint(table, add.constraint());

@@ -6,7 +6,6 @@ import dev.ordo.sql.ast.FromItem;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SelectItem;
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
@@ -34,7 +33,7 @@ final class TableCopy {
                 && (from.alias() == null || from.alias().columnNames().isEmpty())
                 && catalog.findRelation(from.name(), context.searchPath) instanceof Table source
                 && !source.isPartitioned()
-&& source.materialization() == null
+                && source.materialization() == null
                 && context.access.canReadAllRows(source)
                 && context.canBuildFrom(source, DdlContext.MAX_TRANSACTIONAL_ROW_COUNT))) {
             return null;

@@ -1,35 +1,35 @@
 package dev.ordo.sql.ddl;
 
-import dev.ordo.sql.bound.BoundQuery;
-import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.catalog.Materialization;
-import dev.ordo.sql.catalog.Table;
 import com.google.common.collect.Maps;
-import dev.ordo.sql.function.ConstantContext;
-import dev.ordo.sql.type.TextFormat;
-import java.util.HashMap;
-import java.util.Map;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SyntaxTrees;
+import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.bound.Dependency;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Materialization;
 import dev.ordo.sql.catalog.ObjectHeader;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.StoredTree;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.function.ConstantContext;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** CREATE VIEW, the options of views, and REFRESH MATERIALIZED VIEW. */
@@ -72,71 +72,92 @@ final class ViewCommands {
             header = context.createHeader(schema, name);
         }
         context.editor.put(new View(header, columns, storedQuery, normalizeOptions(statement.options())));
-}
+    }
 
-static void checkNoModification(Query query) {
-if (!SyntaxTrees.findAll(query, DmlStatement.class).stream().allMatch(Query.class::isInstance)) {
-throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "views must not contain data-modifying statements in WITH");
-}
-}
+    static void checkNoModification(Query query) {
+        if (!SyntaxTrees.findAll(query, DmlStatement.class).stream().allMatch(Query.class::isInstance)) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "views must not contain data-modifying statements in WITH");
+        }
+    }
 
-/** Fills new storage, so readers keep the old rows until the commit, with or without CONCURRENTLY. */
-void refreshView(DdlStatement.Refresh statement) {
-Materialization materialization = Materialization.find(context.getRelation(statement.name()));
-if (materialization == null) {
-throw SqlException.format(SqlState.FEATURE_NOT_SUPPORTED, "\"%s\" is not a materialized view", statement.name().name());
-}
-Table view = context.getStoredRelationForChange(statement.name());
-if (statement.isConcurrent()) {
-checkConcurrentRefresh(view, materialization, statement);
-}
-Catalog queryCatalog = context.getCatalog();
-TableStorage storage = new TableStorage(context);
-Table refreshed = storage.allocateStorage(view).withMaterialization(new Materialization(materialization.query(), statement.withData()));
-context.editor.put(refreshed);
-storage.deleteStorage(view);
-if (statement.withData()) {
-context.support.runQueryAsOwner(queryCatalog, view, materialization.query().decode(queryCatalog, BoundQuery.class), context.support.openRowWriter(context.getCatalog(), refreshed));
-}
-}
+    /** Fills new storage, so readers keep the old rows until the commit, with or without CONCURRENTLY. */
+    void refreshView(DdlStatement.Refresh statement) {
+        Materialization materialization = Materialization.find(context.getRelation(statement.name()));
+        if (materialization == null) {
+            throw SqlException.format(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "\"%s\" is not a materialized view",
+                    statement.name().name());
+        }
+        Table view = context.getStoredRelationForChange(statement.name());
+        if (statement.isConcurrent()) {
+            checkConcurrentRefresh(view, materialization, statement);
+        }
+        Catalog queryCatalog = context.getCatalog();
+        TableStorage storage = new TableStorage(context);
+        Table refreshed = storage.allocateStorage(view)
+                .withMaterialization(new Materialization(materialization.query(), statement.withData()));
+        context.editor.put(refreshed);
+        storage.deleteStorage(view);
+        if (statement.withData()) {
+            context.support.runQueryAsOwner(
+                    queryCatalog,
+                    view,
+                    materialization.query().decode(queryCatalog, BoundQuery.class),
+                    context.support.openRowWriter(context.getCatalog(), refreshed));
+        }
+    }
 
-private static void checkConcurrentRefresh(Table view, Materialization materialization, DdlStatement.Refresh statement) {
-if (!materialization.isPopulated()) {
-throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "CONCURRENTLY cannot be used when the materialized view is not populated");
-}
-if (!statement.withData()) {
-throw new SqlException(SqlState.SYNTAX_ERROR, "CONCURRENTLY and WITH NO DATA options cannot be used together");
-}
-if (view.indexes().stream().noneMatch(index -> index.isUnique() && index.getExpressions().isEmpty())) {
-throw SqlException.format(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot refresh materialized view \"%s\" concurrently", view.name())
-.withHint("Create a unique index with no WHERE clause on one or more columns of the materialized view.");
-}
-}
+    private static void checkConcurrentRefresh(
+            Table view, Materialization materialization, DdlStatement.Refresh statement) {
+        if (!materialization.isPopulated()) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "CONCURRENTLY cannot be used when the materialized view is not populated");
+        }
+        if (!statement.withData()) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR, "CONCURRENTLY and WITH NO DATA options cannot be used together");
+        }
+        if (view.indexes().stream()
+                .noneMatch(index -> index.isUnique() && index.getExpressions().isEmpty())) {
+            throw SqlException.format(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "cannot refresh materialized view \"%s\" concurrently",
+                            view.name())
+                    .withHint(
+                            "Create a unique index with no WHERE clause on one or more columns of the materialized view.");
+        }
+    }
 
-void setOptions(DdlStatement.SetViewOptions statement) {
-if (new ObjectResolver(context).findOwnedObject(statement.view(), statement.ifExists()) instanceof View view) {
-Map<String, String> options = new HashMap<>(view.options());
-options.keySet().removeAll(statement.options().keySet());
-options.putAll(statement.isReset() ? Map.of() : normalizeOptions(statement.options()));
-context.editor.put(new View(view.header(), view.columns(), view.query(), options));
-}
-}
+    void setOptions(DdlStatement.SetViewOptions statement) {
+        if (new ObjectResolver(context).findOwnedObject(statement.view(), statement.ifExists()) instanceof View view) {
+            Map<String, String> options = new HashMap<>(view.options());
+            options.keySet().removeAll(statement.options().keySet());
+            options.putAll(statement.isReset() ? Map.of() : normalizeOptions(statement.options()));
+            context.editor.put(new View(view.header(), view.columns(), view.query(), options));
+        }
+    }
 
-private static Map<String, String> normalizeOptions(Map<String, String> options) {
-return Map.copyOf(Maps.transformEntries(options, (name, value) -> switch (name) {
-case View.SECURITY_BARRIER, View.SECURITY_INVOKER -> parseBoolean(name, value);
-case "check_option" -> throw SqlException.unsupported("WITH CHECK OPTION");
-default -> throw SqlException.invalidParameter("unrecognized parameter \"" + name + "\"");
-}));
-}
+    private static Map<String, String> normalizeOptions(Map<String, String> options) {
+        return Map.copyOf(Maps.transformEntries(options, (name, value) -> switch (name) {
+            case View.SECURITY_BARRIER, View.SECURITY_INVOKER -> parseBoolean(name, value);
+            case "check_option" -> throw SqlException.unsupported("WITH CHECK OPTION");
+            default -> throw SqlException.invalidParameter("unrecognized parameter \"" + name + "\"");
+        }));
+    }
 
-private static String parseBoolean(String name, String value) {
-try {
-return TextFormat.parse(Types.BOOL, value, ConstantContext.INSTANCE).toString();
-} catch (SqlException e) {
-throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "invalid value for boolean option \"%s\": %s".formatted(name, value), e);
-}
-}
+    private static String parseBoolean(String name, String value) {
+        try {
+            return TextFormat.parse(Types.BOOL, value, ConstantContext.INSTANCE).toString();
+        } catch (SqlException e) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "invalid value for boolean option \"%s\": %s".formatted(name, value),
+                    e);
+        }
+    }
 
     /** Binds a query whose source positions do not refer to the statement's text. */
     private BoundStatement analyzeQuery(Query query) {

@@ -132,9 +132,14 @@ record CallPrinter(PrintContext context) {
 
     String formatAggregate(BoundExpression.Aggregate aggregate) {
         BoundExpression.Call call = aggregate.call();
-if (aggregate.isOrderedSet()) {
-return "%s(%s) WITHIN GROUP (%s)%s".formatted(formatBuiltinName(call.function().name()), context.expressions.formatAll(aggregate.getDirectArguments()), formatOrder(aggregate.orderBy()), formatFilter(aggregate.filter()));
-}
+        if (aggregate.isOrderedSet()) {
+            return "%s(%s) WITHIN GROUP (%s)%s"
+                    .formatted(
+                            formatBuiltinName(call.function().name()),
+                            context.expressions.formatAll(aggregate.getDirectArguments()),
+                            formatOrder(aggregate.orderBy()),
+                            formatFilter(aggregate.filter()));
+        }
         return formatBuiltinName(call.function().name()) + "(" + (aggregate.isDistinct() ? "DISTINCT " : "")
                 + (call.arguments().isEmpty() ? "*" : context.expressions.formatAll(call.arguments()))
                 + (aggregate.orderBy().isEmpty() ? "" : " " + formatOrder(aggregate.orderBy())) + ")"

@@ -119,9 +119,10 @@ final class ExpressionPrinter {
                 call.function().isOperator() ? printOperator(call) : createAtom(context.calls.formatBuiltin(call));
             case BoundExpression.RoutineCall call -> createAtom(context.calls.formatRoutineCall(call));
             case BoundExpression.Aggregate aggregate -> createAtom(context.calls.formatAggregate(aggregate));
-            case BoundExpression.Grouping grouping -> createAtom(context.calls.formatSpecialForm("GROUPING", grouping.keys()));
-case BoundExpression.GroupingSets _ -> throw new IllegalArgumentException("grouping sets outside GROUP BY");
-case BoundExpression.WindowCall call -> createAtom(context.calls.formatWindowCall(call));
+            case BoundExpression.Grouping grouping ->
+                createAtom(context.calls.formatSpecialForm("GROUPING", grouping.keys()));
+            case BoundExpression.GroupingSets _ -> throw new IllegalArgumentException("grouping sets outside GROUP BY");
+            case BoundExpression.WindowCall call -> createAtom(context.calls.formatWindowCall(call));
             case BoundExpression.And and -> printConnective(and.operands(), Precedence.AND);
             case BoundExpression.Or or -> printConnective(or.operands(), Precedence.OR);
             case BoundExpression.Not not -> printNegation(not.operand());

@@ -182,15 +182,22 @@ record QueryPrinter(PrintContext context) {
     /** Prints a key of GROUP BY, DISTINCT ON or ORDER BY. A result column is its position unless its expression denotes it. */
     private String formatKey(BoundQuery query, BoundExpression key) {
         if (key instanceof BoundExpression.GroupingSets sets) {
-String elements = formatKeys(query, sets.elements());
-return switch (sets.kind()) {
-case LIST -> (sets.elements().size() == 1 ? "ROW(" : "(") + elements + ")";
-case ROLLUP, CUBE -> sets.kind() + "(" + elements + ")";
-case DISTINCT -> "DISTINCT " + elements;
-case GROUPING_SETS -> "GROUPING SETS (" + PrintContext.joinItems(sets.elements(), element -> element instanceof BoundExpression.GroupingSets ? formatKey(query, element) : "(" + formatKey(query, element) + ")") + ")";
-};
-}
-if (key instanceof BoundExpression.Constant constant) {
+            String elements = formatKeys(query, sets.elements());
+            return switch (sets.kind()) {
+                case LIST -> (sets.elements().size() == 1 ? "ROW(" : "(") + elements + ")";
+                case ROLLUP, CUBE -> sets.kind() + "(" + elements + ")";
+                case DISTINCT -> "DISTINCT " + elements;
+                case GROUPING_SETS ->
+                    "GROUPING SETS ("
+                            + PrintContext.joinItems(
+                                    sets.elements(),
+                                    element -> element instanceof BoundExpression.GroupingSets
+                                            ? formatKey(query, element)
+                                            : "(" + formatKey(query, element) + ")")
+                            + ")";
+            };
+        }
+        if (key instanceof BoundExpression.Constant constant) {
             return context.constants.formatLiteral(constant) + "::" + context.constants.formatType(constant.type());
         }
         if (!(key instanceof BoundExpression.OutputReference output)) {

@@ -60,9 +60,9 @@ final class RangeNames {
         PSortedSet<String> outerNames = usedNames;
         int outerUnqualifiedId = unqualifiedRangeId;
         if (unqualifiedRangeId == BoundExpression.ColumnReference.TABLE_RANGE_ID) {
-unqualifiedRangeId = -1; // A column of a policy's subquery could hide that of the table.
-}
-String text = printer.get();
+            unqualifiedRangeId = -1; // A column of a policy's subquery could hide that of the table.
+        }
+        String text = printer.get();
         rangesById = outerRanges;
         commonTablesById = outerTables;
         usedNames = outerNames;

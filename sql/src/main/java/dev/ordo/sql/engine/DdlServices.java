@@ -1,6 +1,5 @@
 package dev.ordo.sql.engine;
 
-import dev.ordo.sql.executor.StatementPlan;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -29,6 +28,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
+import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.sql.executor.table.ForeignKeyLink;
 import dev.ordo.sql.executor.table.IndexLayout;
@@ -119,7 +119,9 @@ final class DdlServices implements DdlSupport {
     /** Returns expression, or raises the errors that only its compilation finds. */
     private BoundExpression checkExpression(
             AnalysisContext context, @Nullable Table table, ExpressionKind kind, BoundExpression expression) {
-        if (kind != ExpressionKind.POLICY && !TableCompiler.compileExpression(getEnvironment(context.catalog()), table, expression, context.access())
+        if (kind != ExpressionKind.POLICY
+                && !TableCompiler.compileExpression(
+                                getEnvironment(context.catalog()), table, expression, context.access())
                         .isImmutable()
                 && kind == ExpressionKind.IMMUTABLE) {
             throw new SqlException(
@@ -183,18 +185,18 @@ final class DdlServices implements DdlSupport {
     @Override
     public void runQuery(Catalog catalog, Query query, Consumer<@Nullable Object[]> consumer) {
         runPlan(createPlanner(catalog).planDml(query), consumer);
-}
+    }
 
-@Override
-public void runQueryAsOwner(Catalog catalog, Table view, BoundQuery query, Consumer<@Nullable Object[]> consumer) {
-runAsTableOwner(catalog, view, () -> {
-runPlan(createPlanner(catalog).planDml(query), consumer);
-return true;
-});
-}
+    @Override
+    public void runQueryAsOwner(Catalog catalog, Table view, BoundQuery query, Consumer<@Nullable Object[]> consumer) {
+        runAsTableOwner(catalog, view, () -> {
+            runPlan(createPlanner(catalog).planDml(query), consumer);
+            return true;
+        });
+    }
 
-private void runPlan(StatementPlan plan, Consumer<@Nullable Object[]> consumer) {
-try (StatementResult result = plan.execute(new Object[0], execution)) {
+    private void runPlan(StatementPlan plan, Consumer<@Nullable Object[]> consumer) {
+        try (StatementResult result = plan.execute(new Object[0], execution)) {
             for (@Nullable Object[] row = result.nextRow(); row != null; row = result.nextRow()) {
                 consumer.accept(row);
             }

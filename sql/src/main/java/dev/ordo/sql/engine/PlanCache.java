@@ -334,16 +334,28 @@ final class PlanCache implements StatementRunner, PlanFactory {
     }
 
     @Override
-public StatementPlan getPlanWithoutPolicies(String text, List<SqlType> parameterTypes, Execution execution) {
-// No client can send a text with a NUL, so none gets this plan from the cache.
-Key key = new Key('\0' + text, parameterTypes, execution.getRoleName(), execution.getSearchPath());
-CachedStatement statement = execution.chargePlanning(key.text, parameterTypes, text.length(),
-() -> getGeneration(execution).statements.get(key, _ -> createStatement(text, parameterTypes, types -> createPlanner(types, null, execution).omitPolicies(), execution)),
-CachedStatement::getPlanningStepCount);
-return requireNonNull(statement.findValidPlan(execution));
-}
+    public StatementPlan getPlanWithoutPolicies(String text, List<SqlType> parameterTypes, Execution execution) {
+        // No client can send a text with a NUL, so none gets this plan from the cache.
+        Key key = new Key('\0' + text, parameterTypes, execution.getRoleName(), execution.getSearchPath());
+        CachedStatement statement = execution.chargePlanning(
+                key.text,
+                parameterTypes,
+                text.length(),
+                () -> getGeneration(execution)
+                        .statements
+                        .get(
+                                key,
+                                _ -> createStatement(
+                                        text,
+                                        parameterTypes,
+                                        types -> createPlanner(types, null, execution)
+                                                .omitPolicies(),
+                                        execution)),
+                CachedStatement::getPlanningStepCount);
+        return requireNonNull(statement.findValidPlan(execution));
+    }
 
-@Override
+    @Override
     public @Nullable Object callRoutine(
             Routine routine, SqlType resultType, @Nullable Object[] arguments, Execution execution) {
         return execution

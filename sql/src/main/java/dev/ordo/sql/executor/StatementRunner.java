@@ -18,6 +18,6 @@ public interface StatementRunner {
     /** Returns the plan of a statement for the current catalog, role and search path of execution. */
     StatementPlan getPlan(String text, List<SqlType> parameterTypes, Execution execution);
 
-/** As {@link #getPlan}, for a statement of a foreign key, which sees the rows that policies hide. */
-StatementPlan getPlanWithoutPolicies(String text, List<SqlType> parameterTypes, Execution execution);
+    /** As {@link #getPlan}, for a statement of a foreign key, which sees the rows that policies hide. */
+    StatementPlan getPlanWithoutPolicies(String text, List<SqlType> parameterTypes, Execution execution);
 }

@@ -84,7 +84,7 @@ final class AggregateFunctions {
         for (SqlType type : List.of(INT2, INT4, INT8)) {
             all.define("bit_and", type, type).aggregate(_ -> new Reduction((a, b) -> (Long) a & (Long) b));
             all.define("bit_or", type, type).aggregate(_ -> new Reduction((a, b) -> (Long) a | (Long) b));
-all.define("bit_xor", type, type).aggregate(_ -> new Reduction((a, b) -> (Long) a ^ (Long) b));
+            all.define("bit_xor", type, type).aggregate(_ -> new Reduction((a, b) -> (Long) a ^ (Long) b));
         }
         for (SqlType type : List.of(FLOAT4, FLOAT8)) {
             all.define("sum", type, type)

@@ -48,13 +48,14 @@ public interface FunctionBody {
     }
 
     /** An aggregate with WITHIN GROUP. Its last parameter is the sorted value, and the others are its direct arguments. */
-@FunctionalInterface
-interface OrderedSet extends FunctionBody {
-/** @param values the valueCount values that are not null, in order */
-@Nullable Object compute(@Nullable Object[] directArguments, Iterator<Object> values, long valueCount);
-}
+    @FunctionalInterface
+    interface OrderedSet extends FunctionBody {
+        /** @param values the valueCount values that are not null, in order */
+        @Nullable
+        Object compute(@Nullable Object[] directArguments, Iterator<Object> values, long valueCount);
+    }
 
-/** The state of an aggregate for one group. */
+    /** The state of an aggregate for one group. */
     interface Accumulator {
         /** Adds one row. The accumulator handles null arguments itself. */
         void add(FunctionContext context, @Nullable Object[] arguments);

@@ -53,7 +53,8 @@ public record TextDefinitionReader(FunctionRegistry functions, SiteObjects siteO
                             new View(
                                     view.header(),
                                     view.columns(),
-                                    readText(view.query(), source -> bindView(catalog, view, source)), view.options());
+                                    readText(view.query(), source -> bindView(catalog, view, source)),
+                                    view.options());
                         case Routine routine -> readRoutine(catalog, routine);
                         default -> object;
                     });

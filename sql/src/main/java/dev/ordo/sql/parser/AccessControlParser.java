@@ -31,7 +31,7 @@ final class AccessControlParser {
         Boolean isSuperuser = null;
         Boolean canLogin = impliesLogin ? true : null;
         Boolean canReplicate = null;
-Boolean bypassesRowSecurity = null;
+        Boolean bypassesRowSecurity = null;
         String password = null;
         Integer connectionLimit = null;
         List<String> inRoles = List.of();
@@ -53,8 +53,8 @@ Boolean bypassesRowSecurity = null;
                 canLogin = tokens.next().is("login");
             } else if (tokens.isAtAny("replication", "noreplication")) {
                 canReplicate = tokens.next().is("replication");
-} else if (tokens.isAtAny("bypassrls", "nobypassrls")) {
-bypassesRowSecurity = tokens.next().is("bypassrls");
+            } else if (tokens.isAtAny("bypassrls", "nobypassrls")) {
+                bypassesRowSecurity = tokens.next().is("bypassrls");
             } else if (tokens.accept("password") || tokens.accept("encrypted", "password")) {
                 password = tokens.accept("null") ? "" : tokens.expectString();
             } else if (tokens.accept("connection", "limit")) {
@@ -65,7 +65,8 @@ bypassesRowSecurity = tokens.next().is("bypassrls");
                 tokens.expectAny("inherit", "nocreatedb", "nocreaterole");
             }
         }
-        return new DdlStatement.RoleOptions(isSuperuser, canLogin, canReplicate, bypassesRowSecurity, password, connectionLimit, inRoles);
+        return new DdlStatement.RoleOptions(
+                isSuperuser, canLogin, canReplicate, bypassesRowSecurity, password, connectionLimit, inRoles);
     }
 
     private int parseConnectionLimit() {

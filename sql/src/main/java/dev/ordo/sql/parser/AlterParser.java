@@ -30,9 +30,9 @@ final class AlterParser {
 
     DdlStatement parseAlter() {
         if (tokens.accept("policy")) {
-return new PolicyParser(parser).parseCommand("ALTER");
-}
-ObjectCommandParser objects = new ObjectCommandParser(parser);
+            return new PolicyParser(parser).parseCommand("ALTER");
+        }
+        ObjectCommandParser objects = new ObjectCommandParser(parser);
         Kind kind = objects.parseKind("ALTER");
         boolean ifExists = tokens.accept("if", "exists");
         ObjectName object = objects.parseObjectName(kind);
@@ -52,9 +52,10 @@ ObjectCommandParser objects = new ObjectCommandParser(parser);
             return new PartitionParser(parser).parseAlter(object, ifExists);
         }
         if (kind == Kind.VIEW && tokens.isAtAny("set", "reset")) {
-return new DdlStatement.SetViewOptions(object, ifExists, tokens.next().is("reset"), new CreateParser(parser).parseViewOptions());
-}
-return switch (kind) {
+            return new DdlStatement.SetViewOptions(
+                    object, ifExists, tokens.next().is("reset"), new CreateParser(parser).parseViewOptions());
+        }
+        return switch (kind) {
             case TABLE -> new DdlStatement.AlterTable(object.name(), ifExists, parseTableActions());
             case SEQUENCE ->
                 new DdlStatement.AlterSequence(
@@ -62,7 +63,7 @@ return switch (kind) {
             case PUBLICATION ->
                 new PublicationParser(tokens).parseAlter(object.name().name());
             case TYPE -> parseAlterEnum(object.name());
-case FUNCTION, PROCEDURE, ROUTINE -> new RoutineParser(parser).parseAlterRoutine(object);
+            case FUNCTION, PROCEDURE, ROUTINE -> new RoutineParser(parser).parseAlterRoutine(object);
             case ROLE -> {
                 if (tokens.isAtAny("set", "reset")) {
                     yield new AccessControlParser(parser)
@@ -128,12 +129,15 @@ case FUNCTION, PROCEDURE, ROUTINE -> new RoutineParser(parser).parseAlterRoutine
 
     private AlterTableAction parseTableAction() {
         boolean isNegated = tokens.accept("no", "force");
-if (isNegated || (tokens.isAtAny("enable", "disable", "force") && tokens.peek(1).is("row"))) {
-String keyword = isNegated ? "force" : tokens.next().text();
-tokens.expect("row", "level", "security");
-return new AlterTableAction.SetRowSecurity(keyword.equals("force"), !isNegated && !keyword.equals("disable"));
-}
-if (tokens.accept("replica", "identity")) {
+        if (isNegated
+                || (tokens.isAtAny("enable", "disable", "force")
+                        && tokens.peek(1).is("row"))) {
+            String keyword = isNegated ? "force" : tokens.next().text();
+            tokens.expect("row", "level", "security");
+            return new AlterTableAction.SetRowSecurity(
+                    keyword.equals("force"), !isNegated && !keyword.equals("disable"));
+        }
+        if (tokens.accept("replica", "identity")) {
             tokens.rejectAny("REPLICA IDENTITY ", "nothing", "using");
             return new AlterTableAction.SetReplicaIdentity(
                     tokens.expectAny("default", "full").equals("full"));

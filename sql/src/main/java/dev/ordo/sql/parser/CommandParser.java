@@ -24,16 +24,7 @@ final class CommandParser {
             return sessionStatement;
         }
         tokens.rejectAny(
-                "",
-                "listen",
-                "notify",
-                "cluster",
-                "load",
-                "reassign",
-                "security",
-                "import",
-                "checkpoint",
-                "reindex");
+                "", "listen", "notify", "cluster", "load", "reassign", "security", "import", "checkpoint", "reindex");
         int mark = tokens.getMark();
         String keyword = tokens.peek().kind() == Token.Kind.WORD ? tokens.next().text() : "";
         return switch (keyword) {
@@ -49,11 +40,12 @@ final class CommandParser {
             case "comment" -> new ObjectCommandParser(parser).parseComment();
             case "grant", "revoke" -> new AccessControlParser(parser).parseGrant(keyword.equals("grant"));
             case "truncate" -> parseTruncate();
-case "refresh" -> {
-tokens.expect("materialized", "view");
-boolean isConcurrent = tokens.accept("concurrently");
-yield new DdlStatement.Refresh(tokens.expectQualifiedName(), isConcurrent, new CreateParser(parser).parseWithData());
-}
+            case "refresh" -> {
+                tokens.expect("materialized", "view");
+                boolean isConcurrent = tokens.accept("concurrently");
+                yield new DdlStatement.Refresh(
+                        tokens.expectQualifiedName(), isConcurrent, new CreateParser(parser).parseWithData());
+            }
             case "vacuum" -> parseMaintenance("VACUUM");
             case "analyze", "analyse" -> parseMaintenance("ANALYZE");
             case "schema" -> parseSchemaChange();

@@ -1,12 +1,10 @@
 package dev.ordo.sql.parser;
 
 import com.google.common.base.Ascii;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import dev.ordo.sql.ast.LikeClause;
 import dev.ordo.sql.ast.ColumnDefinition;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DdlStatement.IndexElement;
+import dev.ordo.sql.ast.LikeClause;
 import dev.ordo.sql.ast.PartitionCommand;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement;
@@ -17,7 +15,9 @@ import dev.ordo.sql.ast.TableConstraint;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -51,9 +51,9 @@ final class CreateParser {
                     SqlState.DUPLICATE_DATABASE, "database \"" + TokenStream.DATABASE_NAME + "\" already exists");
         }
         if (!orReplace && tokens.accept("policy")) {
-return new PolicyParser(parser).parseCommand("CREATE");
-}
-ObjectCommandParser.rejectUnsupportedKind(tokens, "CREATE ");
+            return new PolicyParser(parser).parseCommand("CREATE");
+        }
+        ObjectCommandParser.rejectUnsupportedKind(tokens, "CREATE ");
         if (tokens.isAtAny("temp", "temporary", "local", "global")) {
             throw tokens.createUnsupportedError("CREATE TEMPORARY");
         }
@@ -61,10 +61,10 @@ ObjectCommandParser.rejectUnsupportedKind(tokens, "CREATE ");
             throw tokens.createSyntaxError();
         }
         if (tokens.accept("materialized", "view")) {
-boolean ifNotExists = parseIfNotExists();
-return parseCreateTableAs(tokens.expectQualifiedName(), ifNotExists, true);
-}
-if (tokens.accept("publication")) {
+            boolean ifNotExists = parseIfNotExists();
+            return parseCreateTableAs(tokens.expectQualifiedName(), ifNotExists, true);
+        }
+        if (tokens.accept("publication")) {
             return new PublicationParser(tokens).parseCreate();
         }
         tokens.accept("unlogged");
@@ -110,13 +110,13 @@ if (tokens.accept("publication")) {
         TableElementParser elements = new TableElementParser(parser);
         List<ColumnDefinition> columns = new ArrayList<>();
         List<TableConstraint> constraints = new ArrayList<>();
-List<LikeClause> likeClauses = new ArrayList<>();
+        List<LikeClause> likeClauses = new ArrayList<>();
         tokens.expect("(");
         if (!tokens.isAt(")")) {
             do {
                 if (tokens.accept("like")) {
-likeClauses.add(elements.parseLikeClause(columns.size()));
-} else if (elements.isAtTableConstraint()) {
+                    likeClauses.add(elements.parseLikeClause(columns.size()));
+                } else if (elements.isAtTableConstraint()) {
                     constraints.add(elements.parseTableConstraint());
                 } else {
                     columns.add(elements.parseColumn(constraints));
@@ -127,8 +127,8 @@ likeClauses.add(elements.parseLikeClause(columns.size()));
         tokens.rejectAny("CREATE TABLE ... ", "inherits");
         PartitionCommand.Key key = new PartitionParser(parser).parseOptionalKey();
         skipTableOptions();
-        DdlStatement.CreateTable table =
-                new DdlStatement.CreateTable(name, ifNotExists, List.copyOf(columns), List.copyOf(constraints), List.copyOf(likeClauses));
+        DdlStatement.CreateTable table = new DdlStatement.CreateTable(
+                name, ifNotExists, List.copyOf(columns), List.copyOf(constraints), List.copyOf(likeClauses));
         return key == null ? table : new DdlStatement.ChangePartitions(new PartitionCommand.CreateRoot(table, key));
     }
 
@@ -203,14 +203,16 @@ likeClauses.add(elements.parseLikeClause(columns.size()));
             throw tokens.createUnsupportedError("WITH CHECK OPTION");
         }
         return new DdlStatement.CreateView(name, orReplace, columnNames, options, tokens.getTextFrom(first));
-}
+    }
 
-Map<String, String> parseViewOptions() {
-Map<String, String> options = new LinkedHashMap<>();
-tokens.parseParenthesizedList(() -> Map.entry(tokens.expectLabel(), tokens.accept("=") ? Ascii.toLowerCase(tokens.expectOptionValue()) : "true"))
-.forEach(option -> options.put(option.getKey(), option.getValue()));
-return options;
-}
+    Map<String, String> parseViewOptions() {
+        Map<String, String> options = new LinkedHashMap<>();
+        tokens.parseParenthesizedList(() -> Map.entry(
+                        tokens.expectLabel(),
+                        tokens.accept("=") ? Ascii.toLowerCase(tokens.expectOptionValue()) : "true"))
+                .forEach(option -> options.put(option.getKey(), option.getValue()));
+        return options;
+    }
 
     private DdlStatement parseCreateSchema() {
         boolean ifNotExists = parseIfNotExists();

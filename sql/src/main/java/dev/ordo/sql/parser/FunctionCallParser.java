@@ -39,14 +39,14 @@ final class FunctionCallParser {
         }
         tokens.expect(")");
         boolean isWithinGroup = tokens.accept("within", "group");
-if (isWithinGroup) {
-tokens.expect("(");
-if (isDistinct || !orderBy.isEmpty() || !tokens.isAt("order")) {
-throw tokens.createSyntaxError("WITHIN GROUP needs one ORDER BY clause, and allows no DISTINCT");
-}
-orderBy = parser.queries.parseOrderBy();
-tokens.expect(")");
-}
+        if (isWithinGroup) {
+            tokens.expect("(");
+            if (isDistinct || !orderBy.isEmpty() || !tokens.isAt("order")) {
+                throw tokens.createSyntaxError("WITHIN GROUP needs one ORDER BY clause, and allows no DISTINCT");
+            }
+            orderBy = parser.queries.parseOrderBy();
+            tokens.expect(")");
+        }
         Expression filter = null;
         if (tokens.accept("filter", "(", "where")) {
             filter = expressions.parseExpression();

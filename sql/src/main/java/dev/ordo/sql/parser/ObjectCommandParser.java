@@ -29,7 +29,6 @@ final class ObjectCommandParser {
             "foreign table",
             "language",
             "large object",
-            
             "operator",
             "owned",
             "policy",
@@ -70,9 +69,9 @@ final class ObjectCommandParser {
     Kind parseKind(String command) {
         rejectUnsupportedKind(tokens, command + " ");
         if (tokens.accept("materialized", "view")) {
-return Kind.MATERIALIZED_VIEW;
-}
-if (tokens.acceptAny("user", "group")) {
+            return Kind.MATERIALIZED_VIEW;
+        }
+        if (tokens.acceptAny("user", "group")) {
             return Kind.ROLE;
         }
 
@@ -133,9 +132,9 @@ if (tokens.acceptAny("user", "group")) {
 
     DdlStatement parseDrop() {
         if (tokens.accept("policy")) {
-return new PolicyParser(parser).parseCommand("DROP");
-}
-Kind kind = parseKind("DROP");
+            return new PolicyParser(parser).parseCommand("DROP");
+        }
+        Kind kind = parseKind("DROP");
         if (kind == Kind.INDEX) {
             tokens.accept("concurrently");
         }

@@ -304,23 +304,30 @@ final class QueryParser {
         return parser.expressions.parseExpression();
     }
 
-private List<Expression> parseGroupBy() {
-boolean isDistinct = !tokens.accept("all") && tokens.accept("distinct");
-List<Expression> items = tokens.parseList(this::parseGroupingElement);
-return isDistinct && items.stream().anyMatch(Expression.GroupingSets.class::isInstance)
-? List.of(new Expression.GroupingSets(Expression.GroupingKind.DISTINCT, items)) : items;
-}
+    private List<Expression> parseGroupBy() {
+        boolean isDistinct = !tokens.accept("all") && tokens.accept("distinct");
+        List<Expression> items = tokens.parseList(this::parseGroupingElement);
+        return isDistinct && items.stream().anyMatch(Expression.GroupingSets.class::isInstance)
+                ? List.of(new Expression.GroupingSets(Expression.GroupingKind.DISTINCT, items))
+                : items;
+    }
 
-private Expression parseGroupingElement() {
-if (tokens.accept("grouping", "sets")) {
-return new Expression.GroupingSets(Expression.GroupingKind.GROUPING_SETS, tokens.parseNested(() -> tokens.parseParenthesizedList(this::parseGroupingElement)));
-}
-if (tokens.isAtAny("rollup", "cube") && tokens.peek(1).is("(")) {
-Expression.GroupingKind kind = tokens.next().is("cube") ? Expression.GroupingKind.CUBE : Expression.GroupingKind.ROLLUP;
-return new Expression.GroupingSets(kind, tokens.parseParenthesizedList(parser.expressions::parseExpression));
-}
-return tokens.accept("(", ")") ? new Expression.GroupingSets(Expression.GroupingKind.LIST, List.of()) : parser.expressions.parseExpression();
-}
+    private Expression parseGroupingElement() {
+        if (tokens.accept("grouping", "sets")) {
+            return new Expression.GroupingSets(
+                    Expression.GroupingKind.GROUPING_SETS,
+                    tokens.parseNested(() -> tokens.parseParenthesizedList(this::parseGroupingElement)));
+        }
+        if (tokens.isAtAny("rollup", "cube") && tokens.peek(1).is("(")) {
+            Expression.GroupingKind kind =
+                    tokens.next().is("cube") ? Expression.GroupingKind.CUBE : Expression.GroupingKind.ROLLUP;
+            return new Expression.GroupingSets(
+                    kind, tokens.parseParenthesizedList(parser.expressions::parseExpression));
+        }
+        return tokens.accept("(", ")")
+                ? new Expression.GroupingSets(Expression.GroupingKind.LIST, List.of())
+                : parser.expressions.parseExpression();
+    }
 
     private Query.NamedWindow parseNamedWindow() {
         String name = tokens.expectIdentifier();

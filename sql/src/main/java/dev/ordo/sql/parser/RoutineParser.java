@@ -1,11 +1,10 @@
 package dev.ordo.sql.parser;
 
-import dev.ordo.sql.ast.ObjectName;
-import java.util.Objects;
 import com.google.common.base.Ascii;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DdlStatement.FunctionParameter;
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
+import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.TypeName;
@@ -13,6 +12,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one CREATE or ALTER of a function or procedure, or the parameter list that identifies a function. */
@@ -24,9 +24,9 @@ final class RoutineParser {
     private boolean hasStandardBody;
     private boolean hasReturnBody;
     private @Nullable String volatility;
-private @Nullable Boolean isStrict;
-private @Nullable Boolean isSecurityDefiner;
-private boolean changesSearchPath;
+    private @Nullable Boolean isStrict;
+    private @Nullable Boolean isSecurityDefiner;
+    private boolean changesSearchPath;
     private @Nullable List<String> searchPath;
 
     RoutineParser(Parser parser) {
@@ -76,33 +76,48 @@ private boolean changesSearchPath;
                 language,
                 body,
                 hasStandardBody,
-                hasReturnBody, Objects.requireNonNullElse(volatility, "volatile"), Boolean.TRUE.equals(isStrict), Boolean.TRUE.equals(isSecurityDefiner), searchPath);
-}
+                hasReturnBody,
+                Objects.requireNonNullElse(volatility, "volatile"),
+                Boolean.TRUE.equals(isStrict),
+                Boolean.TRUE.equals(isSecurityDefiner),
+                searchPath);
+    }
 
-/** Parses the options that follow the name of object. */
-DdlStatement parseAlterRoutine(ObjectName object) {
-boolean hasFunctionOption = false;
-do {
-tokens.rejectAny("ALTER " + object.kind() + " ... ", "depends", "no");
-if (tokens.isAtAny("as", "return", "begin", "language")) {
-throw tokens.createSyntaxError();
-}
-hasFunctionOption |= isAtFunctionOption();
-if (!tokens.accept("reset")) {
-parseOption();
-} else if (tokens.acceptAny("all", "search_path")) {
-changesSearchPath = true;
-searchPath = null;
-} else {
-tokens.expectQualifiedName(); // A routine has no other setting.
-}
-} while (!tokens.accept("restrict") && !tokens.isAtStatementEnd());
-return new DdlStatement.AlterRoutine(object, volatility, isStrict, isSecurityDefiner, hasFunctionOption, changesSearchPath, searchPath);
-}
+    /** Parses the options that follow the name of object. */
+    DdlStatement parseAlterRoutine(ObjectName object) {
+        boolean hasFunctionOption = false;
+        do {
+            tokens.rejectAny("ALTER " + object.kind() + " ... ", "depends", "no");
+            if (tokens.isAtAny("as", "return", "begin", "language")) {
+                throw tokens.createSyntaxError();
+            }
+            hasFunctionOption |= isAtFunctionOption();
+            if (!tokens.accept("reset")) {
+                parseOption();
+            } else if (tokens.acceptAny("all", "search_path")) {
+                changesSearchPath = true;
+                searchPath = null;
+            } else {
+                tokens.expectQualifiedName(); // A routine has no other setting.
+            }
+        } while (!tokens.accept("restrict") && !tokens.isAtStatementEnd());
+        return new DdlStatement.AlterRoutine(
+                object, volatility, isStrict, isSecurityDefiner, hasFunctionOption, changesSearchPath, searchPath);
+    }
 
-private boolean isAtFunctionOption() {
-return tokens.isAtAny("strict", "called", "returns", "immutable", "stable", "volatile", "leakproof", "cost", "rows", "parallel");
-}
+    private boolean isAtFunctionOption() {
+        return tokens.isAtAny(
+                "strict",
+                "called",
+                "returns",
+                "immutable",
+                "stable",
+                "volatile",
+                "leakproof",
+                "cost",
+                "rows",
+                "parallel");
+    }
 
     List<FunctionParameter> parseParameters() {
         return tokens.parseArgumentList(this::parseParameter);
@@ -183,7 +198,7 @@ return tokens.isAtAny("strict", "called", "returns", "immutable", "stable", "vol
                 throw tokens.createUnsupportedError("a function setting other than SET search_path TO schemas");
             }
             tokens.expectAny("to", "=");
-changesSearchPath = true;
+            changesSearchPath = true;
             searchPath = tokens.accept("default") ? null : tokens.parseList(tokens::expectLabelOrString);
         } else if (tokens.acceptAny("cost", "rows", "parallel")) {
             tokens.expectOptionValue();

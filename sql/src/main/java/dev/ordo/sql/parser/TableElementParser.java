@@ -1,11 +1,9 @@
 package dev.ordo.sql.parser;
 
 import com.google.common.base.Ascii;
-import dev.ordo.sql.ast.LikeClause;
-import java.util.EnumSet;
-import java.util.Set;
 import dev.ordo.sql.ast.ColumnDefinition;
 import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.LikeClause;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SequenceOption;
 import dev.ordo.sql.ast.SourceExpression;
@@ -14,7 +12,9 @@ import dev.ordo.sql.ast.TableConstraint.Deferrability;
 import dev.ordo.sql.ast.TableConstraint.ReferentialAction;
 import dev.ordo.sql.ast.TypeName;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the column definitions and constraints of CREATE TABLE and ALTER TABLE. */
@@ -95,19 +95,29 @@ final class TableElementParser {
     }
 
     /** Parses what follows LIKE. */
-LikeClause parseLikeClause(int columnIndex) {
-QualifiedName source = tokens.expectQualifiedName();
-Set<LikeClause.Property> properties = EnumSet.noneOf(LikeClause.Property.class);
-while (tokens.isAtAny("including", "excluding")) {
-boolean isIncluded = tokens.next().is("including");
-List<LikeClause.Property> named = tokens.accept("all") ? List.of(LikeClause.Property.values())
-: List.of(LikeClause.Property.valueOf(Ascii.toUpperCase(tokens.expectAny("comments", "constraints", "defaults", "generated", "identity", "indexes", "compression", "statistics", "storage"))));
-named.forEach(isIncluded ? properties::add : properties::remove);
-}
-return new LikeClause(source, properties, columnIndex);
-}
+    LikeClause parseLikeClause(int columnIndex) {
+        QualifiedName source = tokens.expectQualifiedName();
+        Set<LikeClause.Property> properties = EnumSet.noneOf(LikeClause.Property.class);
+        while (tokens.isAtAny("including", "excluding")) {
+            boolean isIncluded = tokens.next().is("including");
+            List<LikeClause.Property> named = tokens.accept("all")
+                    ? List.of(LikeClause.Property.values())
+                    : List.of(LikeClause.Property.valueOf(Ascii.toUpperCase(tokens.expectAny(
+                            "comments",
+                            "constraints",
+                            "defaults",
+                            "generated",
+                            "identity",
+                            "indexes",
+                            "compression",
+                            "statistics",
+                            "storage"))));
+            named.forEach(isIncluded ? properties::add : properties::remove);
+        }
+        return new LikeClause(source, properties, columnIndex);
+    }
 
-boolean isAtTableConstraint() {
+    boolean isAtTableConstraint() {
         return tokens.isAtAny("constraint", "primary", "unique", "check", "foreign")
                 || tokens.isAt("exclude", "(")
                 || tokens.isAt("exclude", "using");

@@ -1,19 +1,16 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.bound.BoundQuery;
-import dev.ordo.sql.catalog.View;
-import dev.ordo.sql.rewrite.ViewExpander;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.Call;
 import dev.ordo.sql.executor.expression.StatefulFunctions;
@@ -26,13 +23,16 @@ import dev.ordo.sql.planner.optimizer.NamedValue;
 import dev.ordo.sql.planner.optimizer.PlanningContext;
 import dev.ordo.sql.planner.optimizer.ScalarFactory;
 import dev.ordo.sql.replay.PlanningBudget;
+import dev.ordo.sql.rewrite.ViewExpander;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,15 +57,15 @@ final class CompilerContext extends PlanningContext {
     AccessControl access;
 
     /** The statement's own role, with which a view that has security_invoker runs. */
-final @Nullable AccessControl invokerAccess;
+    final @Nullable AccessControl invokerAccess;
 
-/** Whether the statement is a referential action, which must reach the rows that policies hide from the owner. */
-boolean isReferentialAction;
+    /** Whether the statement is a referential action, which must reach the rows that policies hide from the owner. */
+    boolean isReferentialAction;
 
-/** The tables whose policies are being compiled. */
-final Set<Integer> activePolicyTableOids = new HashSet<>();
+    /** The tables whose policies are being compiled. */
+    final Set<Integer> activePolicyTableOids = new HashSet<>();
 
-/** Whether the owners of the definitions that the statement uses need their privileges. */
+    /** Whether the owners of the definitions that the statement uses need their privileges. */
     boolean checksDefinitions = true;
 
     /** Whether the statement is the query of a cursor that skips the locked rows which have changed since it was opened. */
@@ -94,7 +94,7 @@ final Set<Integer> activePolicyTableOids = new HashSet<>();
         this.environment = environment;
 
         this.access = access;
-this.invokerAccess = access;
+        this.invokerAccess = access;
     }
 
     void checkPrivilege(SchemaObject object, Privilege privilege) {
@@ -106,20 +106,31 @@ this.invokerAccess = access;
     /** Runs action, which compiles a part of the stored definition of object, with the privileges of its owner. */
     <T> T compileDefinition(SchemaObject object, Supplier<T> action) {
         if (access == null || !checksDefinitions) {
-return compileDefinitionAs(null, action);
-}
-return compileDefinitionAs(object instanceof View view && view.isOptionOn(View.SECURITY_INVOKER) ? invokerAccess : new AccessControl(catalog, catalog.getRole(object.header().ownerOid())), action);
-}
+            return compileDefinitionAs(null, action);
+        }
+        return compileDefinitionAs(
+                object instanceof View view && view.isOptionOn(View.SECURITY_INVOKER)
+                        ? invokerAccess
+                        : new AccessControl(
+                                catalog, catalog.getRole(object.header().ownerOid())),
+                action);
+    }
 
-/** Returns tree with its views expanded, and records what it depends on. */
-<T> T expandViews(T tree, PlanningBudget expansionBudget) {
-dependencies.addTree(tree);
-return !dependencies.hasView() ? tree : new ViewExpander(catalog, view -> dependencies.addTree(view.query().decode(catalog, BoundQuery.class)), expansionBudget).expand(tree);
-}
+    /** Returns tree with its views expanded, and records what it depends on. */
+    <T> T expandViews(T tree, PlanningBudget expansionBudget) {
+        dependencies.addTree(tree);
+        return !dependencies.hasView()
+                ? tree
+                : new ViewExpander(
+                                catalog,
+                                view -> dependencies.addTree(view.query().decode(catalog, BoundQuery.class)),
+                                expansionBudget)
+                        .expand(tree);
+    }
 
-<T> T compileDefinitionAs(@Nullable AccessControl definitionAccess, Supplier<T> action) {
-AccessControl outerAccess = access;
-access = definitionAccess;
+    <T> T compileDefinitionAs(@Nullable AccessControl definitionAccess, Supplier<T> action) {
+        AccessControl outerAccess = access;
+        access = definitionAccess;
         definitionNesting++;
         T result = action.get();
         definitionNesting--;

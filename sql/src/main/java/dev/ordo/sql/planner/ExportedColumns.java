@@ -4,7 +4,6 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.Index;
-import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;

@@ -160,8 +160,8 @@ final class ExpressionCompiler {
                                         aggregate.orderBy(),
                                         aggregate.filter()));
             case BoundExpression.Grouping _ -> createInteger(0); // Grouping sets have replaced it.
-case BoundExpression.GroupingSets _ -> throw new IllegalArgumentException("grouping sets outside GROUP BY");
-case BoundExpression.WindowCall call ->
+            case BoundExpression.GroupingSets _ -> throw new IllegalArgumentException("grouping sets outside GROUP BY");
+            case BoundExpression.WindowCall call ->
                 requireNonNull(scope.block).windows.compileCall(this, call);
             case BoundExpression.And and -> SpecialFormExpression.createAnd(compileAll(and.operands()));
             case BoundExpression.Or or -> SpecialFormExpression.createOr(compileAll(or.operands()));

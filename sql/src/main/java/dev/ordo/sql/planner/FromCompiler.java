@@ -1,14 +1,13 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.catalog.Materialization;
-import dev.ordo.sql.ast.PolicyCommand;
-import java.util.function.UnaryOperator;
 import com.google.common.collect.Lists;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.ast.FromItem.JoinType;
+import dev.ordo.sql.ast.PolicyCommand;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundFromItem;
 import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Materialization;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Sequence;
@@ -37,6 +36,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles the items of one FROM clause. */
@@ -108,13 +108,13 @@ final class FromCompiler {
     private void checkPrivileges(BoundFromItem.Range range, Relation relation) {
         context.checkPrivilege(relation, Privilege.SELECT);
         if (isLocked(range)) {
-context.checkPrivilege(relation, Privilege.UPDATE);
-}
-}
+            context.checkPrivilege(relation, Privilege.UPDATE);
+        }
+    }
 
-private boolean isLocked(BoundFromItem.Range range) {
-return lockedTables != null && !lockedTables.listClauses(range.id()).isEmpty();
-}
+    private boolean isLocked(BoundFromItem.Range range) {
+        return lockedTables != null && !lockedTables.listClauses(range.id()).isEmpty();
+    }
 
     private From compileRelation(BoundFromItem.RelationRange range) {
         Relation relation = context.catalog.getObject(range.relationOid(), Relation.class);
@@ -122,13 +122,17 @@ return lockedTables != null && !lockedTables.listClauses(range.id()).isEmpty();
         Environment environment = context.environment;
         return switch (relation) {
             case Table table -> {
-checkMaterializedView(range, table);
-From from = scanTable(context, range, table);
-if (table.rowSecurity() != null) {
-new PolicyCompiler(context, table).restrictRows((LogicalPlan.TableRows) from.source, isLocked(range) ? PolicyCommand.Operation.UPDATE : PolicyCommand.Operation.SELECT, true);
-}
-yield from;
-}
+                checkMaterializedView(range, table);
+                From from = scanTable(context, range, table);
+                if (table.rowSecurity() != null) {
+                    new PolicyCompiler(context, table)
+                            .restrictRows(
+                                    (LogicalPlan.TableRows) from.source,
+                                    isLocked(range) ? PolicyCommand.Operation.UPDATE : PolicyCommand.Operation.SELECT,
+                                    true);
+                }
+                yield from;
+            }
             case SystemRelation system ->
                 scanVirtual(range, system, execution -> {
                     execution.reportCatalogRead();
@@ -140,16 +144,24 @@ yield from;
     }
 
     private void checkMaterializedView(BoundFromItem.Range range, Table table) {
-Materialization materialization = table.materialization();
-if (materialization != null && isLocked(range)) {
-throw SqlException.format(SqlState.WRONG_OBJECT_TYPE, "cannot lock rows in materialized view \"%s\"", table.name());
-}
-if (materialization != null && !materialization.isPopulated() && context.checksDefinitions && context.access != null) {
-throw SqlException.format(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "materialized view \"%s\" has not been populated", table.name()).withHint("Use the REFRESH MATERIALIZED VIEW command.");
-}
-}
+        Materialization materialization = table.materialization();
+        if (materialization != null && isLocked(range)) {
+            throw SqlException.format(
+                    SqlState.WRONG_OBJECT_TYPE, "cannot lock rows in materialized view \"%s\"", table.name());
+        }
+        if (materialization != null
+                && !materialization.isPopulated()
+                && context.checksDefinitions
+                && context.access != null) {
+            throw SqlException.format(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "materialized view \"%s\" has not been populated",
+                            table.name())
+                    .withHint("Use the REFRESH MATERIALIZED VIEW command.");
+        }
+    }
 
-private static List<@Nullable Object[]> readCounter(Sequence sequence, Execution execution) {
+    private static List<@Nullable Object[]> readCounter(Sequence sequence, Execution execution) {
         SequenceStore.Counter counter = SequenceStore.readCounter(execution.getTransaction(), sequence);
         return List.<@Nullable Object[]>of(new @Nullable Object[] {counter.lastValue(), 0L, counter.isCalled()});
     }
@@ -171,17 +183,21 @@ private static List<@Nullable Object[]> readCounter(Sequence sequence, Execution
         checkPrivileges(range, view);
         CompiledQuery query = context.compileDefinition(
                 view, () -> context.queries.compile(range.query(), RangeScope.EMPTY, getPositionOf(range)));
-        return createDerived(range, withOrigin(view.isOptionOn(View.SECURITY_BARRIER) ? addBarrier(query) : query, view), CompiledRange::ofRelation);
-}
+        return createDerived(
+                range,
+                withOrigin(view.isOptionOn(View.SECURITY_BARRIER) ? addBarrier(query) : query, view),
+                CompiledRange::ofRelation);
+    }
 
-/** Returns query such that only leakproof conditions see the rows that it rejects. */
-private CompiledQuery addBarrier(CompiledQuery query) {
-CompiledQuery projected = query.project(context);
-projected.columns().forEach(context::readColumn);
-LogicalPlan.Planned barrier = new LogicalPlan.Planned(context.planner.plan(projected.source()), projected.source(), List.of(), new BitSet());
-barrier.pushdown = new FilterPushdown(projected.source(), UnaryOperator.identity(), false, true);
-return new CompiledQuery(barrier, projected.columns());
-}
+    /** Returns query such that only leakproof conditions see the rows that it rejects. */
+    private CompiledQuery addBarrier(CompiledQuery query) {
+        CompiledQuery projected = query.project(context);
+        projected.columns().forEach(context::readColumn);
+        LogicalPlan.Planned barrier = new LogicalPlan.Planned(
+                context.planner.plan(projected.source()), projected.source(), List.of(), new BitSet());
+        barrier.pushdown = new FilterPushdown(projected.source(), UnaryOperator.identity(), false, true);
+        return new CompiledQuery(barrier, projected.columns());
+    }
 
     /** Returns query with the names and identities of the columns of relation. */
     private static CompiledQuery withOrigin(CompiledQuery query, Relation relation) {

@@ -1,9 +1,8 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.ast.PolicyCommand;
-import dev.ordo.sql.executor.operator.RowCheck;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.ast.DmlStatement.Overriding;
+import dev.ordo.sql.ast.PolicyCommand;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundStatement;
@@ -16,6 +15,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.operator.Modifications;
+import dev.ordo.sql.executor.operator.RowCheck;
 import dev.ordo.sql.executor.table.IndexLayout;
 import dev.ordo.sql.executor.table.TableTriggers;
 import dev.ordo.sql.planner.optimizer.EvaluationOrder;
@@ -109,14 +109,16 @@ final class InsertCompiler {
                         context,
                         modification.targetFrom.createScope(new RangeScope(outerScope, List.of(systemColumns)))));
         boolean updatesRows = onConflict != null && onConflict.assignments() != null;
-RowCheck.Checks checks = new RowCheck.Checks(modification.compileChecks(PolicyCommand.Operation.INSERT, true),
-updatesRows ? modification.compileChecks(PolicyCommand.Operation.UPDATE, true) : List.of(),
-updatesRows ? modification.compileChecks(PolicyCommand.Operation.UPDATE, false) : List.of());
-PhysicalPlan plan = context.planner.plan(prepared.source());
+        RowCheck.Checks checks = new RowCheck.Checks(
+                modification.compileChecks(PolicyCommand.Operation.INSERT, true),
+                updatesRows ? modification.compileChecks(PolicyCommand.Operation.UPDATE, true) : List.of(),
+                updatesRows ? modification.compileChecks(PolicyCommand.Operation.UPDATE, false) : List.of());
+        PhysicalPlan plan = context.planner.plan(prepared.source());
         return modification.createResult(
                 plan,
                 new Modifications.Insert(
-                        plan.operator(), modification.createTarget(checks),
+                        plan.operator(),
+                        modification.createTarget(checks),
                         PhysicalPlanner.toArray(prepared.getValues()),
                         onConflict,
                         xmax.getIndex(),

@@ -1,9 +1,7 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.ast.PolicyCommand;
-import dev.ordo.sql.executor.operator.RowCheck;
-import java.util.function.Supplier;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
+import dev.ordo.sql.ast.PolicyCommand;
 import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.executor.Operator;
@@ -11,6 +9,7 @@ import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.operator.Merge;
 import dev.ordo.sql.executor.operator.Modifications;
 import dev.ordo.sql.executor.operator.Operators;
+import dev.ordo.sql.executor.operator.RowCheck;
 import dev.ordo.sql.executor.table.TableTriggers;
 import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import dev.ordo.sql.planner.optimizer.PhysicalPlan;
@@ -19,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles one MERGE: a join of its source and its target, and a modification of one row for each clause. */
@@ -43,12 +43,15 @@ final class MergeCompiler {
                 context,
                 new RangeScope(outerScope, LogicalPlan.concatenate(modification.targetFrom.ranges(), source.ranges())));
         List<Scalar> conditions = expressions.compileConjuncts(merge.condition());
-List<Supplier<Merge.Clause>> clauseFactories = merge.clauses().stream().map(clause -> compileClause(clause, source.createScope(outerScope), expressions)).toList();
-if (context.referencedSlots.intersects(modification.rows.outputs) || !hasAction(BoundStatement.Modification.class)) {
-modification.markTargetRead();
-modification.restrictRows(PolicyCommand.Operation.SELECT);
-}
-List<Merge.Clause> clauses = clauseFactories.stream().map(Supplier::get).toList();
+        List<Supplier<Merge.Clause>> clauseFactories = merge.clauses().stream()
+                .map(clause -> compileClause(clause, source.createScope(outerScope), expressions))
+                .toList();
+        if (context.referencedSlots.intersects(modification.rows.outputs)
+                || !hasAction(BoundStatement.Modification.class)) {
+            modification.markTargetRead();
+            modification.restrictRows(PolicyCommand.Operation.SELECT);
+        }
+        List<Merge.Clause> clauses = clauseFactories.stream().map(Supplier::get).toList();
         context.referencedSlots.or(modification.rows.outputs);
         LogicalPlan join = hasAction(BoundStatement.Insert.class)
                 ? new LogicalPlan.OuterJoin(source.source(), modification.rows, conditions, false)
@@ -66,29 +69,54 @@ List<Merge.Clause> clauses = clauseFactories.stream().map(Supplier::get).toList(
         return merge.clauses().stream().anyMatch(clause -> actionClass.isInstance(clause.action()));
     }
 
-/** The result adds the policies, which depend on whether any clause reads the target. */
-private Supplier<Merge.Clause> compileClause(BoundStatement.MergeClause clause, RangeScope sourceScope, ExpressionCompiler expressions) {
-Scalar condition = expressions.compileOptional(clause.condition());
-return switch (clause.action()) {
-case null -> () -> new Merge.Clause(clause.isMatched(), condition, List.of(), null);
-case BoundStatement.Insert insert -> {
-Operator operator = context.planner.plan(new InsertCompiler(context, sourceScope, insert).compile().source()).operator();
-yield () -> new Merge.Clause(false, condition, List.of(), operator instanceof Modifications.StatementTriggers triggers ? triggers.input() : operator);
-}
-case BoundStatement.Update update -> {
-context.checkPrivilege(modification.table, Privilege.UPDATE);
-Map<Integer, Scalar> values = modification.compileAssignments(update.assignments(), expressions);
-Modifications.Assignments assignments = modification.createAssignments(values, List.copyOf(values.values()), selectTriggers(TriggerEvent.UPDATE));
-yield () -> new Merge.Clause(true, condition, modification.compileChecks(PolicyCommand.Operation.UPDATE, false),
-new Modifications.Update(Operators.ValuesScan.SINGLE_ROW, modification.createTarget(new RowCheck.Checks(List.of(), modification.compileChecks(PolicyCommand.Operation.UPDATE, true), List.of())), assignments));
-}
-default -> {
-context.checkPrivilege(modification.table, Privilege.DELETE);
-yield () -> new Merge.Clause(true, condition, modification.compileChecks(PolicyCommand.Operation.DELETE, false),
-new Modifications.Delete(Operators.ValuesScan.SINGLE_ROW, modification.createTarget(RowCheck.Checks.NONE), selectTriggers(TriggerEvent.DELETE)));
-}
-};
-}
+    /** The result adds the policies, which depend on whether any clause reads the target. */
+    private Supplier<Merge.Clause> compileClause(
+            BoundStatement.MergeClause clause, RangeScope sourceScope, ExpressionCompiler expressions) {
+        Scalar condition = expressions.compileOptional(clause.condition());
+        return switch (clause.action()) {
+            case null -> () -> new Merge.Clause(clause.isMatched(), condition, List.of(), null);
+            case BoundStatement.Insert insert -> {
+                Operator operator = context.planner
+                        .plan(new InsertCompiler(context, sourceScope, insert)
+                                .compile()
+                                .source())
+                        .operator();
+                yield () -> new Merge.Clause(
+                        false,
+                        condition,
+                        List.of(),
+                        operator instanceof Modifications.StatementTriggers triggers ? triggers.input() : operator);
+            }
+            case BoundStatement.Update update -> {
+                context.checkPrivilege(modification.table, Privilege.UPDATE);
+                Map<Integer, Scalar> values = modification.compileAssignments(update.assignments(), expressions);
+                Modifications.Assignments assignments = modification.createAssignments(
+                        values, List.copyOf(values.values()), selectTriggers(TriggerEvent.UPDATE));
+                yield () -> new Merge.Clause(
+                        true,
+                        condition,
+                        modification.compileChecks(PolicyCommand.Operation.UPDATE, false),
+                        new Modifications.Update(
+                                Operators.ValuesScan.SINGLE_ROW,
+                                modification.createTarget(new RowCheck.Checks(
+                                        List.of(),
+                                        modification.compileChecks(PolicyCommand.Operation.UPDATE, true),
+                                        List.of())),
+                                assignments));
+            }
+            default -> {
+                context.checkPrivilege(modification.table, Privilege.DELETE);
+                yield () -> new Merge.Clause(
+                        true,
+                        condition,
+                        modification.compileChecks(PolicyCommand.Operation.DELETE, false),
+                        new Modifications.Delete(
+                                Operators.ValuesScan.SINGLE_ROW,
+                                modification.createTarget(RowCheck.Checks.NONE),
+                                selectTriggers(TriggerEvent.DELETE)));
+            }
+        };
+    }
 
     /** As in PostgreSQL, UPDATE OF matches the columns that any clause assigns. */
     private TableTriggers.@Nullable Selection selectTriggers(TriggerEvent event) {

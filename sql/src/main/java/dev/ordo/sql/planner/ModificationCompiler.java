@@ -1,11 +1,9 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.ast.PolicyCommand;
-import dev.ordo.sql.executor.operator.RowCheck;
-import dev.ordo.sql.executor.table.TableWriter;
 import com.google.common.collect.Lists;
 import dev.ordo.sql.analyzer.TargetTables;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
+import dev.ordo.sql.ast.PolicyCommand;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundFromItem;
 import dev.ordo.sql.bound.BoundStatement;
@@ -17,10 +15,12 @@ import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.Call;
 import dev.ordo.sql.executor.expression.SpecialFormExpression;
 import dev.ordo.sql.executor.operator.Modifications;
+import dev.ordo.sql.executor.operator.RowCheck;
 import dev.ordo.sql.executor.operator.Sort;
 import dev.ordo.sql.executor.operator.TableScan;
 import dev.ordo.sql.executor.partition.PartitionedTarget;
 import dev.ordo.sql.executor.table.TableTriggers;
+import dev.ordo.sql.executor.table.TableWriter;
 import dev.ordo.sql.function.SubscriptAssignments;
 import dev.ordo.sql.planner.optimizer.EvaluationOrder;
 import dev.ordo.sql.planner.optimizer.LogicalPlan;
@@ -49,11 +49,10 @@ final class ModificationCompiler {
     final FromCompiler.From targetFrom;
     final LogicalPlan.TableRows rows;
     final TableWriter writer;
-final PolicyCompiler policies;
+    final PolicyCompiler policies;
 
-/** Whether the statement reads the target's columns, and so needs SELECT and its policies. */
-private boolean isTargetRead;
-
+    /** Whether the statement reads the target's columns, and so needs SELECT and its policies. */
+    private boolean isTargetRead;
 
     private final CompilerContext context;
     private final RangeScope outerScope;
@@ -74,9 +73,9 @@ private boolean isTargetRead;
         this.targetFrom = FromCompiler.scanTable(context, range, definition);
         this.rows = (LogicalPlan.TableRows) targetFrom.source();
         this.policies = new PolicyCompiler(context, definition);
-this.writer = restoredColumnNames.isEmpty()
-? context.environment.getWriter(table)
-: TableCompiler.compileWriter(context.environment, definition, table, true);
+        this.writer = restoredColumnNames.isEmpty()
+                ? context.environment.getWriter(table)
+                : TableCompiler.compileWriter(context.environment, definition, table, true);
         context.needsSnapshot |=
                 table.isPartitioned() && context.getPartitionTree(definition).hasBeforeTriggers();
         context.isModifying = true;
@@ -84,27 +83,31 @@ this.writer = restoredColumnNames.isEmpty()
     }
 
     /** The result serves one operator, because its routing keeps that operator's copy for each partition. */
-Modifications.Target createTarget(RowCheck.Checks checks) {
-return new Modifications.Target(writer, rows.firstSlot, table.columns().size(),
-table.isPartitioned() ? new PartitionedTarget(context.getPartitionTree(rows.table)) : null, checks);
-}
+    Modifications.Target createTarget(RowCheck.Checks checks) {
+        return new Modifications.Target(
+                writer,
+                rows.firstSlot,
+                table.columns().size(),
+                table.isPartitioned() ? new PartitionedTarget(context.getPartitionTree(rows.table)) : null,
+                checks);
+    }
 
-void markTargetRead() {
-context.checkPrivilege(table, Privilege.SELECT);
-isTargetRead = true;
-}
+    void markTargetRead() {
+        context.checkPrivilege(table, Privilege.SELECT);
+        isTargetRead = true;
+    }
 
-/** Call it after the last clause that can read the target. */
-void restrictRows(PolicyCommand.Operation operation) {
-policies.restrictRows(rows, operation, isTargetRead);
-}
+    /** Call it after the last clause that can read the target. */
+    void restrictRows(PolicyCommand.Operation operation) {
+        policies.restrictRows(rows, operation, isTargetRead);
+    }
 
-/** As {@link PolicyCompiler#compileChecks}. Call it after the last clause that can read the target. */
-List<RowCheck> compileChecks(PolicyCommand.Operation operation, boolean isNewRow) {
-return policies.compileChecks(operation, isTargetRead, isNewRow);
-}
+    /** As {@link PolicyCompiler#compileChecks}. Call it after the last clause that can read the target. */
+    List<RowCheck> compileChecks(PolicyCommand.Operation operation, boolean isNewRow) {
+        return policies.compileChecks(operation, isTargetRead, isNewRow);
+    }
 
-CompiledQuery compileUpdate(BoundStatement.Update update) {
+    CompiledQuery compileUpdate(BoundStatement.Update update) {
         context.checkPrivilege(table, Privilege.UPDATE);
         FromCompiler.From from = joinTarget(update.from());
         ExpressionCompiler expressions = new ExpressionCompiler(context, from.createScope(outerScope));
@@ -113,8 +116,9 @@ CompiledQuery compileUpdate(BoundStatement.Update update) {
         TableTriggers.Selection triggers = selectTriggers(TriggerEvent.UPDATE, assignments.keySet());
         List<NamedValue> returning = compileReturning(update.returning(), expressions);
         restrictRows(PolicyCommand.Operation.UPDATE);
-Modifications.Target target = createTarget(new RowCheck.Checks(List.of(), compileChecks(PolicyCommand.Operation.UPDATE, true), List.of()));
-requireRowByRowEvaluation(assignments.values(), source, update.returning());
+        Modifications.Target target = createTarget(
+                new RowCheck.Checks(List.of(), compileChecks(PolicyCommand.Operation.UPDATE, true), List.of()));
+        requireRowByRowEvaluation(assignments.values(), source, update.returning());
         CompiledQuery prepared = prepareInput(source, List.copyOf(assignments.values()), readWholeRow(), true);
         PhysicalPlan plan = context.planner.plan(prepared.source());
         return createResult(
@@ -153,10 +157,14 @@ requireRowByRowEvaluation(assignments.values(), source, update.returning());
         ExpressionCompiler expressions = new ExpressionCompiler(context, from.createScope(outerScope));
         LogicalPlan source = from.source().filter(expressions.compileConjuncts(delete.where()));
         List<NamedValue> returning = compileReturning(delete.returning(), expressions);
-restrictRows(PolicyCommand.Operation.DELETE);
+        restrictRows(PolicyCommand.Operation.DELETE);
         CompiledQuery prepared = prepareInput(source, List.of(), readWholeRow(), true);
         PhysicalPlan plan = context.planner.plan(prepared.source());
-        return createResult(plan, new Modifications.Delete(plan.operator(), createTarget(RowCheck.Checks.NONE), triggers), prepared, returning);
+        return createResult(
+                plan,
+                new Modifications.Delete(plan.operator(), createTarget(RowCheck.Checks.NONE), triggers),
+                prepared,
+                returning);
     }
 
     private FromCompiler.From joinTarget(List<BoundFromItem> items) {
@@ -254,7 +262,7 @@ restrictRows(PolicyCommand.Operation.DELETE);
         List<NamedValue> columns = expressions.compileColumns(items);
         context.needsSnapshot |= context.getSnapshotReaderCount() != readerCount;
         if (context.referencedSlots.intersects(rows.outputs)) {
-markTargetRead();
+            markTargetRead();
         }
         return columns;
     }

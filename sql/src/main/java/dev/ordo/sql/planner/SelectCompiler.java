@@ -1,8 +1,8 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.bound.GroupingPlan;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
+import dev.ordo.sql.bound.GroupingPlan;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.RowVersions;
@@ -32,7 +32,7 @@ final class SelectCompiler {
     private final ExpressionCompiler expressions;
     private final LockedTables lockedTables;
     private final SelectBlock block;
-private final @Nullable GroupingSetCompiler groupingSets;
+    private final @Nullable GroupingSetCompiler groupingSets;
 
     /** The result columns, followed by the other expressions of ORDER BY and DISTINCT ON. */
     private List<NamedValue> targets = new ArrayList<>();
@@ -49,14 +49,16 @@ private final @Nullable GroupingSetCompiler groupingSets;
             QueryPosition position) {
         this.context = context;
         GroupingPlan groupingPlan = GroupingPlan.tryCreate(query.id(), select.columns(), select.groupBy());
-this.groupingSets = groupingPlan == null ? null : new GroupingSetCompiler(context, groupingPlan);
-this.query = groupingPlan == null ? query : groupingPlan.replaceKeys(query);
-this.select = groupingPlan == null ? select : (BoundQuery.Select) this.query.body();
+        this.groupingSets = groupingPlan == null ? null : new GroupingSetCompiler(context, groupingPlan);
+        this.query = groupingPlan == null ? query : groupingPlan.replaceKeys(query);
+        this.select = groupingPlan == null ? select : (BoundQuery.Select) this.query.body();
         this.position = position;
         this.lockedTables = new LockedTables(context, query, position);
         this.from = new FromCompiler(context, outerScope, lockedTables)
                 .compileItems(FromCompiler.From.EMPTY, select.from());
-        this.expressions = new ExpressionCompiler(context, from.createScope(groupingSets == null ? outerScope : groupingSets.createScope(query.id(), outerScope)));
+        this.expressions = new ExpressionCompiler(
+                context,
+                from.createScope(groupingSets == null ? outerScope : groupingSets.createScope(query.id(), outerScope)));
         this.block = new SelectBlock(context, query.id());
         this.source = from.source();
         expressions.scope.block = block;
@@ -212,10 +214,12 @@ this.select = groupingPlan == null ? select : (BoundQuery.Select) this.query.bod
 
     private void group(List<Scalar> having) {
         if (groupingSets != null) {
-source = groupingSets.group(source, expressions, block, collectReadSlots(having)).filter(having);
-return;
-}
-List<Scalar> keys = new ArrayList<>();
+            source = groupingSets
+                    .group(source, expressions, block, collectReadSlots(having))
+                    .filter(having);
+            return;
+        }
+        List<Scalar> keys = new ArrayList<>();
         select.groupBy().forEach(key -> keys.add(compileGroupKey(key, having)));
         if (!groupedSetSlots.isEmpty()) {
             source = SelectBlock.expandSets(
@@ -228,14 +232,14 @@ List<Scalar> keys = new ArrayList<>();
             block.setCalls.removeIf(call -> groupedSetSlots.get(call.slot()));
         }
         BitSet groupSlots = LogicalPlan.intersect(collectReadSlots(having), source.outputs);
-source = new LogicalPlan.Grouping(source, keys, groupSlots, block.aggregates).filter(having);
-}
+        source = new LogicalPlan.Grouping(source, keys, groupSlots, block.aggregates).filter(having);
+    }
 
-/** Returns the slots that the expressions after the grouping read. */
-private BitSet collectReadSlots(List<Scalar> having) {
-List<Scalar> consumers = LogicalPlan.concatenate(NamedValue.getValues(targets), having);
+    /** Returns the slots that the expressions after the grouping read. */
+    private BitSet collectReadSlots(List<Scalar> having) {
+        List<Scalar> consumers = LogicalPlan.concatenate(NamedValue.getValues(targets), having);
         consumers.addAll(block.windows.getInputExpressions());
-block.aggregates.forEach(call -> consumers.addAll(call.getDirectArguments()));
+        block.aggregates.forEach(call -> consumers.addAll(call.getDirectArguments()));
         block.setCalls.forEach(call -> consumers.addAll(call.arguments()));
 
         return LogicalPlan.collectSlots(consumers);

@@ -1,6 +1,5 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.catalog.Materialization;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.RowInserter;
 import dev.ordo.sql.analyzer.AnalysisContext;
@@ -23,6 +22,7 @@ import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Materialization;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
@@ -47,7 +47,6 @@ import dev.ordo.sql.planner.optimizer.PhysicalPlan;
 import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
 import dev.ordo.sql.planner.optimizer.ScalarFactory;
 import dev.ordo.sql.replay.PlanningBudget;
-import dev.ordo.sql.rewrite.ViewExpander;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
@@ -102,12 +101,12 @@ public final class StatementPlanner {
     }
 
     /** Makes the statement a referential action, to which no policy applies. */
-public StatementPlanner omitPolicies() {
-context.isReferentialAction = true;
-return this;
-}
+    public StatementPlanner omitPolicies() {
+        context.isReferentialAction = true;
+        return this;
+    }
 
-/** Only analyzes statement, and returns the parameter types that its uses determine. */
+    /** Only analyzes statement, and returns the parameter types that its uses determine. */
     public List<SqlType> inferParameterTypes(Statement statement) {
         switch (statement) {
             case DmlStatement dml -> analyzer.analyzeStatement(dml);
@@ -159,7 +158,7 @@ return this;
     }
 
     private <T> T rewrite(T tree) {
-return context.expandViews(tree, analysisBudget);
+        return context.expandViews(tree, analysisBudget);
     }
 
     /** Plans the query of COPY TO for a table. */
@@ -167,12 +166,14 @@ return context.expandViews(tree, analysisBudget);
         Relation relation = context.catalog.getRelation(tableName, searchPath);
         if (relation instanceof View
                 || relation instanceof Sequence
-|| Materialization.find(relation) != null
+                || Materialization.find(relation) != null
                 || (relation instanceof Table table && table.isPartitioned())) {
             throw SqlException.format(
                             SqlState.WRONG_OBJECT_TYPE,
                             "cannot copy from %s \"%s\"",
-                            relation instanceof Table table && table.isPartitioned() ? "partitioned table" : AccessControl.describeKind(relation),
+                            relation instanceof Table table && table.isPartitioned()
+                                    ? "partitioned table"
+                                    : AccessControl.describeKind(relation),
                             tableName)
                     .withHint("Use COPY (SELECT ...) TO.");
         }
@@ -277,9 +278,10 @@ return context.expandViews(tree, analysisBudget);
                 ? TargetTables.omitGenerations(definition, columnNames)
                 : definition;
         access.checkPrivilege(table, Privilege.INSERT);
-if (access.isSubjectToPolicies(table)) {
-throw SqlException.unsupported("COPY FROM with row-level security").withHint("Use INSERT statements instead.");
-}
+        if (access.isSubjectToPolicies(table)) {
+            throw SqlException.unsupported("COPY FROM with row-level security")
+                    .withHint("Use INSERT statements instead.");
+        }
         List<Column> columns = TargetTables.getCopyColumns(table, columnNames);
         List<Scalar> values = new ArrayList<>();
         for (Column column : table.columns()) {

@@ -1,18 +1,17 @@
 package dev.ordo.sql.system;
 
-import dev.ordo.sql.catalog.Materialization;
-import dev.ordo.sql.catalog.Relation;
-import java.util.stream.Stream;
-import dev.ordo.sql.catalog.Policy;
-import dev.ordo.sql.catalog.RowSecurity;
 import static dev.ordo.sql.system.RelationBuilder.inPgCatalog;
 
 import dev.ordo.sql.bound.Dependency;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Materialization;
+import dev.ordo.sql.catalog.Policy;
 import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.RowSecurity;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.StoredTree;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** pg_attrdef, pg_rewrite, and the part of pg_depend by which clients find serial columns and pg_dump orders a dump. */
 final class DependencyCatalogs {
@@ -77,7 +77,12 @@ final class DependencyCatalogs {
 
     /** The rule of each view has the view's oid. pg_dump defers the rule of a view that needs a primary key. */
     private static SystemRelation createRewrite() {
-        return inPgCatalog(SystemOids.PG_REWRITE, "pg_rewrite", catalog -> catalog.getObjects(Relation.class).stream().flatMap(relation -> Stream.ofNullable(Materialization.findDefinition(relation))).toList())
+        return inPgCatalog(
+                        SystemOids.PG_REWRITE,
+                        "pg_rewrite",
+                        catalog -> catalog.getObjects(Relation.class).stream()
+                                .flatMap(relation -> Stream.ofNullable(Materialization.findDefinition(relation)))
+                                .toList())
                 .add("oid oid", view -> view.oid())
                 .addConstants("rulename name", "_RETURN")
                 .add("ev_class oid", view -> view.oid())
@@ -105,10 +110,10 @@ final class DependencyCatalogs {
                 addTreeDependencies(SystemOids.PG_PROC, routine.oid(), routine.listTrees(), dependencies);
             } else if (object instanceof Table table) {
                 addMemberDependencies(catalog, table, dependencies);
-for (Policy policy : RowSecurity.of(table).policies()) {
-dependencies.add(new DependencyRow(PolicyCatalogs.PG_POLICY, policy.oid(), table.oid(), 0, 'a'));
-addTreeDependencies(PolicyCatalogs.PG_POLICY, policy.oid(), policy.listTrees(), dependencies);
-}
+                for (Policy policy : RowSecurity.of(table).policies()) {
+                    dependencies.add(new DependencyRow(PolicyCatalogs.PG_POLICY, policy.oid(), table.oid(), 0, 'a'));
+                    addTreeDependencies(PolicyCatalogs.PG_POLICY, policy.oid(), policy.listTrees(), dependencies);
+                }
                 table.checks()
                         .forEach(check -> addTreeDependencies(
                                 SystemOids.PG_CONSTRAINT, check.oid(), List.of(check.condition()), dependencies));
@@ -122,7 +127,7 @@ addTreeDependencies(PolicyCatalogs.PG_POLICY, policy.oid(), policy.listTrees(), 
                                 trigger.condition() == null ? List.of() : List.of(trigger.condition()),
                                 dependencies));
             }
-if (Materialization.findDefinition(object) instanceof View view) {
+            if (Materialization.findDefinition(object) instanceof View view) {
                 dependencies.add(new DependencyRow(SystemOids.PG_REWRITE, view.oid(), view.oid(), 0, 'i'));
                 addTreeDependencies(SystemOids.PG_REWRITE, view.oid(), view.listTrees(), dependencies);
             }

@@ -1,6 +1,5 @@
 package dev.ordo.sql.system;
 
-import dev.ordo.sql.catalog.Materialization;
 import static dev.ordo.sql.catalog.Catalog.DATABASE_NAME;
 import static dev.ordo.sql.system.RelationBuilder.inInformationSchema;
 
@@ -8,6 +7,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.EnumDefinition;
 import dev.ordo.sql.catalog.Grant;
+import dev.ordo.sql.catalog.Materialization;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;

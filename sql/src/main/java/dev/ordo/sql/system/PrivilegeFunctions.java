@@ -1,6 +1,5 @@
 package dev.ordo.sql.system;
 
-import dev.ordo.sql.catalog.Table;
 import static dev.ordo.sql.type.Types.BOOL;
 import static dev.ordo.sql.type.Types.NAME;
 import static dev.ordo.sql.type.Types.OID;
@@ -13,6 +12,7 @@ import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.system.FunctionList.Call;
@@ -28,7 +28,15 @@ final class PrivilegeFunctions {
     private PrivilegeFunctions() {}
 
     static void addAll(FunctionList functions) {
-functions.add("row_security_active", List.of(Types.REGCLASS), Types.BOOL, call -> call.findObject() instanceof Table table && new AccessControl(call.getCatalog(), call.getCatalog().getRole(call.context().getRoleName())).isSubjectToPolicies(table));
+        functions.add(
+                "row_security_active",
+                List.of(Types.REGCLASS),
+                Types.BOOL,
+                call -> call.findObject() instanceof Table table
+                        && new AccessControl(
+                                        call.getCatalog(),
+                                        call.getCatalog().getRole(call.context().getRoleName()))
+                                .isSubjectToPolicies(table));
         functions.add(
                 "acldefault",
                 List.of(Types.CHAR, OID),

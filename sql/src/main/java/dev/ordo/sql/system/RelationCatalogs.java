@@ -1,14 +1,14 @@
 package dev.ordo.sql.system;
 
-import dev.ordo.sql.catalog.Materialization;
-import static java.util.Objects.requireNonNull;
-import dev.ordo.sql.catalog.RowSecurity;
 import static dev.ordo.sql.system.RelationBuilder.inPgCatalog;
+import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Materialization;
 import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.RowSecurity;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.catalog.Table;
@@ -71,7 +71,13 @@ final class RelationCatalogs {
 
     static List<SystemRelation> createAll() {
         return List.of(
-                createClass(), createAttribute(), createSequence(), createTables(), createViews(), createMaterializedViews(), createSequences());
+                createClass(),
+                createAttribute(),
+                createSequence(),
+                createTables(),
+                createViews(),
+                createMaterializedViews(),
+                createSequences());
     }
 
     private static List<ClassEntry> listClasses(Catalog catalog) {
@@ -131,9 +137,16 @@ final class RelationCatalogs {
                         "relhassubclass bool",
                         (catalog, entry) -> entry.relation() instanceof Table table
                                 && !Partitions.listChildren(catalog, table).isEmpty())
-                .add("relrowsecurity bool", entry -> RowSecurity.of(entry.findTable()).isEnabled())
-.add("relforcerowsecurity bool", entry -> RowSecurity.of(entry.findTable()).isForced())
-                .add("relispopulated bool", entry -> !(Materialization.find(entry.findTable()) instanceof Materialization found) || found.isPopulated())
+                .add(
+                        "relrowsecurity bool",
+                        entry -> RowSecurity.of(entry.findTable()).isEnabled())
+                .add(
+                        "relforcerowsecurity bool",
+                        entry -> RowSecurity.of(entry.findTable()).isForced())
+                .add(
+                        "relispopulated bool",
+                        entry -> !(Materialization.find(entry.findTable()) instanceof Materialization found)
+                                || found.isPopulated())
                 .add(
                         "relreplident char",
                         entry -> entry.findTable() != null ? (entry.findTable().hasFullIdentity() ? 'f' : 'd') : 'n')
@@ -145,7 +158,14 @@ final class RelationCatalogs {
                         "relacl _aclitem",
                         (catalog, entry) ->
                                 entry.index() != null ? null : AccessLists.format(catalog, entry.relation()))
-                .add("reloptions _text", entry -> entry.relation() instanceof View view && !view.options().isEmpty() ? view.options().entrySet().stream().map(option -> option.getKey() + "=" + option.getValue()).toList() : null)
+                .add(
+                        "reloptions _text",
+                        entry -> entry.relation() instanceof View view
+                                        && !view.options().isEmpty()
+                                ? view.options().entrySet().stream()
+                                        .map(option -> option.getKey() + "=" + option.getValue())
+                                        .toList()
+                                : null)
                 .add(
                         "relpartbound pg_node_tree",
                         entry -> entry.index() == null
@@ -249,22 +269,29 @@ final class RelationCatalogs {
     }
 
     private static List<Table> listTables(Catalog catalog, boolean areMaterializedViews) {
-return catalog.getObjects(Table.class).stream().filter(table -> (table.materialization() != null) == areMaterializedViews).toList();
-}
+        return catalog.getObjects(Table.class).stream()
+                .filter(table -> (table.materialization() != null) == areMaterializedViews)
+                .toList();
+    }
 
-private static SystemRelation createMaterializedViews() {
-return inPgCatalog(12_008, "pg_matviews", catalog -> listTables(catalog, true))
-.add("schemaname name", CatalogEntries::getSchemaName)
-.add("matviewname name", Table::name)
-.add("matviewowner name", CatalogEntries::getOwnerName)
-.addConstants("tablespace name", null)
-.add("hasindexes bool", view -> !view.indexes().isEmpty())
-.add("ispopulated bool", view -> requireNonNull(view.materialization()).isPopulated())
-.add("definition text", (catalog, view) -> new DefinitionFormatter(catalog).formatView(requireNonNull(Materialization.findDefinition(view)), false))
-.build();
-}
+    private static SystemRelation createMaterializedViews() {
+        return inPgCatalog(12_008, "pg_matviews", catalog -> listTables(catalog, true))
+                .add("schemaname name", CatalogEntries::getSchemaName)
+                .add("matviewname name", Table::name)
+                .add("matviewowner name", CatalogEntries::getOwnerName)
+                .addConstants("tablespace name", null)
+                .add("hasindexes bool", view -> !view.indexes().isEmpty())
+                .add(
+                        "ispopulated bool",
+                        view -> requireNonNull(view.materialization()).isPopulated())
+                .add(
+                        "definition text",
+                        (catalog, view) -> new DefinitionFormatter(catalog)
+                                .formatView(requireNonNull(Materialization.findDefinition(view)), false))
+                .build();
+    }
 
-private static SystemRelation createSequences() {
+    private static SystemRelation createSequences() {
         return inPgCatalog(12_002, "pg_sequences", catalog -> catalog.getObjects(Sequence.class))
                 .add("schemaname name", CatalogEntries::getSchemaName)
                 .add("sequencename name", Sequence::name)

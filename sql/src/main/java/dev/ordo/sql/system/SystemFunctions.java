@@ -1,6 +1,5 @@
 package dev.ordo.sql.system;
 
-import dev.ordo.sql.catalog.Materialization;
 import static dev.ordo.sql.type.Types.BOOL;
 import static dev.ordo.sql.type.Types.INT4;
 import static dev.ordo.sql.type.Types.NAME;
@@ -13,6 +12,7 @@ import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Comment;
 import dev.ordo.sql.catalog.ExportView;
+import dev.ordo.sql.catalog.Materialization;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;

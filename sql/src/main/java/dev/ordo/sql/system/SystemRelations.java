@@ -10,7 +10,7 @@ public final class SystemRelations {
                     RelationCatalogs.createAll(),
                     ConstraintCatalogs.createAll(),
                     TriggerCatalogs.createAll(),
-PolicyCatalogs.createAll(),
+                    PolicyCatalogs.createAll(),
                     PartitionCatalogs.createAll(),
                     DependencyCatalogs.createAll(),
                     TypeCatalogs.createAll(),

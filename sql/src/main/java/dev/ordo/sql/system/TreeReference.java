@@ -1,10 +1,10 @@
 package dev.ordo.sql.system;
 
-import dev.ordo.sql.catalog.RowSecurity;
 import com.google.common.base.Enums;
 import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.RowSecurity;
 import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.Trigger;
@@ -25,7 +25,10 @@ record TreeReference(Kind kind, int tableOid, int id) {
         CHECK,
         INDEX_KEYS,
         INDEX_PREDICATE,
-        PARTITION_BOUND, POLICY_CONDITION, POLICY_CHECK, TRIGGER_CONDITION
+        PARTITION_BOUND,
+        POLICY_CONDITION,
+        POLICY_CHECK,
+        TRIGGER_CONDITION
     }
 
     static String format(Kind kind, Relation table, int id) {
@@ -56,8 +59,11 @@ record TreeReference(Kind kind, int tableOid, int id) {
                 table.checks().stream().filter(check -> check.oid() == id).map(CheckConstraint::condition);
             case INDEX_KEYS ->
                 indexes.flatMap(index -> index.getDeclaredKeys().stream()).map(Index.Key::expression);
-            case POLICY_CONDITION, POLICY_CHECK -> RowSecurity.of(table).policies().stream().filter(policy -> policy.oid() == id).map(policy -> kind == Kind.POLICY_CHECK ? policy.check() : policy.condition());
-case PARTITION_BOUND -> Stream.empty();
+            case POLICY_CONDITION, POLICY_CHECK ->
+                RowSecurity.of(table).policies().stream()
+                        .filter(policy -> policy.oid() == id)
+                        .map(policy -> kind == Kind.POLICY_CHECK ? policy.check() : policy.condition());
+            case PARTITION_BOUND -> Stream.empty();
             case INDEX_PREDICATE -> indexes.map(Index::predicate);
             case TRIGGER_CONDITION ->
                 table.triggers().stream().filter(trigger -> trigger.oid() == id).map(Trigger::condition);

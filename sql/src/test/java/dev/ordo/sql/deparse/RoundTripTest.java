@@ -1,6 +1,5 @@
 package dev.ordo.sql.deparse;
 
-import dev.ordo.sql.catalog.Materialization;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -21,6 +20,7 @@ import dev.ordo.sql.bound.FunctionId;
 import dev.ordo.sql.bound.OutputColumn;
 import dev.ordo.sql.bound.StandardBody;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Materialization;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.StoredTree;
@@ -124,7 +124,10 @@ class RoundTripTest {
                 BoundExpression tree = stored.decodeExpression(catalog, table);
                 DdlSupport.ExpressionKind kind =
                         table.triggers().stream().anyMatch(trigger -> stored.equals(trigger.condition()))
-                                ? DdlSupport.ExpressionKind.TRIGGER_CONDITION : table.rowSecurity() != null ? DdlSupport.ExpressionKind.POLICY : DdlSupport.ExpressionKind.CHECK;
+                                ? DdlSupport.ExpressionKind.TRIGGER_CONDITION
+                                : table.rowSecurity() != null
+                                        ? DdlSupport.ExpressionKind.POLICY
+                                        : DdlSupport.ExpressionKind.CHECK;
                 checkTree(
                         table.name(),
                         tree,

@@ -1,6 +1,5 @@
 package dev.ordo.sql.function;
 
-import dev.ordo.sql.bound.FunctionId;
 import static dev.ordo.sql.type.SampleValues.CONTEXT;
 import static dev.ordo.sql.type.Types.BOOL;
 import static dev.ordo.sql.type.Types.BPCHAR;
@@ -25,6 +24,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.ordo.sql.PostgresServer;
+import dev.ordo.sql.bound.FunctionId;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.WireFormat;
 import dev.ordo.sql.error.SqlException;
@@ -96,9 +96,9 @@ class PostgresComparisonTest {
     @BeforeEach
     void connect() throws Exception {
         connection = PostgresServer.connectToNewDatabase();
-try (var statement = connection.createStatement()) {
-statement.execute("CREATE EXTENSION pgcrypto; CREATE EXTENSION unaccent");
-}
+        try (var statement = connection.createStatement()) {
+            statement.execute("CREATE EXTENSION pgcrypto; CREATE EXTENSION unaccent");
+        }
         assertThat(queryPostgres("set_config('TimeZone', 'Europe/Berlin', false)"))
                 .isEqualTo("text [Europe/Berlin]");
     }
@@ -197,9 +197,12 @@ statement.execute("CREATE EXTENSION pgcrypto; CREATE EXTENSION unaccent");
     @Test
     void overloadsAgree() {
         for (String name : REGISTRY.listNames()) {
-if (FunctionId.ORDERED_SET_NAMES.contains(name) || name.equals("gen_random_bytes") || name.equals("unaccent")) {
-continue; // They need WITHIN GROUP, are random, or take a regdictionary. ScriptedComparisonTest compares them.
-}
+            if (FunctionId.ORDERED_SET_NAMES.contains(name)
+                    || name.equals("gen_random_bytes")
+                    || name.equals("unaccent")) {
+                continue; // They need WITHIN GROUP, are random, or take a regdictionary. ScriptedComparisonTest
+                // compares them.
+            }
             for (FunctionDefinition overload : REGISTRY.getOverloads(name)) {
                 // The one-argument age depends on the current date.
                 for (int count = Math.max(name.equals("age") ? 2 : 1, overload.requiredCount());

@@ -14,7 +14,7 @@ public interface Feature {
                 new Exclusions(),
                 new Partitions(),
                 new Merges(),
-new Policies(),
+                new Policies(),
                 new Savepoints(),
                 new RowLocks(),
                 new JobQueues(),

@@ -63,15 +63,17 @@ public record AggregateCall(
     }
 
     /** Returns the arguments before WITHIN GROUP, which are evaluated once for each group. */
-public List<Scalar> getDirectArguments() {
-return function.body() instanceof FunctionBody.OrderedSet ? arguments.subList(0, arguments.size() - 1) : List.of();
-}
+    public List<Scalar> getDirectArguments() {
+        return function.body() instanceof FunctionBody.OrderedSet
+                ? arguments.subList(0, arguments.size() - 1)
+                : List.of();
+    }
 
-GroupState createState() {
-return function.body() instanceof FunctionBody.OrderedSet ? new OrderedSetState(this) : new State();
-}
+    GroupState createState() {
+        return function.body() instanceof FunctionBody.OrderedSet ? new OrderedSetState(this) : new State();
+    }
 
-/** Returns whether the state of a group grows with its rows. */
+    /** Returns whether the state of a group grows with its rows. */
     boolean holdsArguments() {
         return isDistinct || !order.isEmpty() || hasGrowingAccumulator();
     }
@@ -105,7 +107,7 @@ return function.body() instanceof FunctionBody.OrderedSet ? new OrderedSetState(
                 heldRows == null && values.length == 1 ? List.of() : null;
 
         @Override
-public void addRow(Frame frame, MemoryAccount memory) {
+        public void addRow(Frame frame, MemoryAccount memory) {
             if (filter != null && !filter.isTrue(frame)) {
                 return;
             }
@@ -168,7 +170,7 @@ public void addRow(Frame frame, MemoryAccount memory) {
         }
 
         @Override
-public @Nullable Object getResult(Frame frame) {
+        public @Nullable Object getResult(Frame frame) {
             if (heldRows != null && spilledRows != null) {
                 spilledRows.writeRun(new ArrayList<>(heldRows.values()));
                 MemoryAccount buffers = new MemoryAccount(frame.execution);

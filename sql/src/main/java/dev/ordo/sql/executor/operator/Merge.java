@@ -1,6 +1,5 @@
 package dev.ordo.sql.executor.operator;
 
-import java.util.stream.Stream;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Cursor;
@@ -9,6 +8,7 @@ import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.snapshot.StatementSnapshot;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the first of clauses that applies to each row of input, in which the target's key is null unless a row has matched. */
@@ -16,7 +16,9 @@ public record Merge(Operator input, Modifications.Target target, List<Clause> cl
     /** A WHEN clause. action changes at most one row, which must pass checks, and is null for DO NOTHING. */
     public record Clause(
             boolean isMatched,
-            @Nullable Scalar condition, List<RowCheck> checks, @Nullable Operator action) {}
+            @Nullable Scalar condition,
+            List<RowCheck> checks,
+            @Nullable Operator action) {}
 
     @Override
     public Cursor open(Frame frame) {
@@ -49,8 +51,8 @@ public record Merge(Operator input, Modifications.Target target, List<Clause> cl
         boolean hasChangedRow = change.next();
         change.close();
         if (key != null) {
-target.storeRow(frame, oldRow, key); // The input expects its slots as it left them.
-}
+            target.storeRow(frame, oldRow, key); // The input expects its slots as it left them.
+        }
         return hasChangedRow;
     }
 
@@ -58,7 +60,7 @@ target.storeRow(frame, oldRow, key); // The input expects its slots as it left t
         for (Clause clause : clauses) {
             if (clause.isMatched == isMatched && (clause.condition == null || clause.condition.isTrue(frame))) {
                 RowCheck.checkRow(clause.checks, target.loadRow(frame), frame);
-return clause.action;
+                return clause.action;
             }
         }
         return null;
@@ -69,8 +71,9 @@ return clause.action;
         return "Merge on " + target.getName();
     }
 
-@Override
-public List<Operator> getInputs() {
-return Stream.concat(Stream.of(input), clauses.stream().flatMap(clause -> Stream.ofNullable(clause.action))).toList();
-}
+    @Override
+    public List<Operator> getInputs() {
+        return Stream.concat(Stream.of(input), clauses.stream().flatMap(clause -> Stream.ofNullable(clause.action)))
+                .toList();
+    }
 }

@@ -67,7 +67,8 @@ public final class Modifications {
             TableWriter writer,
             int firstSlot,
             int columnCount,
-            @Nullable Routing routing, RowCheck.Checks checks) {
+            @Nullable Routing routing,
+            RowCheck.Checks checks) {
         @Nullable
         Object[] loadRow(Frame frame) {
             return Arrays.copyOfRange(frame.slots, firstSlot, firstSlot + columnCount);
@@ -139,7 +140,7 @@ public final class Modifications {
                 return null;
             }
             RowCheck.checkRow(target.checks.updatedRows(), newRow, frame);
-if (target.routing != null && !target.writer.isWithinBounds(Frame.forRow(frame.execution, newRow))) {
+            if (target.routing != null && !target.writer.isWithinBounds(Frame.forRow(frame.execution, newRow))) {
                 return target.routing.moveRow(target, key, oldRow, newRow, frame);
             }
             EscrowWrites escrowWrites =
@@ -239,7 +240,7 @@ if (target.routing != null && !target.writer.isWithinBounds(Frame.forRow(frame.e
                 return false;
             }
             RowCheck.checkRow(target.checks.insertedRows(), proposedRow, frame);
-Frame row = target.writer.completeRow(proposedRow, frame.execution);
+            Frame row = target.writer.completeRow(proposedRow, frame.execution);
             target.writer.checkDefinitionIsCurrent(frame.execution);
             if (onConflict != null) {
                 for (IndexLayout arbiter : onConflict.arbiters) {
@@ -296,7 +297,7 @@ Frame row = target.writer.completeRow(proposedRow, frame.execution);
             }
             byte[] stored = requireNonNull(frame.execution.readTracedRow(transaction, key));
             @Nullable Object[] oldRow = layout.decodeTracedRow(key, stored, frame.execution);
-RowCheck.checkRow(target.checks.existingRows(), oldRow, frame);
+            RowCheck.checkRow(target.checks.existingRows(), oldRow, frame);
             target.storeRow(frame, oldRow, key);
             System.arraycopy(proposed.slots, 0, frame.slots, action.firstExcludedSlot, target.columnCount);
             if (action.condition != null && !action.condition.isTrue(frame)) {

@@ -1,6 +1,5 @@
 package dev.ordo.sql.executor.partition;
 
-import dev.ordo.sql.executor.operator.RowCheck;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
@@ -16,6 +15,7 @@ import dev.ordo.sql.executor.operator.Modifications.Delete;
 import dev.ordo.sql.executor.operator.Modifications.Insert;
 import dev.ordo.sql.executor.operator.Modifications.Target;
 import dev.ordo.sql.executor.operator.Modifications.Update;
+import dev.ordo.sql.executor.operator.RowCheck;
 import dev.ordo.sql.executor.table.IndexLayout;
 import dev.ordo.sql.executor.table.TableTriggers;
 import dev.ordo.sql.executor.table.TableWriter;
@@ -104,7 +104,8 @@ public final class PartitionedTarget implements Modifications.Routing {
     }
 
     private Target createTarget(Target rootTarget, Table leaf) {
-        return new Target(tree.getWriter(leaf), rootTarget.firstSlot(), rootTarget.columnCount(), this, rootTarget.checks());
+        return new Target(
+                tree.getWriter(leaf), rootTarget.firstSlot(), rootTarget.columnCount(), this, rootTarget.checks());
     }
 
     /** As in PostgreSQL, the triggers of DELETE and INSERT fire, and foreign keys see an update. */
@@ -131,7 +132,7 @@ public final class PartitionedTarget implements Modifications.Routing {
         byte[] newKey = null;
         if (insertedRow != null) {
             RowCheck.checkRow(source.checks().updatedRows(), insertedRow, frame);
-writer.checkDefinitionIsCurrent(execution);
+            writer.checkDefinitionIsCurrent(execution);
             int firstEventIndex = StatementEvents.countPending(execution);
             Frame row = writer.completeRow(insertedRow, execution);
             newKey = writer.insertRow(row);

@@ -1,6 +1,5 @@
 package dev.ordo.sql.executor.plan;
 
-import dev.ordo.sql.executor.operator.Merge;
 import com.google.common.collect.Sets;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.expression.Subquery;
@@ -11,6 +10,7 @@ import dev.ordo.sql.executor.operator.CommonTables;
 import dev.ordo.sql.executor.operator.Distinct;
 import dev.ordo.sql.executor.operator.HashLookup;
 import dev.ordo.sql.executor.operator.LockRows;
+import dev.ordo.sql.executor.operator.Merge;
 import dev.ordo.sql.executor.operator.Modifications;
 import dev.ordo.sql.executor.operator.NestedLoop;
 import dev.ordo.sql.executor.operator.Operators;
@@ -60,7 +60,7 @@ public record ReplayProfile(int planningStepCount, @Nullable String deniedConstr
             Modifications.Insert.class,
             Modifications.Update.class,
             Modifications.Delete.class,
-Merge.class,
+            Merge.class,
             Modifications.StatementTriggers.class);
 
     /** Returns the description of an operator under root or subqueries that is not replayable, or null. */

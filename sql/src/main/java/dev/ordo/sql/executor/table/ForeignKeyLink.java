@@ -1,6 +1,5 @@
 package dev.ordo.sql.executor.table;
 
-import dev.ordo.sql.catalog.RowSecurity;
 import com.google.common.base.Suppliers;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
@@ -8,6 +7,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Partitions;
+import dev.ordo.sql.catalog.RowSecurity;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.error.SqlException;
@@ -407,8 +407,10 @@ public final class ForeignKeyLink {
                     true,
                     () -> execution.runNested(
                             ACTION_DEPTH,
-                            () -> (RowSecurity.of(child).isForced() ? execution.getRunner().getPlanWithoutPolicies(text, types, execution) : execution.getRunner().getPlan(text, types, execution))
-.countRows(parameters, execution)));
+                            () -> (RowSecurity.of(child).isForced()
+                                            ? execution.getRunner().getPlanWithoutPolicies(text, types, execution)
+                                            : execution.getRunner().getPlan(text, types, execution))
+                                    .countRows(parameters, execution)));
         } finally {
             execution.triggerDepth--;
         }

@@ -4,7 +4,6 @@ import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Partitions;
-import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;

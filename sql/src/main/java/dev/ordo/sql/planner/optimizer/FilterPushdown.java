@@ -12,10 +12,11 @@ import java.util.function.UnaryOperator;
  * @param isPlanOutdated whether to plan it again even without conditions
  * @param isBarrier whether only leakproof conditions may reach the input
  */
-public record FilterPushdown(LogicalPlan input, UnaryOperator<Operator> operatorFactory, boolean isPlanOutdated, boolean isBarrier) {
-public FilterPushdown(LogicalPlan input, UnaryOperator<Operator> operatorFactory, boolean isPlanOutdated) {
-this(input, operatorFactory, isPlanOutdated, false);
-}
+public record FilterPushdown(
+        LogicalPlan input, UnaryOperator<Operator> operatorFactory, boolean isPlanOutdated, boolean isBarrier) {
+    public FilterPushdown(LogicalPlan input, UnaryOperator<Operator> operatorFactory, boolean isPlanOutdated) {
+        this(input, operatorFactory, isPlanOutdated, false);
+    }
 
     /** Leaves the {@link LogicalPlan.Planned#resultSlots} of source, an item of FROM, uncomputed unless its query reads them. */
     public static void omitUnreadResults(LogicalPlan source, PlanningContext context) {
@@ -36,7 +37,10 @@ this(input, operatorFactory, isPlanOutdated, false);
     PhysicalPlan applyFilters(PhysicalPlan unfiltered, List<Scalar> filters, PlanningContext context) {
         List<Scalar> remaining = new ArrayList<>(filters);
         List<Scalar> pushed = PhysicalPlanner.extract(
-                remaining, filter -> !filter.isVolatile() && PhysicalPlanner.readsOnly(filter, input.outputs) && (!isBarrier || LeakproofFilters.isLeakproof(filter, input.outputs)));
+                remaining,
+                filter -> !filter.isVolatile()
+                        && PhysicalPlanner.readsOnly(filter, input.outputs)
+                        && (!isBarrier || LeakproofFilters.isLeakproof(filter, input.outputs)));
         if (pushed.isEmpty() && !isPlanOutdated) {
             return unfiltered.filter(filters);
         }

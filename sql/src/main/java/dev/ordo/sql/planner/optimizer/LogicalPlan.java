@@ -89,11 +89,12 @@ public abstract sealed class LogicalPlan {
         /** Whether the rows are candidates of SKIP LOCKED, which stay out of the read set. */
         public boolean isSkipLocked;
 
-/** The conditions of row security, which precede every filter that could reveal a row. */
-public List<Scalar> policyConditions = List.of();
+        /** The conditions of row security, which precede every filter that could reveal a row. */
+        public List<Scalar> policyConditions = List.of();
 
-/** The same rows without policyConditions, once they have been planned. */
-@Nullable TableRows unrestrictedRows;
+        /** The same rows without policyConditions, once they have been planned. */
+        @Nullable
+        TableRows unrestrictedRows;
 
         /** For the rows of one layout of a partitioned table, the slot of the partition to read. Otherwise -1. */
         final int leafSlot;

@@ -76,8 +76,9 @@ public final class PhysicalPlanner {
         List<Scalar> gates = extract(filters, filter -> !filter.isVolatile() && !reads(filter, source.outputs));
         RequiredProperties remaining = required.withFilters(filters);
         PhysicalPlan plan = switch (source) {
-            case LogicalPlan.TableRows table when !table.policyConditions.isEmpty() -> planWithPolicies(table, remaining);
-case LogicalPlan.TableRows table
+            case LogicalPlan.TableRows table
+            when !table.policyConditions.isEmpty() -> planWithPolicies(table, remaining);
+            case LogicalPlan.TableRows table
             when table.table.isPartitioned() -> new PartitionPlanner(context, table).plan(remaining);
             case LogicalPlan.TableRows table -> new AccessPlanner(context, table).plan(remaining);
             case LogicalPlan.InnerJoin join -> new JoinPlanner(context, join, remaining).plan();
@@ -96,16 +97,17 @@ case LogicalPlan.TableRows table
     }
 
     private PhysicalPlan planWithPolicies(LogicalPlan.TableRows rows, RequiredProperties required) {
-if (rows.unrestrictedRows == null) {
-rows.unrestrictedRows = new LogicalPlan.TableRows(rows.table, rows.alias, rows.firstSlot, -1);
-}
-rows.unrestrictedRows.isSkipLocked = rows.isSkipLocked;
-List<Scalar> remaining = new ArrayList<>(required.filters());
-List<Scalar> pushed = extract(remaining, filter -> LeakproofFilters.isLeakproof(filter, rows.outputs));
-return plan(rows.unrestrictedRows, required.withFilters(LogicalPlan.concatenate(rows.policyConditions, pushed))).filter(remaining);
-}
+        if (rows.unrestrictedRows == null) {
+            rows.unrestrictedRows = new LogicalPlan.TableRows(rows.table, rows.alias, rows.firstSlot, -1);
+        }
+        rows.unrestrictedRows.isSkipLocked = rows.isSkipLocked;
+        List<Scalar> remaining = new ArrayList<>(required.filters());
+        List<Scalar> pushed = extract(remaining, filter -> LeakproofFilters.isLeakproof(filter, rows.outputs));
+        return plan(rows.unrestrictedRows, required.withFilters(LogicalPlan.concatenate(rows.policyConditions, pushed)))
+                .filter(remaining);
+    }
 
-/**
+    /**
      * Plans a source that is opened for each row of another one. If no index serves the filters that vary, it becomes a
      * hash table.
      *
