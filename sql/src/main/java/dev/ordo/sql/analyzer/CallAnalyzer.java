@@ -1,5 +1,7 @@
 package dev.ordo.sql.analyzer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.bound.BoundExpression;
@@ -164,7 +166,7 @@ final class CallAnalyzer {
         call.orderBy().forEach(key -> arguments.add(analyzeArguments(() -> expressions.analyze(key.expression()))));
         BoundExpression filter = call.filter() == null
                 ? null
-                : analyzeArguments(() -> expressions.analyzeCondition(call.filter(), "FILTER"));
+                : analyzeArguments(() -> expressions.analyzeCondition(requireNonNull(call.filter()), "FILTER"));
         ResolvedFunction function = resolver.resolveOrderedSet(arguments);
         List<BoundExpression> values = new ArrayList<>(coercions.coerceArguments(function, arguments));
         // The call holds a null in place of the sorted value, so that the tree has no second copy of it.

@@ -184,8 +184,9 @@ public final class GroupingPlan {
         boolean mayBeKey = node instanceof BoundExpression.ColumnReference
                 || node instanceof BoundExpression.WholeRow
                 || (!isInSubquery && !(node instanceof BoundExpression.Constant));
-        if (mayBeKey && node instanceof BoundExpression value && indexesByKey.get(value) instanceof Integer index) {
-            return referToColumn(index, value.type());
+        Integer index = mayBeKey && node instanceof BoundExpression value ? indexesByKey.get(value) : null;
+        if (index != null) {
+            return referToColumn(index, ((BoundExpression) node).type());
         }
         return switch (node) {
             case BoundExpression.Grouping grouping when grouping.queryId() == queryId -> replaceGrouping(grouping);

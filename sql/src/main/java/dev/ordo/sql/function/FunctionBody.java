@@ -50,7 +50,7 @@ public interface FunctionBody {
     /** An aggregate with WITHIN GROUP. Its last parameter is the sorted value, and the others are its direct arguments. */
     @FunctionalInterface
     interface OrderedSet extends FunctionBody {
-        /** @param values the valueCount values that are not null, in order */
+        /** Computes the result from values, which are the valueCount values that are not null, in order. */
         @Nullable
         Object compute(@Nullable Object[] directArguments, Iterator<Object> values, long valueCount);
     }

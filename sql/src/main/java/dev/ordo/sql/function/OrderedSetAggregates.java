@@ -12,7 +12,6 @@ import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -84,7 +83,7 @@ final class OrderedSetAggregates {
             }
         }
         indexes.sort(Comparator.comparingDouble(index -> (Double) requireNonNull(fractions.get(index))));
-        List<@Nullable Object> results = new ArrayList<>(Collections.nCopies(fractions.size(), null));
+        List<@Nullable Object> results = Arrays.asList(new @Nullable Object[fractions.size()]);
         if (valueCount == 0) {
             return results;
         }

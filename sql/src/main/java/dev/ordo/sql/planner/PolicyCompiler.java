@@ -114,11 +114,11 @@ final class PolicyCompiler {
                     && table.columns().stream().anyMatch(column -> column.generation() != null)) {
                 throw SqlException.unsupported("a policy that checks a whole row with a generated column");
             }
-            return node instanceof BoundExpression.ColumnReference column
+            StoredTree generation = node instanceof BoundExpression.ColumnReference column
                             && column.rangeId() == BoundExpression.ColumnReference.TABLE_RANGE_ID
-                            && table.getColumn(column.columnId()).generation() instanceof StoredTree generation
-                    ? generation.decodeExpression(context.catalog, table)
-                    : node;
+                    ? table.getColumn(column.columnId()).generation()
+                    : null;
+            return generation == null ? node : generation.decodeExpression(context.catalog, table);
         });
     }
 

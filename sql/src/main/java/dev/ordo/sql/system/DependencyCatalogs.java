@@ -127,7 +127,8 @@ final class DependencyCatalogs {
                                 trigger.condition() == null ? List.of() : List.of(trigger.condition()),
                                 dependencies));
             }
-            if (Materialization.findDefinition(object) instanceof View view) {
+            View view = Materialization.findDefinition(object);
+            if (view != null) {
                 dependencies.add(new DependencyRow(SystemOids.PG_REWRITE, view.oid(), view.oid(), 0, 'i'));
                 addTreeDependencies(SystemOids.PG_REWRITE, view.oid(), view.listTrees(), dependencies);
             }

@@ -18,6 +18,7 @@ import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** pg_class, pg_attribute and the other relations that describe tables, views and sequences. */
@@ -145,8 +146,8 @@ final class RelationCatalogs {
                         entry -> RowSecurity.of(entry.findTable()).isForced())
                 .add(
                         "relispopulated bool",
-                        entry -> !(Materialization.find(entry.findTable()) instanceof Materialization found)
-                                || found.isPopulated())
+                        entry -> Stream.ofNullable(Materialization.find(entry.findTable()))
+                                .allMatch(Materialization::isPopulated))
                 .add(
                         "relreplident char",
                         entry -> entry.findTable() != null ? (entry.findTable().hasFullIdentity() ? 'f' : 'd') : 'n')

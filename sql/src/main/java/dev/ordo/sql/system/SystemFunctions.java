@@ -221,9 +221,8 @@ public final class SystemFunctions {
     }
 
     private static @Nullable String formatView(Call call, int oid) {
-        return Materialization.findDefinition(call.getCatalog().findObject(oid)) instanceof View view
-                ? call.getFormatter().formatView(view, call.getFlag())
-                : null;
+        View view = Materialization.findDefinition(call.getCatalog().findObject(oid));
+        return view == null ? null : call.getFormatter().formatView(view, call.getFlag());
     }
 
     private static @Nullable String formatTrigger(Call call) {

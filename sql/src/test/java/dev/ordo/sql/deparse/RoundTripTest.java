@@ -103,7 +103,8 @@ class RoundTripTest {
 
     private void checkDefinitions(SchemaObject object) {
         Catalog catalog = loadCatalog();
-        if (Materialization.findDefinition(object) instanceof View view) {
+        View view = Materialization.findDefinition(object);
+        if (view != null) {
             BoundQuery query = view.query().decode(catalog, BoundQuery.class);
             checkTree(
                     view.name(),
