@@ -110,6 +110,10 @@ final class DependencyCatalogs {
                 addTreeDependencies(SystemOids.PG_PROC, routine.oid(), routine.listTrees(), dependencies);
             } else if (object instanceof Table table) {
                 addMemberDependencies(catalog, table, dependencies);
+                if (table.materialization() != null) {
+                    // pg_dump starts from this row when it orders the refreshes.
+                    dependencies.add(new DependencyRow(SystemOids.PG_CLASS, table.oid(), table.schemaOid(), 0, 'n'));
+                }
                 for (Policy policy : RowSecurity.of(table).policies()) {
                     dependencies.add(new DependencyRow(PolicyCatalogs.PG_POLICY, policy.oid(), table.oid(), 0, 'a'));
                     addTreeDependencies(PolicyCatalogs.PG_POLICY, policy.oid(), policy.listTrees(), dependencies);
