@@ -46,6 +46,10 @@ states, without a violation.
 
 No run of an hour was made.
 
+**One follower's pause counts for 6 s, and not for 30.** A trace of nine sites on crowded cores, sampled every 30 s, had one follower with a pause of 62 or 78 ms in 2 of 13
+samples, beside at most 20 ms for the others. That made T 250 to 310 ms everywhere. Ignoring single followers altogether fails `LatencyScenarioTest`, in which the
+sequencer pauses 5 s after one, as it may at the start of an overload.
+
 ## Bugs that the changed timing exposed
 
 - A removed site's row locks were released at once, while it still had a lease and confirmed them.

@@ -55,6 +55,30 @@ class FailoverScenarioTest {
     }
 
     @Test
+    void commitsWithin400MillisSoonAfterTwoFollowersHavePaused() {
+        pauseSite(4, 300);
+        pauseSite(5, 300);
+        scenario.loop.runFor(6 * SECOND);
+
+        assertThat(scenario.measureWorstLatencyMillis(
+                        () -> scenario.network.isolate(1), 2 * SECOND, scenario.getSiteIdsExcept(1)))
+                .isLessThan(400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "2 3 4 5 6"})
+    void remembersPausesOfTheSequencerAndOfMostFollowers(String siteIds) {
+        scenario.application.stopLoad();
+        for (String siteId : siteIds.split(" ", -1)) {
+            pauseSite(Integer.parseInt(siteId), 100);
+        }
+        scenario.loop.runFor(20 * SECOND);
+        pauseSite(1, 200);
+
+        assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP);
+    }
+
+    @Test
     void replacesOnlyTheFirstSequencerThatPauses() {
         scenario.application.stopLoad();
         for (int pauseMillis : new int[] {200, 350}) {

@@ -35,10 +35,6 @@ final class FailureDetector {
     void runTimers(long view, @Nullable Peer sequencer) {
         trackCongestion();
         trackFalseAlarms(view, sequencer);
-        long longestPauseNanos = 0;
-        for (Peer peer : peers.getAll()) {
-            longestPauseNanos = Math.max(longestPauseNanos, peer.getRecentPauseNanos());
-        }
         long minTimeoutNanos = site.getElapsedNanos() < site.timeouts.startupNanos
                 ? site.timeouts.initialSequencerSilenceNanos
                 : site.timeouts.sequencerSilenceNanos;
@@ -48,7 +44,26 @@ final class FailureDetector {
                         || !isMajorityTimely()
                         || !isMajorityHeard()
                 ? Long.MAX_VALUE
-                : Math.max(minTimeoutNanos, PAUSE_FACTOR * longestPauseNanos);
+                : Math.max(minTimeoutNanos, PAUSE_FACTOR * estimatePauseNanos(sequencer));
+    }
+
+    /**
+     * Returns the longest pause to expect of the sequencer. Its own pauses and those of half of the voters count for long. One follower's
+     * pause counts only briefly: it may be the first sign of an overload, but otherwise says nothing about another machine.
+     */
+    private long estimatePauseNanos(@Nullable Peer sequencer) {
+        long longestNanos = 0;
+        for (Peer peer : peers.getAll()) {
+            long pauseNanos = peer.getRecentPauseNanos();
+            if (pauseNanos > longestNanos
+                    && (peer.equals(sequencer)
+                            || peer.hasPausedWithin(site.timeouts.singlePauseMemoryNanos)
+                            || log.isMajority(
+                                    peers.selectWithSelf(other -> other.getRecentPauseNanos() >= pauseNanos)))) {
+                longestNanos = pauseNanos;
+            }
+        }
+        return longestNanos;
     }
 
     /** A sequencer gets a quarter of the failure timeout, and more of it where sites have paused or links are congested. */
@@ -66,7 +81,6 @@ final class FailureDetector {
             alarm = new Alarm(sequencer, view, sequencer.heardNanos);
         } else if (alarm != null && !site.isRecent(alarm.heardNanos())) {
             if (view > alarm.view() && alarm.sequencer().heardDirectlyNanos > alarm.heardNanos()) {
-
                 falseAlarmEndNanos = site.getNowNanos() + site.timeouts.falseAlarmMemoryNanos;
             }
             alarm = null;

@@ -255,6 +255,11 @@ public final class Peer {
         return site.getNanosSince(longestPauseEndNanos) < site.timeouts.pauseMemoryNanos ? longestPauseNanos : 0;
     }
 
+    /** Returns whether that silence, or one of over half its length, ended within the last durationNanos. */
+    public boolean hasPausedWithin(long durationNanos) {
+        return site.getNanosSince(longestPauseEndNanos) < durationNanos;
+    }
+
     private void recordSilence(long silenceNanos) {
         long heartbeatIntervalNanos = site.timeouts.heartbeatIntervalNanos;
         // The pauses of a site that starts or catches up predict none of a sequencer.

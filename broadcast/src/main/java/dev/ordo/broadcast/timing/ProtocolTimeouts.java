@@ -53,6 +53,9 @@ public final class ProtocolTimeouts {
     /** How long a peer's pause lengthens {@link #sequencerSilenceNanos}. */
     public final long pauseMemoryNanos = scaleFailureTimeout(75, 1);
 
+    /** The same for a pause that neither the sequencer nor half of the voters have had. */
+    public final long singlePauseMemoryNanos = scaleFailureTimeout(15, 1);
+
     /** A longer silence was a failure, and not a pause. */
     public final long maxPauseNanos = scaleFailureTimeout(2, 1);
 
