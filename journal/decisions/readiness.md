@@ -27,6 +27,19 @@ The floor is the former site's lease of 1.5 s, for which the first commit at the
 **A direct driver misses 2 s for a paused site.** I had expected 1.6 s from `socketTimeout=1`. The likely cause of the further second is that the JDK
 waits for that timeout again when it closes a TLS socket; I did not confirm it. libpq has no read timeout.
 
+## The documented `socketTimeout` is 4 s
+
+With `socketTimeout=1`, the driver gave up on answers that the site would have sent within its 3 s, and each timeout cost a TLS and SCRAM login.
+`bench/scripts/measure-cold-start.sh` starts nine cold sites and nine cold generators on 32 cores, with 10,000 updates and 30,000 reads a second. The runs alternated.
+
+| | `socketTimeout=1` | `socketTimeout=4` |
+| --- | --- | --- |
+| After the first 5 s, the first period of 5 s in which a region had a p99 under 2 s | None in 40 s, none, from 30 s | From 25 s, 15 s, 10 s |
+| The cores' wait for the host, s | 104, 29, 2 | 8, 1, 1 |
+
+So the timeout prolonged the overload, and did not start it: 18 cold JVMs saturate these cores by themselves. The price is that a direct driver needs 8.5 s
+instead of 2.5 to leave a paused machine. It missed the 2 s before too, and HAProxy meets them.
+
 ## A client that dies with an unacknowledged answer
 
 Keepalive probes do not cover it, and the kernel retransmits for 15 minutes.

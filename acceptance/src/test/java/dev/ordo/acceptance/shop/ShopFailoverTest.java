@@ -31,9 +31,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
 
 /**
  * Each region sells through three HikariCP pools: with the documented URL, through HAProxy, and through PgBouncer. All
@@ -93,6 +96,16 @@ class ShopFailoverTest {
                 UNION ALL SELECT count(DISTINCT seat_id) FROM orders UNION ALL SELECT count(*) FROM seats WHERE is_sold
                 UNION ALL SELECT sold FROM trips""")).containsOnly(lastCartId.toString());
         RandomFaults.assertSitesAgree(sites);
+    }
+
+    /** A shorter timeout turns each slow answer into a new login, which prolongs an overload. */
+    @Test
+    void documentedSocketTimeoutExceedsPromisedResponseTime() throws IOException {
+        Matcher documentedUrl = DOCUMENTED_URL.matcher(Files.readString(Path.of("../docs/guides/failover.md")));
+        assertThat(documentedUrl.find()).isTrue();
+        assertThat(PGProperty.SOCKET_TIMEOUT.getOrDefault(Driver.parseURL(documentedUrl.group(), null)))
+                .asInt()
+                .isGreaterThan(3);
     }
 
     private void openRegion(int homeSite, Path directory) throws IOException {
