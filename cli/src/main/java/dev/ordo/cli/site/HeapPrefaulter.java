@@ -51,6 +51,16 @@ final class HeapPrefaulter {
                 .toArray(Thread[]::new);
     }
 
+    /** Allocates a further range on the calling thread. Moving pages that are in use would stall the threads that touch them. */
+    static void allocatePages(long startOffset, long endOffset) {
+        long alignedOffset = Math.ceilDiv(startOffset, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
+        try {
+            findHeapFile().ifPresent(file -> loadSlices(file, alignedOffset, endOffset, 1));
+        } catch (IOException exception) {
+            logFailure(exception);
+        }
+    }
+
     static Optional<Path> findHeapFile() throws IOException {
         if (!Files.isDirectory(DESCRIPTOR_DIRECTORY)) {
             return Optional.empty();
@@ -81,8 +91,12 @@ final class HeapPrefaulter {
                 }
             }
         } catch (IOException exception) {
-            LOGGER.warn("Cannot allocate the heap in advance, so it grows under load: {}", exception.toString());
+            logFailure(exception);
         }
+    }
+
+    private static void logFailure(IOException exception) {
+        LOGGER.warn("Cannot allocate the heap in advance, so it grows under load: {}", exception.toString());
     }
 
     /** Moves a range of the file to huge pages. It has no effect before Linux 6.1, if they are denied, or if none is free. */

@@ -41,6 +41,7 @@ public final class ServerCommand implements Callable<Integer> {
                 configuration.getPrefaultedHeapBytes(), Math.ceilDiv(configuration.getCpuCount(), 2));
         SiteServer server = startSite(configuration);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> server.handleFailure(failure));
+        new WorkingHeap().startAdjusting(configuration.getWorkingHeapBytes());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(server, configuration), "ordo-shutdown"));
         haltProcess(server.getFailure().join());
         return FAILURE_EXIT_CODE;

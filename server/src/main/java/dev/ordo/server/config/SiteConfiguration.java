@@ -286,8 +286,8 @@ public final class SiteConfiguration {
         return isSmallShare ? getHeapBytes() / 4 : Math.min(getHeapBytes(), getWorkingHeapBytes() * 5 / 4);
     }
 
-    /** Returns the heap that stays resident, and that the page cache therefore lacks. */
-    private long getWorkingHeapBytes() {
+    /** Returns the heap that stays resident from the start, and that the page cache therefore lacks. */
+    public long getWorkingHeapBytes() {
         return Math.min(getHeapBytes(), Math.clamp(getHeapBytes() / 6, MIN_WORKING_HEAP_BYTES, MAX_WORKING_HEAP_BYTES));
     }
 
