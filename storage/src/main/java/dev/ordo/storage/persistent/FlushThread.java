@@ -4,7 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.lsm.LsmTree;
 import dev.ordo.storage.lsm.TreeFlusher;
-import dev.ordo.storage.platform.ThreadPriority;
+import dev.ordo.storage.platform.BacklogPriority;
 import dev.ordo.storage.rocksdb.RocksDatabase;
 import dev.ordo.storage.rocksdb.RocksResources;
 import java.time.Duration;
@@ -28,6 +28,7 @@ final class FlushThread implements Runnable {
     private static final long DISK_FULL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int NICE_INCREMENT = 5;
 
+    final BacklogPriority priority = new BacklogPriority();
     private final RocksDatabase database;
     private final LsmTree tree;
     private final TreeFlusher flusher;
@@ -58,8 +59,7 @@ final class FlushThread implements Runnable {
         this.failureListener = failureListener;
         this.durableLogSeqno = new AtomicLong(flusher.getFlushedSeqno());
         this.maxDelayNanos = Math.min(MAX_DELAY_NANOS, flushInterval.toNanos() / 4);
-        this.thread = ThreadPriority.createLoweredFactory("ordo-flush", NICE_INCREMENT)
-                .newThread(this);
+        this.thread = priority.createFactory("ordo-flush", NICE_INCREMENT).newThread(this);
     }
 
     void start() {

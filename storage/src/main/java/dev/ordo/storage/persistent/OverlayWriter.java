@@ -14,7 +14,6 @@ import dev.ordo.storage.lsm.BaseSnapshot;
 import dev.ordo.storage.lsm.TableLoad;
 import dev.ordo.storage.overlay.Generation;
 import dev.ordo.storage.overlay.RecentWrites;
-import dev.ordo.storage.platform.ThreadPriority;
 import dev.ordo.storage.table.TableFile;
 import dev.ordo.storage.versionmap.EntryLog;
 import java.util.ArrayDeque;
@@ -52,13 +51,7 @@ final class OverlayWriter implements StoreWriter {
     private final WriteBehind writeBehind;
     private final LayerReclaimer reclaimer;
     /** One thread, which ends when it is idle. */
-    private final Executor sortExecutor = new ThreadPoolExecutor(
-            0,
-            1,
-            10,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            ThreadPriority.createLoweredFactory("ordo-overlay-sort", 0));
+    private final Executor sortExecutor;
 
     /** The latest generations, newest first. */
     private final Deque<Generation> history = new ArrayDeque<>();
@@ -77,6 +70,8 @@ final class OverlayWriter implements StoreWriter {
         this.recentWrites = recentWrites;
         this.writeBehind = writeBehind;
         this.reclaimer = reclaimer;
+        this.sortExecutor = new ThreadPoolExecutor(
+                0, 1, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), writeBehind.priority.createFactory("ordo-overlay-sort", 0));
         BaseSnapshot base = writeBehind.getLatestBase();
         this.entrySeqno = base.seqno;
         this.active = new Generation(entrySeqno, 0, sortExecutor);

@@ -11,7 +11,7 @@ import dev.ordo.storage.lsm.RangeLoader;
 import dev.ordo.storage.lsm.TableLoad;
 import dev.ordo.storage.lsm.TreeFlusher;
 import dev.ordo.storage.overlay.Generation;
-import dev.ordo.storage.platform.ThreadPriority;
+import dev.ordo.storage.platform.BacklogPriority;
 import dev.ordo.storage.rocksdb.RocksDatabase;
 import dev.ordo.storage.table.TableFile;
 import dev.ordo.storage.versionmap.VersionMap;
@@ -42,6 +42,13 @@ final class WriteBehind implements Runnable {
     private static final long BUSY_UNFLUSHED_BYTES = 48 << 20;
     private static final double BUSY_INTERVAL_SHARE = 0.25;
 
+    /** From this many sealed generations, the threads that write them have a raised priority. */
+    private static final int MIN_URGENT_GENERATION_COUNT = 2;
+
+    /** Two threads take a third more CPU time than one, so they share the work only from this many. */
+    private static final int MIN_PARALLEL_GENERATION_COUNT = 4;
+
+    final BacklogPriority priority = new BacklogPriority();
     final FlushThread flushThread;
     private final BaseSnapshot.Context context;
     private final RangeCacheUpdater rangeCacheUpdater;
@@ -49,8 +56,8 @@ final class WriteBehind implements Runnable {
     private final StoreOptions options;
     private final LayerReclaimer reclaimer;
     private final Thread thread;
-    private final ExecutorService cacheExecutor = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("ordo-cache-update").daemon().factory());
+    private final ExecutorService cacheExecutor =
+            Executors.newSingleThreadExecutor(priority.createFactory("ordo-cache-update", 0));
     private final Queue<Generation> sealed = new ConcurrentLinkedQueue<>();
     private final AtomicLong sealedBytes = new AtomicLong();
 
@@ -87,7 +94,7 @@ final class WriteBehind implements Runnable {
 
         this.latestBase = new BaseSnapshot(context, initialSeqno);
         reclaimer.addBase(latestBase);
-        this.thread = Thread.ofPlatform().name("ordo-write-behind").daemon().unstarted(this);
+        this.thread = priority.createFactory("ordo-write-behind", 0).newThread(this);
         this.flushThread = new FlushThread(
                 context.database(),
                 context.tree(),
@@ -105,6 +112,9 @@ final class WriteBehind implements Runnable {
     void submit(Generation generation) {
         sealed.add(generation);
         sealedBytes.addAndGet(generation.getSizeBytes());
+        if (sealed.size() == MIN_URGENT_GENERATION_COUNT) {
+            priority.setHasBacklog(true);
+        }
         LockSupport.unpark(thread);
     }
 
@@ -181,7 +191,6 @@ final class WriteBehind implements Runnable {
 
     @Override
     public void run() {
-        ThreadPriority.lowerPriority(0);
         try {
             while (!stopping && failure == null) {
                 maintain();
@@ -270,7 +279,7 @@ final class WriteBehind implements Runnable {
         }
         evictChangedRanges(generation);
         Consumer<WriteGroup> cacheUpdater = group -> updateCaches(group, generation.getLastSeqno());
-        if (sealed.size() == 1) {
+        if (sealed.size() < MIN_PARALLEL_GENERATION_COUNT) {
             tree.write(generation, cacheUpdater);
         } else {
             CompletableFuture<Void> cacheUpdate =
@@ -312,7 +321,10 @@ final class WriteBehind implements Runnable {
         reclaimer.reclaim();
         tree.maintain();
         RocksDatabase database = context.database();
-        database.adjustPacing(tree.getLevel0RunCount(), tree.computeFlushBacklog());
+        double flushBacklog = tree.computeFlushBacklog();
+        database.adjustPacing(tree.getLevel0RunCount(), flushBacklog);
+        flushThread.priority.setHasBacklog(flushBacklog >= 1);
+        priority.setHasBacklog(sealed.size() >= MIN_URGENT_GENERATION_COUNT);
         compactionPressure = database.readCompactionPressure(tree.getLevel0RunCount());
         double intervalShare =
                 database.getFlushScale() * (unflushedBytes < BUSY_UNFLUSHED_BYTES ? 1 : BUSY_INTERVAL_SHARE);

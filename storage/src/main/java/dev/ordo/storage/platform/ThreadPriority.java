@@ -10,7 +10,7 @@ import java.util.concurrent.ThreadFactory;
 
 /** Sets a thread's priority in Linux's scheduler, which {@link Thread#setPriority} does not. */
 public final class ThreadPriority {
-    private static final int RAISED_NICE_VALUE = -10;
+    static final int RAISED_NICE_VALUE = -10;
     /** Leaves a thread a tenth of a core that it competes for. */
     private static final int BACKGROUND_NICE_INCREMENT = 10;
 
@@ -25,25 +25,28 @@ public final class ThreadPriority {
     /** Raises the calling thread's priority, but not that of threads it starts. Without permission it has no effect. */
     public static void raisePriority() {
         if (trySetPolicy(SCHED_OTHER | SCHED_RESET_ON_FORK)) {
-            setNiceValue(RAISED_NICE_VALUE);
+            setNiceValue(CALLING_THREAD, RAISED_NICE_VALUE);
         }
     }
 
     /** Undoes {@link #raisePriority}: gives the calling thread the priority of the process's first thread. */
     public static void restorePriority() {
         if (trySetPolicy(SCHED_OTHER | SCHED_RESET_ON_FORK)) {
-            setNiceValue((int)
-                    callFunction("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT), PRIO_PROCESS, (int)
-                            ProcessHandle.current().pid()));
+            setNiceValue(CALLING_THREAD, getNiceValue((int) ProcessHandle.current().pid()));
         }
     }
 
-    private static void setNiceValue(int niceValue) {
+    static int getNiceValue(int threadId) {
+        return (int) callFunction(
+                "getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT), PRIO_PROCESS, threadId);
+    }
+
+    static void setNiceValue(int threadId, int niceValue) {
         callFunction(
                 "setpriority",
                 FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
                 PRIO_PROCESS,
-                CALLING_THREAD,
+                threadId,
                 niceValue);
     }
 

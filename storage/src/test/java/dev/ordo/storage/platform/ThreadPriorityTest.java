@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -40,6 +41,22 @@ class ThreadPriorityTest {
 
         assertThat(readNiceValue()).isEqualTo(initialNiceValue);
         assertThat(niceValues).containsExactly(expected, expected);
+    }
+
+    @Test
+    void raisesBackgroundThreadOnlyDuringBacklog() throws Exception {
+        BacklogPriority priority = new BacklogPriority();
+        List<Integer> niceValues = new ArrayList<>();
+        try (ExecutorService executor = Executors.newSingleThreadExecutor(priority.createFactory("test", 3))) {
+            for (boolean hasBacklog : List.of(false, true, false)) {
+                priority.setHasBacklog(hasBacklog);
+                niceValues.add(executor.submit(ThreadPriorityTest::readNiceValue).get());
+            }
+        }
+
+        int lowered = Math.min(19, readNiceValue() + 3);
+        assumeTrue(niceValues.get(1) != lowered, "the process may not raise priorities");
+        assertThat(niceValues).containsExactly(lowered, -10, lowered);
     }
 
     private static <T> T callOnNewThread(Callable<T> task) throws Exception {
