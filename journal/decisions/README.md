@@ -47,6 +47,8 @@
 
 - [Admission control, early abort and SKIP LOCKED](flow-control.md)
 - [Congestion control](congestion-control.md)
+- [A longer route is not a queue](base-latency.md)
+- [What every site pays for a checkout](cost-of-applying.md)
 - [Overload detection under faults](overload-detection.md)
 
 ## Storage

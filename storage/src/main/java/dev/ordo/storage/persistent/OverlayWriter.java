@@ -71,7 +71,12 @@ final class OverlayWriter implements StoreWriter {
         this.writeBehind = writeBehind;
         this.reclaimer = reclaimer;
         this.sortExecutor = new ThreadPoolExecutor(
-                0, 1, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), writeBehind.priority.createFactory("ordo-overlay-sort", 0));
+                0,
+                1,
+                10,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                writeBehind.priority.createFactory("ordo-overlay-sort", 0));
         BaseSnapshot base = writeBehind.getLatestBase();
         this.entrySeqno = base.seqno;
         this.active = new Generation(entrySeqno, 0, sortExecutor);

@@ -32,7 +32,8 @@ public final class ThreadPriority {
     /** Undoes {@link #raisePriority}: gives the calling thread the priority of the process's first thread. */
     public static void restorePriority() {
         if (trySetPolicy(SCHED_OTHER | SCHED_RESET_ON_FORK)) {
-            setNiceValue(CALLING_THREAD, getNiceValue((int) ProcessHandle.current().pid()));
+            setNiceValue(
+                    CALLING_THREAD, getNiceValue((int) ProcessHandle.current().pid()));
         }
     }
 

@@ -50,7 +50,8 @@ class ThreadPriorityTest {
         try (ExecutorService executor = Executors.newSingleThreadExecutor(priority.createFactory("test", 3))) {
             for (boolean hasBacklog : List.of(false, true, false)) {
                 priority.setHasBacklog(hasBacklog);
-                niceValues.add(executor.submit(ThreadPriorityTest::readNiceValue).get());
+                niceValues.add(
+                        executor.submit(ThreadPriorityTest::readNiceValue).get());
             }
         }
 
