@@ -38,6 +38,7 @@ class ScriptedComparisonTest {
                 "ranges",
                 "partitions",
                 "merge",
+                "updatable_views",
                 "materialized_views",
                 "row_security",
                 "extensions_and_routine_options",

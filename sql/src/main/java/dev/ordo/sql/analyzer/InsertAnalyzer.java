@@ -40,10 +40,11 @@ final class InsertAnalyzer {
         this.insert = insert;
         this.outerScope = outerScope;
         AccessControl access = analyzer.context.access();
-        this.table =
-                access != null && TargetTables.isRestoring(modification.table, access, analyzer.context.searchPath())
-                        ? TargetTables.omitGenerations(modification.table, listDumpedColumnNames())
-                        : modification.table;
+        this.table = access != null
+                        && modification.relation instanceof Table
+                        && TargetTables.isRestoring(modification.table, access, analyzer.context.searchPath())
+                ? TargetTables.omitGenerations(modification.table, listDumpedColumnNames())
+                : modification.table;
     }
 
     /** Returns the columns that get values, if the statement is an INSERT as pg_dump writes it. */
@@ -175,7 +176,8 @@ final class InsertAnalyzer {
                         .anyMatch(reference -> target.name().equals(reference.table()))) {
             throw new SqlException(SqlState.AMBIGUOUS_ALIAS, "table reference \"excluded\" is ambiguous");
         }
-        RangeVariable excluded = RangeVariable.ofRelation(analyzer.allocateId(), "excluded", null, table);
+        RangeVariable excluded =
+                RangeVariable.ofRelation(analyzer.allocateId(), "excluded", null, modification.relation);
         Scope scope = new Scope(
                 outerScope, List.of(target, excluded), FromAnalyzer.concatenate(target.columns(), excluded.columns()));
         return new BoundStatement.OnConflict(

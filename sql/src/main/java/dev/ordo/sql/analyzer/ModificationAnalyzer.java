@@ -12,7 +12,9 @@ import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.bound.OutputColumn;
 import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.function.SubscriptAssignments;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class ModificationAnalyzer {
     final Analyzer analyzer;
     final CommonTableAnalyzer with;
+    final Relation relation;
+
+    /** relation itself, or the result of {@link TargetTables#describeAsTable}. */
     final Table table;
 
     /** The table as the only item of FROM. */
@@ -35,9 +40,14 @@ final class ModificationAnalyzer {
     ModificationAnalyzer(Analyzer analyzer, CommonTableAnalyzer with, QualifiedName tableName, @Nullable String alias) {
         this.analyzer = analyzer;
         this.with = with;
-        this.table = TargetTables.getTable(analyzer.resolveRelation(tableName), tableName);
+        this.relation = analyzer.resolveRelation(tableName);
+        this.table = relation instanceof View view
+                ? TargetTables.describeAsTable(
+                        analyzer.catalog,
+                        TargetTables.getUpdatableView(analyzer.catalog, view, analyzer.context.functions()))
+                : TargetTables.getTable(relation, tableName);
         this.target = new FromAnalyzer(analyzer, with.getScope())
-                .analyzeRelation(table, alias == null ? null : new FromItem.Alias(alias, List.of(), List.of()));
+                .analyzeRelation(relation, alias == null ? null : new FromItem.Alias(alias, List.of(), List.of()));
     }
 
     BoundFromItem.RelationRange getRange() {
@@ -97,7 +107,7 @@ final class ModificationAnalyzer {
                     targets,
                     targets.size() > 1 && assignment.value() instanceof Expression.ScalarSubquery subquery
                             ? assignRow(expressions.analyzeSubquery(subquery.query()), targets, values)
-                            : values.analyzeValue(assignment.value(), targets.getFirst())));
+                            : values.analyzeValue(resolveDefault(assignment.value()), targets.getFirst())));
         }
         Column repeated = findRepeatedColumn(result.stream()
                 .flatMap(assignment -> assignment.targets().stream())
@@ -107,6 +117,11 @@ final class ModificationAnalyzer {
                     SqlState.SYNTAX_ERROR, "multiple assignments to same column \"%s\"", repeated.name());
         }
         return List.copyOf(result);
+    }
+
+    /** As in PostgreSQL, an update of a view does not use the defaults of its table. */
+    private Expression resolveDefault(Expression value) {
+        return value instanceof Expression.Default && relation instanceof View ? new Expression.NullLiteral() : value;
     }
 
     private static BoundExpression assignRow(

@@ -8,6 +8,7 @@ import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.bound.OutputColumn;
+import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.CastContext;
@@ -69,6 +70,9 @@ final class QueryAnalyzer {
                             .analyze();
                 case DmlStatement.Update update ->
                     new ModificationAnalyzer(analyzer, with, update.table(), update.alias()).analyzeUpdate(update);
+                case DmlStatement.Merge merge
+                when analyzer.resolveRelation(merge.table()) instanceof View ->
+                    throw SqlException.unsupported("MERGE into the view \"" + merge.table() + "\"");
                 case DmlStatement.Merge merge ->
                     new MergeAnalyzer(new ModificationAnalyzer(analyzer, with, merge.table(), merge.alias()))
                             .analyzeMerge(merge);

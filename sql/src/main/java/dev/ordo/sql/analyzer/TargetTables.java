@@ -2,14 +2,17 @@ package dev.ordo.sql.analyzer;
 
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.catalog.AccessControl;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.UpdatableView;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.function.FunctionRegistry;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,7 +28,7 @@ public final class TargetTables {
             when table.materialization() != null ->
                 throw SqlException.format(SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view \"%s\"", name);
             case Table table -> table;
-            case View _ -> throw SqlException.unsupported("changing the rows of the view \"" + name + "\"");
+            case View _ -> throw SqlException.unsupported("COPY into the view \"" + name + "\"");
             case Sequence _ ->
                 throw SqlException.format(SqlState.WRONG_OBJECT_TYPE, "cannot change sequence \"%s\"", name);
             case SystemRelation _ ->
@@ -37,6 +40,37 @@ public final class TargetTables {
         if (name.isOnly() && relation instanceof Table table && table.isPartitioned()) {
             throw SqlException.unsupported("ONLY with the rows of a partitioned table");
         }
+    }
+
+    /** Returns how to change the rows of view, or throws 55000. */
+    public static UpdatableView getUpdatableView(Catalog catalog, View view, FunctionRegistry functions) {
+        UpdatableView updatable = UpdatableView.tryCreate(catalog, view, functions::isSetReturning);
+        if (updatable == null) {
+            throw SqlException.format(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "cannot change the rows of view \"%s\"",
+                            view.name())
+                    .withDetail(
+                            "Only a view that selects from one table or updatable view, without WITH, DISTINCT, grouping, LIMIT, set operations, window or set-returning functions, is automatically updatable.");
+        }
+        return updatable;
+    }
+
+    /** Returns a table with the identity and the columns of view, each generated as the column that it shows. */
+    static Table describeAsTable(Catalog catalog, UpdatableView updatable) {
+        List<Column> columns = new ArrayList<>();
+        for (Column column : updatable.view().columns()) {
+            Column shown = updatable.findTableColumn(catalog, column.id());
+            columns.add(
+                    shown == null
+                            ? column
+                            : column.withGeneration(shown.generation()).withDefault(null, shown.identity()));
+        }
+        return updatable
+                .getTable(catalog)
+                .withHeader(updatable.view().header())
+                .withColumns(columns)
+                .withIndexes(List.of());
     }
 
     /** Returns the columns of relation called columnNames, or all that are not generated if the list is empty. */

@@ -16,6 +16,7 @@ public record View(
         StoredTree query,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> options)
         implements Relation {
+    public static final String CHECK_OPTION = "check_option";
     public static final String SECURITY_BARRIER = "security_barrier";
     public static final String SECURITY_INVOKER = "security_invoker";
 

@@ -17,10 +17,12 @@ import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.UpdatableView;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.function.ConstantContext;
+import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
@@ -71,7 +73,18 @@ final class ViewCommands {
             context.checkRelationName(schema.oid(), name, false);
             header = context.createHeader(schema, name);
         }
-        context.editor.put(new View(header, columns, storedQuery, normalizeOptions(statement.options())));
+        putView(new View(header, columns, storedQuery, normalizeOptions(statement.options())));
+    }
+
+    private void putView(View view) {
+        if (view.options().containsKey(View.CHECK_OPTION)
+                && UpdatableView.tryCreate(context.getCatalog(), view, FunctionRegistry.getBuiltin()::isSetReturning)
+                        == null) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "WITH CHECK OPTION is supported only on automatically updatable views");
+        }
+        context.editor.put(view);
     }
 
     static void checkNoModification(Query query) {
@@ -136,14 +149,19 @@ final class ViewCommands {
             Map<String, String> options = new HashMap<>(view.options());
             options.keySet().removeAll(statement.options().keySet());
             options.putAll(statement.isReset() ? Map.of() : normalizeOptions(statement.options()));
-            context.editor.put(new View(view.header(), view.columns(), view.query(), options));
+            putView(new View(view.header(), view.columns(), view.query(), options));
         }
     }
 
     private static Map<String, String> normalizeOptions(Map<String, String> options) {
         return Map.copyOf(Maps.transformEntries(options, (name, value) -> switch (name) {
             case View.SECURITY_BARRIER, View.SECURITY_INVOKER -> parseBoolean(name, value);
-            case "check_option" -> throw SqlException.unsupported("WITH CHECK OPTION");
+            case View.CHECK_OPTION -> {
+                if (!value.equals("local") && !value.equals("cascaded")) {
+                    throw SqlException.invalidParameter("invalid value for enum option \"check_option\": " + value);
+                }
+                yield value;
+            }
             default -> throw SqlException.invalidParameter("unrecognized parameter \"" + name + "\"");
         }));
     }

@@ -5,6 +5,7 @@ import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundFromItem;
 import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundStatement;
+import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.parser.Identifiers;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -54,7 +55,7 @@ record ModificationPrinter(PrintContext context) {
             context.ranges.declareRelation(
                     conflict.excludedRangeId(),
                     "excluded",
-                    context.catalog.getTable(insert.table().relationOid()));
+                    context.catalog.getObject(insert.table().relationOid(), Relation.class));
         }
         return " INSERT INTO " + declareTable(insert, List.of(), " AS ") + formatInsertedRows(insert)
                 + (conflict == null ? "" : formatOnConflict(insert, conflict));
@@ -133,7 +134,7 @@ record ModificationPrinter(PrintContext context) {
 
     private String formatTarget(BoundStatement.Target target) {
         return Identifiers.quote(context.catalog
-                        .getTable(target.relationOid())
+                        .getObject(target.relationOid(), Relation.class)
                         .getColumn(target.columnId())
                         .name())
                 + target.subscripts().stream()

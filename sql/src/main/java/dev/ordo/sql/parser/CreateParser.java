@@ -195,14 +195,18 @@ final class CreateParser {
     private DdlStatement parseCreateView(boolean orReplace) {
         QualifiedName name = tokens.expectQualifiedName();
         List<String> columnNames = tokens.parseOptionalIdentifierList();
-        Map<String, String> options = tokens.accept("with") ? parseViewOptions() : Map.of();
+        Map<String, String> options = tokens.accept("with") ? parseViewOptions() : new LinkedHashMap<>();
         tokens.expect("as");
         Token first = tokens.peek();
         parser.queries.parseQuery();
-        if (tokens.isAt("with")) {
-            throw tokens.createUnsupportedError("WITH CHECK OPTION");
+        String queryText = tokens.getTextFrom(first);
+        if (tokens.accept("with")) {
+            options.put(
+                    "check_option",
+                    tokens.isAtAny("local", "cascaded") ? tokens.next().text() : "cascaded");
+            tokens.expect("check", "option");
         }
-        return new DdlStatement.CreateView(name, orReplace, columnNames, options, tokens.getTextFrom(first));
+        return new DdlStatement.CreateView(name, orReplace, columnNames, options, queryText);
     }
 
     Map<String, String> parseViewOptions() {

@@ -125,7 +125,7 @@ final class FromCompiler {
                 checkMaterializedView(range, table);
                 From from = scanTable(context, range, table);
                 if (table.rowSecurity() != null) {
-                    new PolicyCompiler(context, table)
+                    new PolicyCompiler(context, table, context.access)
                             .restrictRows(
                                     (LogicalPlan.TableRows) from.source,
                                     isLocked(range) ? PolicyCommand.Operation.UPDATE : PolicyCommand.Operation.SELECT,
@@ -200,7 +200,7 @@ final class FromCompiler {
     }
 
     /** Returns query with the names and identities of the columns of relation. */
-    private static CompiledQuery withOrigin(CompiledQuery query, Relation relation) {
+    static CompiledQuery withOrigin(CompiledQuery query, Relation relation) {
         List<NamedValue> columns = new ArrayList<>();
         for (Column column : relation.columns()) {
             columns.add(new NamedValue(

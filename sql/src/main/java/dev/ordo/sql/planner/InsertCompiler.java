@@ -44,6 +44,7 @@ final class InsertCompiler {
     private final BoundStatement.Insert insert;
     private final ModificationCompiler modification;
     private final Table table;
+    private final List<BoundStatement.Target> targets;
 
     InsertCompiler(CompilerContext context, RangeScope outerScope, BoundStatement.Insert insert) {
         this.context = context;
@@ -54,8 +55,12 @@ final class InsertCompiler {
                 context,
                 outerScope,
                 insert.table(),
-                listRestoredColumnNames(context.catalog.getTable(insert.table().relationOid()), insert));
+                context.catalog.findObject(insert.table().relationOid()) instanceof Table named
+                        ? listRestoredColumnNames(named, insert)
+                        : List.of());
         this.table = modification.table;
+        modification.relation.checkDistinctColumns(insert.targets());
+        this.targets = modification.relation.mapTargets(insert.targets());
     }
 
     /** Returns the generated columns of table to which insert gives values. The analyzer allows that only in a restore. */
@@ -74,7 +79,7 @@ final class InsertCompiler {
     }
 
     CompiledQuery compile() {
-        context.checkPrivilege(table, Privilege.INSERT);
+        modification.relation.checkPrivilege(Privilege.INSERT);
         TableTriggers.Selection triggers = modification.selectTriggers(TriggerEvent.INSERT, Set.of());
         int tableScanCount = context.tableScanCount;
         BoundQuery source = insert.source();
@@ -112,7 +117,8 @@ final class InsertCompiler {
         RowCheck.Checks checks = new RowCheck.Checks(
                 modification.compileChecks(PolicyCommand.Operation.INSERT, true),
                 updatesRows ? modification.compileChecks(PolicyCommand.Operation.UPDATE, true) : List.of(),
-                updatesRows ? modification.compileChecks(PolicyCommand.Operation.UPDATE, false) : List.of());
+                updatesRows ? modification.compileChecks(PolicyCommand.Operation.UPDATE, false) : List.of(),
+                modification.relation.compileCheckOptions());
         PhysicalPlan plan = context.planner.plan(prepared.source());
         return modification.createResult(
                 plan,
@@ -129,7 +135,7 @@ final class InsertCompiler {
 
     /** Returns the rows to insert, cast to the types of the targets. */
     private CompiledQuery compileSource(BoundQuery source) {
-        List<BoundStatement.Target> targets = insert.targets();
+
         if (source.body() instanceof BoundQuery.Values values
                 && source.with() == null
                 && source.orderBy().isEmpty()
@@ -167,7 +173,7 @@ final class InsertCompiler {
         for (Column column : table.columns()) {
             Scalar value = null;
             for (int index = 0; index < input.columns().size() && !isOverridden(column); index++) {
-                BoundStatement.Target target = insert.targets().get(index);
+                BoundStatement.Target target = targets.get(index);
                 if (target.columnId() == column.id()) {
                     Scalar inputValue = input.columns().get(index).value();
                     value = target.subscripts().isEmpty()
@@ -201,10 +207,12 @@ final class InsertCompiler {
             throw new SqlException(
                     SqlState.WRONG_OBJECT_TYPE, "ON CONFLICT DO UPDATE not supported with exclusion constraints");
         }
-        context.checkPrivilege(table, Privilege.UPDATE);
+        modification.relation.checkPrivilege(Privilege.UPDATE);
         int firstExcludedSlot = context.budget.allocateSlots(table.columns().size());
-        CompiledRange excluded = CompiledRange.ofRelation(
-                clause.excludedRangeId(), NamedValue.createColumns(table, "excluded", firstExcludedSlot));
+        CompiledRange excluded = modification.relation.applyViews(
+                CompiledRange.ofRelation(
+                        clause.excludedRangeId(), NamedValue.createColumns(table, "excluded", firstExcludedSlot)),
+                new ArrayList<>());
         ExpressionCompiler action = new ExpressionCompiler(
                 context,
                 new RangeScope(
@@ -254,7 +262,11 @@ final class InsertCompiler {
         // The keys are compiled on their own slots, since naming a column here does not read it.
         LogicalPlan.TableRows keyRows = new LogicalPlan.TableRows(table, modification.rows.alias, context);
         ExpressionCompiler inference = new ExpressionCompiler(
-                context, RangeScope.ofTable(insert.table().id(), keyRows));
+                context,
+                new RangeScope(
+                        null,
+                        List.of(modification.relation.applyViews(
+                                CompiledRange.ofTable(insert.table().id(), keyRows), new ArrayList<>()))));
         Set<Scalar> keys = new HashSet<>(inference.compileAll(clause.keys()));
         List<Scalar> known = inference.compileConjuncts(clause.keyPredicate());
         return uniqueIndexes.stream()

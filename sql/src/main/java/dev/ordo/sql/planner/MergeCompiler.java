@@ -101,6 +101,7 @@ final class MergeCompiler {
                                 modification.createTarget(new RowCheck.Checks(
                                         List.of(),
                                         modification.compileChecks(PolicyCommand.Operation.UPDATE, true),
+                                        List.of(),
                                         List.of())),
                                 assignments));
             }

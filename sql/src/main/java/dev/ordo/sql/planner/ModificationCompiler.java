@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  * the columns of RETURNING.
  */
 final class ModificationCompiler {
+    final TargetRelation relation;
     final Table table;
     final FromCompiler.From targetFrom;
     final LogicalPlan.TableRows rows;
@@ -66,13 +67,18 @@ final class ModificationCompiler {
             RangeScope outerScope,
             BoundFromItem.RelationRange range,
             List<String> restoredColumnNames) {
+        this.relation = new TargetRelation(context, range.relationOid());
         this.context = context;
         this.outerScope = outerScope;
-        Table definition = context.catalog.getTable(range.relationOid());
+        Table definition = relation.table;
         this.table = TargetTables.omitGenerations(definition, restoredColumnNames);
-        this.targetFrom = FromCompiler.scanTable(context, range, definition);
-        this.rows = (LogicalPlan.TableRows) targetFrom.source();
-        this.policies = new PolicyCompiler(context, definition);
+        FromCompiler.From scan = FromCompiler.scanTable(context, range, definition);
+        this.rows = (LogicalPlan.TableRows) scan.source();
+        List<List<Scalar>> viewConditions = new ArrayList<>();
+        CompiledRange targetRange = relation.applyViews(scan.ranges().getFirst(), viewConditions);
+        this.targetFrom = new FromCompiler.From(
+                rows.filter(viewConditions.stream().flatMap(List::stream).toList()), List.of(targetRange));
+        this.policies = new PolicyCompiler(context, definition, relation.getTableAccess());
         this.writer = restoredColumnNames.isEmpty()
                 ? context.environment.getWriter(table)
                 : TableCompiler.compileWriter(context.environment, definition, table, true);
@@ -93,7 +99,7 @@ final class ModificationCompiler {
     }
 
     void markTargetRead() {
-        context.checkPrivilege(table, Privilege.SELECT);
+        relation.checkPrivilege(Privilege.SELECT);
         isTargetRead = true;
     }
 
@@ -108,7 +114,7 @@ final class ModificationCompiler {
     }
 
     CompiledQuery compileUpdate(BoundStatement.Update update) {
-        context.checkPrivilege(table, Privilege.UPDATE);
+        relation.checkPrivilege(Privilege.UPDATE);
         FromCompiler.From from = joinTarget(update.from());
         ExpressionCompiler expressions = new ExpressionCompiler(context, from.createScope(outerScope));
         LogicalPlan source = from.source().filter(expressions.compileConjuncts(update.where()));
@@ -116,8 +122,11 @@ final class ModificationCompiler {
         TableTriggers.Selection triggers = selectTriggers(TriggerEvent.UPDATE, assignments.keySet());
         List<NamedValue> returning = compileReturning(update.returning(), expressions);
         restrictRows(PolicyCommand.Operation.UPDATE);
-        Modifications.Target target = createTarget(
-                new RowCheck.Checks(List.of(), compileChecks(PolicyCommand.Operation.UPDATE, true), List.of()));
+        Modifications.Target target = createTarget(new RowCheck.Checks(
+                List.of(),
+                compileChecks(PolicyCommand.Operation.UPDATE, true),
+                List.of(),
+                relation.compileCheckOptions()));
         requireRowByRowEvaluation(assignments.values(), source, update.returning());
         CompiledQuery prepared = prepareInput(source, List.copyOf(assignments.values()), readWholeRow(), true);
         PhysicalPlan plan = context.planner.plan(prepared.source());
@@ -151,7 +160,7 @@ final class ModificationCompiler {
     }
 
     CompiledQuery compileDelete(BoundStatement.Delete delete) {
-        context.checkPrivilege(table, Privilege.DELETE);
+        relation.checkPrivilege(Privilege.DELETE);
         TableTriggers.Selection triggers = selectTriggers(TriggerEvent.DELETE, Set.of());
         FromCompiler.From from = joinTarget(delete.using());
         ExpressionCompiler expressions = new ExpressionCompiler(context, from.createScope(outerScope));
@@ -193,9 +202,12 @@ final class ModificationCompiler {
     /** Returns the new value of each assigned column, by its index. */
     Map<Integer, Scalar> compileAssignments(
             List<BoundStatement.Assignment> assignments, ExpressionCompiler expressions) {
+        relation.checkDistinctColumns(assignments.stream()
+                .flatMap(assignment -> assignment.targets().stream())
+                .toList());
         Map<Integer, Scalar> values = new TreeMap<>();
         for (BoundStatement.Assignment assignment : assignments) {
-            List<BoundStatement.Target> targets = assignment.targets();
+            List<BoundStatement.Target> targets = relation.mapTargets(assignment.targets());
             List<Scalar> fields = targets.size() == 1
                     ? List.of(compileValue(assignment.value(), targets.getFirst(), expressions))
                     : expandAssignedRow(expressions.compile(assignment.value()), targets);

@@ -21,19 +21,21 @@ import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles the row security policies that apply to one use of a table. */
 final class PolicyCompiler {
     private final CompilerContext context;
     private final Table table;
+    private final @Nullable AccessControl access;
 
     /** Empty unless isRestricted. */
     private final List<Policy> policies;
 
     private final boolean isRestricted;
 
-    PolicyCompiler(CompilerContext context, Table table) {
-        AccessControl access = context.access;
+    PolicyCompiler(CompilerContext context, Table table, @Nullable AccessControl access) {
+        this.access = access;
         this.context = context;
         this.table = table;
         this.isRestricted = access != null && !context.isReferentialAction && access.isSubjectToPolicies(table);
@@ -133,7 +135,7 @@ final class PolicyCompiler {
                     table.name());
         }
         T result = context.compileDefinitionAs(
-                context.access,
+                access,
                 () -> compiler.apply(new ExpressionCompiler(
                         context, RangeScope.ofTable(BoundExpression.ColumnReference.TABLE_RANGE_ID, rows))));
         if (hasSubquery) {

@@ -1,8 +1,10 @@
 package dev.ordo.sql.rewrite;
 
+import com.google.common.collect.Sets;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundFromItem;
 import dev.ordo.sql.bound.BoundQuery;
+import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.bound.BoundTrees;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.View;
@@ -15,6 +17,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Replaces each reference to a view by the view with its query. An instance serves one statement. */
@@ -71,8 +74,13 @@ public final class ViewExpander {
     }
 
     private <T> T substitute(T tree, Map<Integer, BoundQuery> expandedQueries) {
+        // The planner itself resolves the view whose rows a statement changes.
+        Set<Object> targets = Sets.newIdentityHashSet();
+        BoundTrees.findAll(tree, BoundStatement.Modification.class)
+                .forEach(modification -> targets.add(modification.table()));
         return BoundTrees.transform(tree, node -> {
             if (!(node instanceof BoundFromItem.RelationRange range
+                    && !targets.contains(range)
                     && catalog.findObject(range.relationOid()) instanceof View view)) {
                 return node;
             }

@@ -3,6 +3,7 @@ package dev.ordo.sql.system;
 import static dev.ordo.sql.catalog.Catalog.DATABASE_NAME;
 import static dev.ordo.sql.system.RelationBuilder.inInformationSchema;
 
+import com.google.common.base.Ascii;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.EnumDefinition;
@@ -15,7 +16,9 @@ import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.UpdatableView;
 import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.system.CatalogEntries.ColumnEntry;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
@@ -85,10 +88,23 @@ final class InformationSchemaObjects {
                 .addConstants("""
                         self_referencing_column_name name, reference_generation varchar, user_defined_type_catalog name,
                         user_defined_type_schema name, user_defined_type_name name""", null)
-                .add("is_insertable_into varchar", relation -> formatYesOrNo(relation instanceof Table))
+                .add(
+                        "is_insertable_into varchar",
+                        (catalog, relation) -> formatUpdatability(catalog, relation, relation.columns()))
                 .addConstants("is_typed varchar", "NO")
                 .addConstants("commit_action varchar", null)
                 .build();
+    }
+
+    /** Tells whether a statement can assign one of columns, which belong to relation. */
+    private static String formatUpdatability(Catalog catalog, Relation relation, List<Column> columns) {
+        UpdatableView updatable = relation instanceof View view
+                ? UpdatableView.tryCreate(catalog, view, FunctionRegistry.getBuiltin()::isSetReturning)
+                : null;
+        return formatYesOrNo(
+                updatable == null
+                        ? relation instanceof Table
+                        : columns.stream().anyMatch(column -> updatable.findTableColumn(catalog, column.id()) != null));
     }
 
     private static SystemRelation createViews() {
@@ -97,8 +113,11 @@ final class InformationSchemaObjects {
                 .add(
                         "view_definition varchar",
                         (catalog, view) -> new DefinitionFormatter(catalog).formatView(view, false))
-                .addConstants("check_option varchar", "NONE")
-                .addConstants("is_updatable varchar, is_insertable_into varchar", "NO")
+                .add(
+                        "check_option varchar",
+                        view -> Ascii.toUpperCase(view.options().getOrDefault(View.CHECK_OPTION, "none")))
+                .add("is_updatable varchar", (catalog, view) -> formatUpdatability(catalog, view, view.columns()))
+                .add("is_insertable_into varchar", (catalog, view) -> formatUpdatability(catalog, view, view.columns()))
                 .build();
     }
 
@@ -170,7 +189,9 @@ final class InformationSchemaObjects {
                         (catalog, entry) -> entry.column().generation() == null
                                 ? null
                                 : new DefinitionFormatter(catalog).formatDefault(entry.relation(), entry.column()))
-                .add("is_updatable varchar", entry -> formatYesOrNo(entry.relation() instanceof Table))
+                .add(
+                        "is_updatable varchar",
+                        (catalog, entry) -> formatUpdatability(catalog, entry.relation(), List.of(entry.column())))
                 .build();
     }
 

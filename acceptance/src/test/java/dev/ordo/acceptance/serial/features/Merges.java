@@ -8,7 +8,7 @@ import java.util.List;
 final class Merges implements Feature {
     @Override
     public String createSchema(Choices choices) {
-        return "CREATE TABLE merged_fares (id int PRIMARY KEY, price int); CREATE INDEX ON merged_fares (price);\n";
+        return "CREATE TABLE merged_fares (id int PRIMARY KEY, price int); CREATE INDEX ON merged_fares (price); CREATE VIEW low_fares AS SELECT price AS cost, id FROM merged_fares WHERE price < 9 WITH CHECK OPTION;\n";
     }
 
     @Override
@@ -24,6 +24,7 @@ final class Merges implements Feature {
                 "MERGE INTO merged_fares f USING merged_fares s ON f.id = $1 AND s.id = $2 WHEN MATCHED AND s.price <> f.price THEN UPDATE SET price = s.price",
                 "MERGE INTO merged_fares f USING (SELECT coalesce(id, $1) AS id, percentile_disc(0.5) WITHIN GROUP (ORDER BY price) AS price FROM merged_fares WHERE id <> $1 AND price > $2 GROUP BY ROLLUP (id)) s ON f.id = s.id"
                         + " WHEN MATCHED AND f.id = $1 THEN UPDATE SET price = coalesce(s.price, 0)",
+                "UPDATE low_fares SET cost = cost + $2 WHERE id = $1",
                 "UPDATE merged_fares SET price = price + $2 WHERE id = $1");
         return List.of(WRITE.createStatement(sql, choices.chooseNumber(8), choices.chooseNumber(5)));
     }

@@ -152,6 +152,7 @@ public final class Modifications {
             }
             int firstEventIndex = StatementEvents.countPending(frame.execution);
             byte[] newKey = target.writer.updateRow(key, oldRow, newRow, keptColumns, frame.execution);
+            RowCheck.checkRow(target.checks.writtenRows(), newRow, frame);
             if (triggers != null) {
                 triggers.queueAfterRow(oldRow, newRow, firstEventIndex, frame.execution);
             }
@@ -256,6 +257,7 @@ public final class Modifications {
             }
             int firstEventIndex = StatementEvents.countPending(frame.execution);
             byte[] key = target.writer.insertRow(row);
+            RowCheck.checkRow(target.checks.writtenRows(), row.slots, frame);
             if (triggers != null) {
                 triggers.queueAfterRow(null, row.slots, firstEventIndex, frame.execution);
             }

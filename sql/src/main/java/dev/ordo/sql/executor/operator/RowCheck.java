@@ -9,9 +9,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A condition that a statement raises an error for if a row of its table lacks it. The condition reads the row from firstSlot on. */
 public record RowCheck(int firstSlot, Scalar condition, SqlState errorState, String errorMessage) {
-    /** The checks of one modification. existingRows are those of a row that ON CONFLICT or MERGE is about to change. */
-    public record Checks(List<RowCheck> insertedRows, List<RowCheck> updatedRows, List<RowCheck> existingRows) {
-        public static final Checks NONE = new Checks(List.of(), List.of(), List.of());
+    /**
+     * The checks of one modification. The first two precede the table's constraints.
+     *
+     * @param existingRows for a row that ON CONFLICT is about to change
+     * @param writtenRows for an inserted or updated row that has passed the constraints
+     */
+    public record Checks(
+            List<RowCheck> insertedRows,
+            List<RowCheck> updatedRows,
+            List<RowCheck> existingRows,
+            List<RowCheck> writtenRows) {
+        public static final Checks NONE = new Checks(List.of(), List.of(), List.of(), List.of());
     }
 
     public static void checkRow(List<RowCheck> checks, @Nullable Object[] row, Frame frame) {

@@ -137,6 +137,7 @@ public final class PartitionedTarget implements Modifications.Routing {
             Frame row = writer.completeRow(insertedRow, execution);
             newKey = writer.insertRow(row);
             insertedRow = row.slots;
+            RowCheck.checkRow(source.checks().writtenRows(), insertedRow, frame);
             if (triggers != null) {
                 triggers.queueAfterRow(null, insertedRow, firstEventIndex, execution);
             }
