@@ -38,7 +38,10 @@ public sealed interface Expression {
     /** Any other number, of type numeric. */
     record NumericLiteral(String text) implements Expression {}
 
-    /** A quoted string, whose type is not yet known. */
+    /** {@code B'01'} or {@code X'1F'}, as its prefix and its digits. */
+record BitStringLiteral(String text) implements Expression {}
+
+/** A quoted string, whose type is not yet known. */
     record StringLiteral(String value, SourcePosition position) implements Expression {
         public StringLiteral(String value) {
             this(value, SourcePosition.NONE);

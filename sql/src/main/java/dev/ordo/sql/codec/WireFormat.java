@@ -1,5 +1,7 @@
 package dev.ordo.sql.codec;
 
+import dev.ordo.sql.type.BitStrings;
+import dev.ordo.sql.type.NetworkAddress;
 import static dev.ordo.sql.type.DateTimes.MICROS_PER_DAY;
 
 import dev.ordo.sql.error.SqlException;
@@ -146,6 +148,8 @@ public final class WireFormat {
                         type.length());
             case NUMERIC -> encodeNumeric((BigDecimal) value, out);
             case BYTEA -> out.writeBytes((byte[]) value);
+case BIT_STRING -> out.writeInt(((byte[]) value).length).writeBytes(BitStrings.pack((byte[]) value));
+case NETWORK -> out.writeBytes(NetworkAddress.decode((byte[]) value).toWireFormat(type));
             case INTERVAL ->
                 out.writeLong(((Interval) value).micros())
                         .writeInt(((Interval) value).days())
@@ -193,6 +197,8 @@ public final class WireFormat {
                 yield Numerics.checkExpansion(decodeNumeric(in), 2 * inputLength, context);
             }
             case BYTEA -> in.readBytes(in.remaining());
+case BIT_STRING -> BitStrings.unpack(in.readInt(), in.readBytes(in.remaining()));
+case NETWORK -> NetworkAddress.fromWireFormat(type, in.readBytes(in.remaining())).encode();
             case DATE -> {
                 int date = in.readInt();
                 yield date == Integer.MAX_VALUE

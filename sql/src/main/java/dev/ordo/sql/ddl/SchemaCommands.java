@@ -39,12 +39,15 @@ final class SchemaCommands {
 
     /** Accepts the extensions that applications create for features that are built in. */
     void createExtension(String name) {
-        String feature = switch (name) {
+        if (name.equals("btree_gist") || name.equals("unaccent")) {
+return; // Any other use of them is refused by name.
+}
+String feature = switch (name) {
             case "plpgsql" -> "PL/pgSQL";
             case "pg_stat_statements" -> "the view with its reset function";
-            case "btree_gist" -> "the use of scalar types in exclusion constraints";
+            
             case "pgcrypto" -> "the group of digest(), hmac(), gen_random_bytes() and gen_random_uuid()";
-            case "unaccent" -> "unaccent()";
+            
             case "uuid-ossp" -> "uuid_generate_v4()";
             default -> throw SqlException.unsupported("the extension \"" + name + "\"");
         };

@@ -37,21 +37,9 @@ final class BinaryFunctions {
             return Bytes.concat(left, right);
         });
         for (String name : List.of("substr", "substring")) {
-            all.define(name, BYTEA, BYTEA, INT4, INT4).optional(1).scalar(call -> {
-                byte[] bytes = (byte[]) call.get(0);
-                int start = Math.clamp(call.getLong(1) - 1, 0, bytes.length);
-                return Arrays.copyOfRange(
-                        bytes, start, Math.clamp(StringFunctions.getSubstringEnd(call) - 1, start, bytes.length));
-            });
+            all.define(name, BYTEA, BYTEA, INT4, INT4).optional(1).scalar(BinaryFunctions::getSubstring);
         }
-        all.define("get_byte", INT4, BYTEA, INT4).binary((byte[] bytes, Long index) -> {
-            if (index < 0 || index >= bytes.length) {
-                throw new SqlException(
-                        SqlState.ARRAY_SUBSCRIPT_ERROR,
-                        "index " + index + " out of valid range, 0.." + (bytes.length - 1));
-            }
-            return bytes[index.intValue()] & 0xFFL;
-        });
+        all.define("get_byte", INT4, BYTEA, INT4).binary(BinaryFunctions::getByte);
         all.define("encode", TEXT, BYTEA, TEXT).binary(BinaryFunctions::encode);
         all.define("decode", BYTEA, TEXT, TEXT).binary(BinaryFunctions::decode);
         all.define("convert_to", BYTEA, TEXT, NAME).binary((String text, String encoding) -> {
@@ -128,4 +116,20 @@ final class BinaryFunctions {
             throw SqlException.unsupported("the encoding \"" + encoding + "\"");
         }
     }
+
+static byte[] getSubstring(Definitions.Call call) {
+                byte[] bytes = (byte[]) call.get(0);
+                int start = Math.clamp(call.getLong(1) - 1, 0, bytes.length);
+                return Arrays.copyOfRange(
+                        bytes, start, Math.clamp(StringFunctions.getSubstringEnd(call) - 1, start, bytes.length));
+            }
+
+static long getByte(byte[] bytes, Long index) {
+            if (index < 0 || index >= bytes.length) {
+                throw new SqlException(
+                        SqlState.ARRAY_SUBSCRIPT_ERROR,
+                        "index " + index + " out of valid range, 0.." + (bytes.length - 1));
+            }
+            return bytes[index.intValue()] & 0xFFL;
+        }
 }

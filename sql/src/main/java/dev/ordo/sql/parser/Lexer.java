@@ -123,7 +123,9 @@ public final class Lexer {
                 return readString(start, prefix == 'e');
             }
             if (prefix == 'b' || prefix == 'x') {
-                throw SqlException.unsupported("a bit string literal").withPosition(start + 1);
+                offset++;
+Token digits = readString(start, false);
+return new Token(Kind.BIT_STRING, prefix + digits.text(), start, digits.end());
             }
         }
         if (prefix == 'u' && peek(1) == '&' && (peek(2) == '\'' || peek(2) == '"')) {

@@ -81,8 +81,7 @@ final class TypeNameParser {
             default -> name.name();
         };
         List<Integer> modifiers = parseModifiers();
-        if (internalName.equals("bpchar")
-                && !name.name().equals("bpchar")
+        if (((internalName.equals("bpchar") && !name.name().equals("bpchar")) || internalName.equals("bit"))
                 && modifiers.isEmpty()
                 && tokens.peek().kind() != Token.Kind.STRING) {
             modifiers = List.of(1);

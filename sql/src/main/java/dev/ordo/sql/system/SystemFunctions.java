@@ -1,5 +1,7 @@
 package dev.ordo.sql.system;
 
+import dev.ordo.sql.catalog.UpdatableView;
+import dev.ordo.sql.function.FunctionRegistry;
 import static dev.ordo.sql.type.Types.BOOL;
 import static dev.ordo.sql.type.Types.INT4;
 import static dev.ordo.sql.type.Types.NAME;
@@ -57,6 +59,7 @@ public final class SystemFunctions {
         addSetReturningFunctions(functions);
         addAbsentFeatureFunctions(functions);
         PrivilegeFunctions.addAll(functions);
+functions.add("pg_relation_is_updatable", List.of(Types.REGCLASS, Types.BOOL), Types.INT4, SystemFunctions::computeUpdatability);
         PublicationCatalogs.addFunctions(functions);
         PartitionCatalogs.addFunctions(functions);
         InformationSchemaRoutines.addFunctions(functions);
@@ -220,7 +223,16 @@ public final class SystemFunctions {
                 : null;
     }
 
-    private static @Nullable String formatView(Call call, int oid) {
+    /** Returns the bits of the commands that can change the rows of a relation: 4 for UPDATE, 8 for INSERT and 16 for DELETE. */
+private static int computeUpdatability(Call call) {
+if (!(call.findObject() instanceof View view)) {
+return call.findObject() instanceof Table table && table.materialization() == null ? 28 : 0;
+}
+UpdatableView updatable = UpdatableView.tryCreate(call.getCatalog(), view, FunctionRegistry.getBuiltin()::isSetReturning);
+return updatable == null ? 0 : view.columns().stream().anyMatch(column -> updatable.findTableColumn(call.getCatalog(), column.id()) != null) ? 28 : 16;
+}
+
+private static @Nullable String formatView(Call call, int oid) {
         View view = Materialization.findDefinition(call.getCatalog().findObject(oid));
         return view == null ? null : call.getFormatter().formatView(view, call.getFlag());
     }

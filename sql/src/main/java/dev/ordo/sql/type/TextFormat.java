@@ -30,7 +30,9 @@ public final class TextFormat {
             case OBJECT_ID -> formatObjectId(type, (Long) value, context);
             case FLOAT -> Numerics.formatFloat(type, (Double) value, context.getExtraFloatDigits());
             case NUMERIC -> ((BigDecimal) value).toPlainString();
-            case BYTEA -> "\\x" + HexFormat.of().formatHex((byte[]) value);
+            case BIT_STRING -> BitStrings.format((byte[]) value);
+case NETWORK -> NetworkAddress.decode((byte[]) value).format(type.isSameAs(Types.CIDR));
+case BYTEA -> "\\x" + HexFormat.of().formatHex((byte[]) value);
             case DATE -> DateTimeFormat.formatDate((Long) value);
             case TIME -> DateTimeFormat.formatTime((Long) value);
             case TIMESTAMP -> DateTimeFormat.formatTimestamp((Long) value, null, false);
@@ -57,7 +59,9 @@ public final class TextFormat {
             case OBJECT_ID -> parseObjectId(type, text, context);
             case FLOAT -> Numerics.parseFloat(type, text);
             case NUMERIC -> Numerics.parseInput(text, context);
-            case BYTEA -> text.startsWith("\\x") ? Byteas.parseHex(text.substring(2)) : Byteas.parseEscaped(text);
+            case BIT_STRING -> BitStrings.parse(text);
+case NETWORK -> NetworkAddress.parse(type, text).encode();
+case BYTEA -> text.startsWith("\\x") ? Byteas.parseHex(text.substring(2)) : Byteas.parseEscaped(text);
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(type, text, context);
             case INTERVAL -> IntervalParser.parse(text, context);
             case UUID -> parseUuid(text);

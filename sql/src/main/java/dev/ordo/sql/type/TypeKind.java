@@ -18,6 +18,10 @@ public enum TypeKind {
     PADDED_TEXT,
     /** {@code byte[]}. */
     BYTEA,
+/** A byte[] with one element, 0 or 1, for each bit. */
+BIT_STRING,
+/** A byte[] in the form of {@link NetworkAddress#encode}. */
+NETWORK,
     /** {@link Long}: days since 2000-01-01. The extreme long values are the infinities. */
     DATE,
     /** {@link Long}: microseconds since midnight. */

@@ -34,7 +34,11 @@ public final class Types {
     public static final SqlType CHAR = define(18, 1002, "char", TypeKind.TEXT, 'Z', 1);
 
     public static final SqlType BYTEA = define(17, 1001, "bytea", TypeKind.BYTEA, 'U', -1);
-    public static final SqlType DATE = define(1082, 1182, "date", TypeKind.DATE, 'D', 4);
+    public static final SqlType BIT = define(1560, 1561, "bit", TypeKind.BIT_STRING, 'V', -1);
+public static final SqlType VARBIT = define(1562, 1563, "varbit", TypeKind.BIT_STRING, 'V', -1, "bit varying");
+public static final SqlType INET = define(869, 1041, "inet", TypeKind.NETWORK, 'I', -1);
+public static final SqlType CIDR = define(650, 651, "cidr", TypeKind.NETWORK, 'I', -1);
+public static final SqlType DATE = define(1082, 1182, "date", TypeKind.DATE, 'D', 4);
     public static final SqlType TIME = define(1083, 1183, "time", TypeKind.TIME, 'D', 8, "time without time zone");
     public static final SqlType TIMESTAMP =
             define(1114, 1115, "timestamp", TypeKind.TIMESTAMP, 'D', 8, "timestamp without time zone");
@@ -127,7 +131,13 @@ public final class Types {
         if (type.isSameAs(VARCHAR) || type.isSameAs(BPCHAR)) {
             return type.withModifier(checkModifier("length for type " + type.displayName(), first, 1, 10_485_760) + 4);
         }
-        if (type.isSameAs(NUMERIC)) {
+        if (type.isSameAs(BIT) && first > BitStrings.MAX_FIXED_LENGTH) {
+throw SqlException.unsupported("bit(n) with n above " + BitStrings.MAX_FIXED_LENGTH);
+}
+if (type.kind() == TypeKind.BIT_STRING) {
+return type.withModifier(checkModifier("length for type " + type.displayName(), first, 1, 83_886_080));
+}
+if (type.isSameAs(NUMERIC)) {
             int scale = checkModifier("NUMERIC scale", modifiers.size() == 2 ? modifiers.get(1) : 0, -1000, 1000);
             return type.withModifier(
                     ((checkModifier("NUMERIC precision", first, 1, 1000) << 16) | (scale & 0x7FF)) + 4);

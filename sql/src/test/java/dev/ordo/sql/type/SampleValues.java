@@ -44,7 +44,11 @@ public final class SampleValues {
             Map.entry("tstzmultirange", "{[2027-01-01 10:00,2027-01-02Z),[2027-07-01,)}|{}"),
             Map.entry("oid", "0|23|4294967295"),
             Map.entry("bytea", "|\\x00|\\x0001ff|\\x61|a\\\\b\\001|\\x0|\\9"),
-            Map.entry("uuid", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|{00EEBC999C0B4EF8BB6D6BB9BD380A11}|a0ee"),
+            Map.entry("bit", "|1|0101|1100|x1F0|12"),
+Map.entry("varbit", "|0|101100111|2"),
+Map.entry("inet", "192.0.2.7|192.0.2.7/24|::ffff:1.2.3.4|2001:db8::1/64|0.0.0.0/0|1.2.3"),
+Map.entry("cidr", "192.0.2.0/24|10|2001:db8::/32|192.0.2.7/24"),
+Map.entry("uuid", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|{00EEBC999C0B4EF8BB6D6BB9BD380A11}|a0ee"),
             Map.entry(
                     "date",
                     "2027-01-31|2024-02-29|1999-12-31|0044-03-15 BC|infinity|Jan 8, 1999|1/8/99|20270328|08-Jan-1999|2027-01-07 +01|2027-02-30|2027-01"),
