@@ -38,6 +38,7 @@ class ScriptedComparisonTest {
                 "ranges",
                 "partitions",
                 "merge",
+"row_keys",
 "bits_and_addresses",
                 "updatable_views",
                 "materialized_views",

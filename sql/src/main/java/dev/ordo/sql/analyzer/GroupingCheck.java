@@ -1,5 +1,6 @@
 package dev.ordo.sql.analyzer;
 
+import dev.ordo.sql.type.Types;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.bound.BoundExpression;
@@ -111,7 +112,7 @@ final class GroupingCheck {
                             SqlState.GROUPING_ERROR,
                             "column \"%s.%s\" must appear in the GROUP BY clause or be used in an aggregate function",
                             variable.name(),
-                            variable.columns().get(values.indexOf(column)).name());
+                            values.contains(column) ? variable.columns().get(values.indexOf(column)).name() : column.type().isSameAs(Types.TID) ? "ctid" : "tableoid");
         }
     }
 }

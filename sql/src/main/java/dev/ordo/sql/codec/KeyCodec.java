@@ -73,7 +73,7 @@ public final class KeyCodec {
             case BOOLEAN -> decodeLong(in, first, mask) != 0;
             case FLOAT -> Double.longBitsToDouble(flipNegativeBits(decodeLong(in, first, mask)));
             case NUMERIC -> Modifiers.apply(type, decodeNumeric(in, first - MARKER, mask), false);
-            case BYTEA, BIT_STRING, NETWORK -> decodeBytes(in, mask);
+            case BYTEA, BIT_STRING, NETWORK, ROW_KEY -> decodeBytes(in, mask);
             case UUID -> new UUID(in.readLong() ^ (isDescending ? -1L : 0L), in.readLong() ^ (isDescending ? -1L : 0L));
             case INTERVAL -> {
                 long days = decodeLong(in, first, mask);
@@ -147,7 +147,7 @@ public final class KeyCodec {
             // Adding 0.0 turns -0.0 into 0.0.
             case FLOAT -> encodeLong(out, flipNegativeBits(Double.doubleToLongBits((Double) value + 0.0)));
             case NUMERIC -> encodeNumeric(out, (BigDecimal) value);
-            case BYTEA, BIT_STRING, NETWORK -> encodeBytes(out, (byte[]) value);
+            case BYTEA, BIT_STRING, NETWORK, ROW_KEY -> encodeBytes(out, (byte[]) value);
             case UUID ->
                 out.writeByte(MARKER)
                         .writeLong(((UUID) value).getMostSignificantBits())

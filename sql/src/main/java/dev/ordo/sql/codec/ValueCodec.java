@@ -46,7 +46,7 @@ public final class ValueCodec {
             case BOOLEAN -> out.writeBoolean((Boolean) value);
             // Byte reversal moves the trailing zero bits of round numbers to where a varint omits them.
             case FLOAT -> out.writeVarLong(Long.reverseBytes(Double.doubleToLongBits((Double) value)));
-            case BYTEA, BIT_STRING, NETWORK -> out.writeSizedBytes((byte[]) value);
+            case BYTEA, BIT_STRING, NETWORK, ROW_KEY -> out.writeSizedBytes((byte[]) value);
             case UUID ->
                 out.writeVarInt(16)
                         .writeLong(((UUID) value).getMostSignificantBits())
@@ -90,7 +90,7 @@ public final class ValueCodec {
             case TEXT, PADDED_TEXT, JSON, PSEUDO -> in.readString();
             case BOOLEAN -> in.readBoolean();
             case FLOAT -> Double.longBitsToDouble(Long.reverseBytes(in.readVarLong()));
-            case BYTEA, BIT_STRING, NETWORK -> in.readSizedBytes();
+            case BYTEA, BIT_STRING, NETWORK, ROW_KEY -> in.readSizedBytes();
             case UUID -> {
                 in.skip(1);
                 yield new UUID(in.readLong(), in.readLong());

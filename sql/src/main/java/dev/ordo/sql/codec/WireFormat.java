@@ -148,6 +148,7 @@ public final class WireFormat {
                         type.length());
             case NUMERIC -> encodeNumeric((BigDecimal) value, out);
             case BYTEA -> out.writeBytes((byte[]) value);
+case ROW_KEY -> throw SqlException.unsupported("the binary format of tid");
 case BIT_STRING -> out.writeInt(((byte[]) value).length).writeBytes(BitStrings.pack((byte[]) value));
 case NETWORK -> out.writeBytes(NetworkAddress.decode((byte[]) value).toWireFormat(type));
             case INTERVAL ->
@@ -197,6 +198,7 @@ case NETWORK -> out.writeBytes(NetworkAddress.decode((byte[]) value).toWireForma
                 yield Numerics.checkExpansion(decodeNumeric(in), 2 * inputLength, context);
             }
             case BYTEA -> in.readBytes(in.remaining());
+case ROW_KEY -> throw SqlException.unsupported("the binary format of tid");
 case BIT_STRING -> BitStrings.unpack(in.readInt(), in.readBytes(in.remaining()));
 case NETWORK -> NetworkAddress.fromWireFormat(type, in.readBytes(in.remaining())).encode();
             case DATE -> {

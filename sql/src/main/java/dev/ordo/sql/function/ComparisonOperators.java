@@ -56,7 +56,7 @@ final class ComparisonOperators {
                 TIMESTAMP,
                 TIMESTAMPTZ,
                 INTERVAL,
-                Types.BIT, Types.VARBIT, Types.INET, Types.UUID, JSONB,
+                Types.TID, Types.BIT, Types.VARBIT, Types.INET, Types.UUID, JSONB,
                 OID,
                 Types.XID,
                 Types.XID8,

@@ -1,5 +1,6 @@
 package dev.ordo.sql.system;
 
+import java.util.Collections;
 import dev.ordo.sql.catalog.UpdatableView;
 import dev.ordo.sql.function.FunctionRegistry;
 import static dev.ordo.sql.type.Types.BOOL;
@@ -293,6 +294,8 @@ private static @Nullable String formatView(Call call, int oid) {
     }
 
     private static void addSetReturningFunctions(FunctionList functions) {
+SqlType extension = SqlType.createRecord(List.of(new SqlType.Field("name", Types.NAME), new SqlType.Field("default_version", TEXT), new SqlType.Field("comment", TEXT)));
+functions.addSetReturning("pg_available_extensions", List.of(), extension, (_, _) -> Collections.emptyIterator());
         SqlType keyword = SqlType.createRecord(
                 List.of(new SqlType.Field("word", TEXT), new SqlType.Field("catcode", Types.CHAR)));
         functions.addSetReturning(

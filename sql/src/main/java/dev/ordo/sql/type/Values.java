@@ -135,7 +135,7 @@ public final class Values {
             case BOOLEAN -> Boolean.compare((Boolean) left, (Boolean) right);
             case FLOAT -> Double.compare((Double) left + 0.0, (Double) right + 0.0);
             case NUMERIC -> ((BigDecimal) left).compareTo((BigDecimal) right);
-            case BYTEA, BIT_STRING, NETWORK -> Arrays.compareUnsigned((byte[]) left, (byte[]) right);
+            case BYTEA, BIT_STRING, NETWORK, ROW_KEY -> Arrays.compareUnsigned((byte[]) left, (byte[]) right);
             case INTERVAL -> ((Interval) left).compareTo((Interval) right);
             case UUID -> compareUuids((UUID) left, (UUID) right);
             case JSONB -> Json.compare((Jsonb) left, (Jsonb) right);
@@ -157,7 +157,7 @@ public final class Values {
             case PADDED_TEXT -> stripPadding((String) value);
             case FLOAT -> (Double) value + 0.0;
             case NUMERIC -> ((BigDecimal) value).stripTrailingZeros();
-            case BYTEA, BIT_STRING, NETWORK -> ByteBuffer.wrap((byte[]) value);
+            case BYTEA, BIT_STRING, NETWORK, ROW_KEY -> ByteBuffer.wrap((byte[]) value);
             case INTERVAL -> CompositeKey.of(((Interval) value).spanDays(), ((Interval) value).spanMicros());
             case JSONB -> Json.toHashKey(((Jsonb) value).root());
             case RANGE ->

@@ -1,5 +1,7 @@
 package dev.ordo.sql.executor.table;
 
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Types;
 import com.google.common.base.Suppliers;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
@@ -115,18 +117,25 @@ public final class ForeignKeyLink {
                 .toArray();
         this.childName =
                 Identifiers.quote(catalog.getSchema(child.schemaOid()).name()) + "." + Identifiers.quote(child.name());
-        this.childCondition = " WHERE " + equateColumns(" AND ", i -> "$" + (i + 1));
-    }
+        this.childCondition = IntStream.range(0, childColumns.length)
+.mapToObj(i -> Identifiers.quote(child.columns().get(childColumns[i]).name()) + (ignoresPadding(childTypes.get(i), parentTypes.get(i)) ? "::pg_catalog.bpchar" : "") + " = $" + (i + 1))
+.collect(Collectors.joining(" AND ", " WHERE ", ""));
+}
+
+/** Returns whether a text or varchar column refers to a char(n) column, which compares without trailing spaces. */
+public static boolean ignoresPadding(SqlType childType, SqlType parentType) {
+return (childType.isSameAs(Types.TEXT) || childType.isSameAs(Types.VARCHAR)) && parentType.kind() == TypeKind.PADDED_TEXT;
+}
 
     boolean isValidated() {
         return key.isValidated();
     }
 
-    private String equateColumns(String separator, IntFunction<String> valueText) {
+    private String formatAssignments(IntFunction<String> valueText) {
         return IntStream.range(0, childColumns.length)
                 .mapToObj(i ->
                         Identifiers.quote(child.columns().get(childColumns[i]).name()) + " = " + valueText.apply(i))
-                .collect(Collectors.joining(separator));
+                .collect(Collectors.joining(", "));
     }
 
     /** Processes the fields of an {@link Event}. */
@@ -341,7 +350,7 @@ public final class ForeignKeyLink {
 
     private void updateChildren(IntFunction<String> valueText, @Nullable Object[] parameters, Execution execution) {
         runStatement(
-                "UPDATE " + childName + " SET " + equateColumns(", ", valueText) + childCondition,
+                "UPDATE " + childName + " SET " + formatAssignments(valueText) + childCondition,
                 parameters,
                 true,
                 execution);

@@ -1,5 +1,6 @@
 package dev.ordo.sql.planner.optimizer;
 
+import dev.ordo.sql.type.Types;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.SpecialFormExpression;
@@ -117,7 +118,12 @@ public abstract sealed class LogicalPlan {
             outputs.set(firstSlot, getKeySlot() + 1);
         }
 
-        public int getKeySlot() {
+        /** Returns the system column ctid. */
+public Scalar getRowKey() {
+return new Scalar.Slot(Types.TID, getKeySlot(), alias + ".ctid");
+}
+
+public int getKeySlot() {
             return firstSlot + table.columns().size();
         }
     }
