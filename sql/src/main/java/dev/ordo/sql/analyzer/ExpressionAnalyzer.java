@@ -1,6 +1,5 @@
 package dev.ordo.sql.analyzer;
 
-import dev.ordo.sql.type.BitStrings;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.ast.Expression;
@@ -14,6 +13,7 @@ import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.BitStrings;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
@@ -98,8 +98,9 @@ final class ExpressionAnalyzer {
             case Expression.IntegerLiteral(long value) ->
                 new BoundExpression.Constant(value == (int) value ? Types.INT4 : Types.INT8, value);
             case Expression.NumericLiteral literal -> new Literals(analyzer).parseNumber(literal.text());
-            case Expression.BitStringLiteral literal -> new BoundExpression.Constant(Types.BIT, BitStrings.parse(literal.text()));
-case Expression.StringLiteral literal -> new BoundExpression.Constant(Types.UNKNOWN, literal.value());
+            case Expression.BitStringLiteral literal ->
+                new BoundExpression.Constant(Types.BIT, BitStrings.parse(literal.text()));
+            case Expression.StringLiteral literal -> new BoundExpression.Constant(Types.UNKNOWN, literal.value());
             case Expression.Parameter parameter -> analyzeParameter(parameter.number());
             case Expression.ColumnReference reference -> names.resolveColumn(reference);
             case Expression.Star star -> names.resolveStarValue(star);

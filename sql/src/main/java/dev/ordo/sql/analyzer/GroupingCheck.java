@@ -1,6 +1,5 @@
 package dev.ordo.sql.analyzer;
 
-import dev.ordo.sql.type.Types;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.bound.BoundExpression;
@@ -15,6 +14,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -112,7 +112,11 @@ final class GroupingCheck {
                             SqlState.GROUPING_ERROR,
                             "column \"%s.%s\" must appear in the GROUP BY clause or be used in an aggregate function",
                             variable.name(),
-                            values.contains(column) ? variable.columns().get(values.indexOf(column)).name() : column.type().isSameAs(Types.TID) ? "ctid" : "tableoid");
+                            values.contains(column)
+                                    ? variable.columns()
+                                            .get(values.indexOf(column))
+                                            .name()
+                                    : column.type().isSameAs(Types.TID) ? "ctid" : "tableoid");
         }
     }
 }

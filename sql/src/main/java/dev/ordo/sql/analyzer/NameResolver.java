@@ -49,7 +49,7 @@ record NameResolver(Analyzer analyzer, Scope scope) {
             return range.columns().getFirst().value();
         }
         boolean isRowKey = reference.name().equals("ctid");
-if (isRowKey || reference.name().equals("tableoid")) {
+        if (isRowKey || reference.name().equals("tableoid")) {
             List<RangeVariable> tables = (range != null ? List.of(range) : scope.variables)
                     .stream()
                             .filter(other -> other.table() != null
@@ -60,8 +60,17 @@ if (isRowKey || reference.name().equals("tableoid")) {
                 throw Scope.createAmbiguity(reference);
             }
             if (tables.size() == 1) {
-                return isRowKey ? new BoundExpression.ColumnReference(tables.getFirst().rangeId(), 0, BoundExpression.ColumnReference.ROW_KEY_COLUMN_ID, Types.TID)
-: new BoundExpression.ColumnReference(tables.getFirst().rangeId(), 0, BoundExpression.ColumnReference.TABLE_OID_COLUMN_ID, Types.OID);
+                return isRowKey
+                        ? new BoundExpression.ColumnReference(
+                                tables.getFirst().rangeId(),
+                                0,
+                                BoundExpression.ColumnReference.ROW_KEY_COLUMN_ID,
+                                Types.TID)
+                        : new BoundExpression.ColumnReference(
+                                tables.getFirst().rangeId(),
+                                0,
+                                BoundExpression.ColumnReference.TABLE_OID_COLUMN_ID,
+                                Types.OID);
             }
         }
         if (Column.SYSTEM_NAMES.contains(reference.name()) && !scope.variables.isEmpty()) {

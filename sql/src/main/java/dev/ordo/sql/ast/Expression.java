@@ -39,9 +39,9 @@ public sealed interface Expression {
     record NumericLiteral(String text) implements Expression {}
 
     /** {@code B'01'} or {@code X'1F'}, as its prefix and its digits. */
-record BitStringLiteral(String text) implements Expression {}
+    record BitStringLiteral(String text) implements Expression {}
 
-/** A quoted string, whose type is not yet known. */
+    /** A quoted string, whose type is not yet known. */
     record StringLiteral(String value, SourcePosition position) implements Expression {
         public StringLiteral(String value) {
             this(value, SourcePosition.NONE);

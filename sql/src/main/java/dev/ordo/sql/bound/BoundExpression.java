@@ -71,8 +71,8 @@ public sealed interface BoundExpression {
         /** The columnId of tableoid. Its relationOid is 0. */
         public static final int TABLE_OID_COLUMN_ID = -6;
 
-/** The columnId of ctid. Its relationOid is 0. */
-public static final int ROW_KEY_COLUMN_ID = -3;
+        /** The columnId of ctid. Its relationOid is 0. */
+        public static final int ROW_KEY_COLUMN_ID = -3;
     }
 
     /** The row of the range with rangeId. It is null where an outer join has extended the range with nulls. */

@@ -1,15 +1,15 @@
 package dev.ordo.sql.codec;
 
-import dev.ordo.sql.type.BitStrings;
-import dev.ordo.sql.type.NetworkAddress;
 import static dev.ordo.sql.type.DateTimes.MICROS_PER_DAY;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.BitStrings;
 import dev.ordo.sql.type.DateTimeFormat;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.Interval;
 import dev.ordo.sql.type.Modifiers;
+import dev.ordo.sql.type.NetworkAddress;
 import dev.ordo.sql.type.Numerics;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
@@ -148,9 +148,9 @@ public final class WireFormat {
                         type.length());
             case NUMERIC -> encodeNumeric((BigDecimal) value, out);
             case BYTEA -> out.writeBytes((byte[]) value);
-case ROW_KEY -> throw SqlException.unsupported("the binary format of tid");
-case BIT_STRING -> out.writeInt(((byte[]) value).length).writeBytes(BitStrings.pack((byte[]) value));
-case NETWORK -> out.writeBytes(NetworkAddress.decode((byte[]) value).toWireFormat(type));
+            case ROW_KEY -> throw SqlException.unsupported("the binary format of tid");
+            case BIT_STRING -> out.writeInt(((byte[]) value).length).writeBytes(BitStrings.pack((byte[]) value));
+            case NETWORK -> out.writeBytes(NetworkAddress.decode((byte[]) value).toWireFormat(type));
             case INTERVAL ->
                 out.writeLong(((Interval) value).micros())
                         .writeInt(((Interval) value).days())
@@ -198,9 +198,11 @@ case NETWORK -> out.writeBytes(NetworkAddress.decode((byte[]) value).toWireForma
                 yield Numerics.checkExpansion(decodeNumeric(in), 2 * inputLength, context);
             }
             case BYTEA -> in.readBytes(in.remaining());
-case ROW_KEY -> throw SqlException.unsupported("the binary format of tid");
-case BIT_STRING -> BitStrings.unpack(in.readInt(), in.readBytes(in.remaining()));
-case NETWORK -> NetworkAddress.fromWireFormat(type, in.readBytes(in.remaining())).encode();
+            case ROW_KEY -> throw SqlException.unsupported("the binary format of tid");
+            case BIT_STRING -> BitStrings.unpack(in.readInt(), in.readBytes(in.remaining()));
+            case NETWORK ->
+                NetworkAddress.fromWireFormat(type, in.readBytes(in.remaining()))
+                        .encode();
             case DATE -> {
                 int date = in.readInt();
                 yield date == Integer.MAX_VALUE

@@ -1,6 +1,5 @@
 package dev.ordo.sql.ddl;
 
-import dev.ordo.sql.executor.table.ForeignKeyLink;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.ast.TableConstraint;
@@ -13,6 +12,7 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.table.ForeignKeyLink;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.TypeKind;
@@ -117,7 +117,9 @@ final class ForeignKeyBuilder {
             Column target = referenced.getColumn(key.referencedColumnIds().get(position));
             boolean areDifferentEnums =
                     column.type().kind() == TypeKind.ENUM && !column.type().isSameAs(target.type());
-            if (areDifferentEnums || !(KeyCodec.isCompatible(column.type(), target.type()) || ForeignKeyLink.ignoresPadding(column.type(), target.type()))) {
+            if (areDifferentEnums
+                    || !(KeyCodec.isCompatible(column.type(), target.type())
+                            || ForeignKeyLink.ignoresPadding(column.type(), target.type()))) {
                 boolean isConvertible = Casts.find(column.type(), target.type(), CastContext.IMPLICIT) != null;
                 throw new SqlException(
                                 isConvertible ? SqlState.FEATURE_NOT_SUPPORTED : SqlState.DATATYPE_MISMATCH,

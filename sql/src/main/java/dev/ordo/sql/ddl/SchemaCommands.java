@@ -40,14 +40,14 @@ final class SchemaCommands {
     /** Accepts the extensions that applications create for features that are built in. */
     void createExtension(String name) {
         if (name.equals("btree_gist") || name.equals("unaccent")) {
-return; // Any other use of them is refused by name.
-}
-String feature = switch (name) {
+            return; // Any other use of them is refused by name.
+        }
+        String feature = switch (name) {
             case "plpgsql" -> "PL/pgSQL";
             case "pg_stat_statements" -> "the view with its reset function";
-            
+
             case "pgcrypto" -> "the group of digest(), hmac(), gen_random_bytes() and gen_random_uuid()";
-            
+
             case "uuid-ossp" -> "uuid_generate_v4()";
             default -> throw SqlException.unsupported("the extension \"" + name + "\"");
         };

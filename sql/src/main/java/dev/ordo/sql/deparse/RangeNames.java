@@ -217,10 +217,10 @@ final class RangeNames {
         Range range = getRange(column.rangeId());
         return (column.rangeId() == unqualifiedRangeId ? "" : Identifiers.quote(range.name) + ".")
                 + switch (column.columnId()) {
-case BoundExpression.ColumnReference.TABLE_OID_COLUMN_ID -> "tableoid";
-case BoundExpression.ColumnReference.ROW_KEY_COLUMN_ID -> "ctid";
-default -> Identifiers.quote(range.getColumnName(column.columnId()));
-};
+                    case BoundExpression.ColumnReference.TABLE_OID_COLUMN_ID -> "tableoid";
+                    case BoundExpression.ColumnReference.ROW_KEY_COLUMN_ID -> "ctid";
+                    default -> Identifiers.quote(range.getColumnName(column.columnId()));
+                };
     }
 
     boolean isEmpty() {

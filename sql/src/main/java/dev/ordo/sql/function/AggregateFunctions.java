@@ -55,7 +55,11 @@ final class AggregateFunctions {
                 TIMESTAMP,
                 TIMESTAMPTZ,
                 INTERVAL,
-                OID, Types.TID, Types.INET, ANYENUM, ANYARRAY)) {
+                OID,
+                Types.TID,
+                Types.INET,
+                ANYENUM,
+                ANYARRAY)) {
             // Of two equal values, PostgreSQL keeps the first for char(n) and the last for other types.
             int tieOrder = type.equals(BPCHAR) ? 1 : 0;
             all.define("min", type, type)

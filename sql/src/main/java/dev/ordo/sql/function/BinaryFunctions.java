@@ -117,19 +117,18 @@ final class BinaryFunctions {
         }
     }
 
-static byte[] getSubstring(Definitions.Call call) {
-                byte[] bytes = (byte[]) call.get(0);
-                int start = Math.clamp(call.getLong(1) - 1, 0, bytes.length);
-                return Arrays.copyOfRange(
-                        bytes, start, Math.clamp(StringFunctions.getSubstringEnd(call) - 1, start, bytes.length));
-            }
+    static byte[] getSubstring(Definitions.Call call) {
+        byte[] bytes = (byte[]) call.get(0);
+        int start = Math.clamp(call.getLong(1) - 1, 0, bytes.length);
+        return Arrays.copyOfRange(
+                bytes, start, Math.clamp(StringFunctions.getSubstringEnd(call) - 1, start, bytes.length));
+    }
 
-static long getByte(byte[] bytes, Long index) {
-            if (index < 0 || index >= bytes.length) {
-                throw new SqlException(
-                        SqlState.ARRAY_SUBSCRIPT_ERROR,
-                        "index " + index + " out of valid range, 0.." + (bytes.length - 1));
-            }
-            return bytes[index.intValue()] & 0xFFL;
+    static long getByte(byte[] bytes, Long index) {
+        if (index < 0 || index >= bytes.length) {
+            throw new SqlException(
+                    SqlState.ARRAY_SUBSCRIPT_ERROR, "index " + index + " out of valid range, 0.." + (bytes.length - 1));
         }
+        return bytes[index.intValue()] & 0xFFL;
+    }
 }

@@ -130,8 +130,8 @@ public final class FunctionRegistry {
         RegexFunctions.register(all);
         BinaryFunctions.register(all);
         ExtensionFunctions.register(all);
-BitStringFunctions.register(all);
-NetworkFunctions.register(all);
+        BitStringFunctions.register(all);
+        NetworkFunctions.register(all);
         ArrayFunctions.register(all);
         RangeFunctions.register(all);
         JsonAccessors.register(all);

@@ -124,8 +124,8 @@ public final class Lexer {
             }
             if (prefix == 'b' || prefix == 'x') {
                 offset++;
-Token digits = readString(start, false);
-return new Token(Kind.BIT_STRING, prefix + digits.text(), start, digits.end());
+                Token digits = readString(start, false);
+                return new Token(Kind.BIT_STRING, prefix + digits.text(), start, digits.end());
             }
         }
         if (prefix == 'u' && peek(1) == '&' && (peek(2) == '\'' || peek(2) == '"')) {

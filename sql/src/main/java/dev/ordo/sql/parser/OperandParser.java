@@ -31,7 +31,7 @@ final class OperandParser {
     Expression parseOperand() {
         return switch (tokens.peek().kind()) {
             case INTEGER, DECIMAL -> createNumber(tokens.next().text());
-case BIT_STRING -> new Expression.BitStringLiteral(tokens.next().text());
+            case BIT_STRING -> new Expression.BitStringLiteral(tokens.next().text());
             case STRING -> {
                 SourcePosition position = tokens.getPosition();
                 yield new Expression.StringLiteral(tokens.next().text(), position);

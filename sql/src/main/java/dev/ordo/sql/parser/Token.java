@@ -16,8 +16,8 @@ public record Token(Kind kind, String text, int start, int end) {
         QUOTED_IDENTIFIER,
         STRING,
         /** {@code B'01'} or {@code X'1F'}; the text is the prefix and the digits. */
-BIT_STRING,
-/** Digits only. */
+        BIT_STRING,
+        /** Digits only. */
         INTEGER,
         /** A number with a decimal point or an exponent. */
         DECIMAL,

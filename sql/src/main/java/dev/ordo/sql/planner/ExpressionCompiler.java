@@ -110,7 +110,9 @@ final class ExpressionCompiler {
                 copied = cast.operand();
             }
             values.add(
-                    copied instanceof BoundExpression.ColumnReference reference && reference.columnId() != BoundExpression.ColumnReference.ROW_KEY_COLUMN_ID && value instanceof Scalar.Slot
+                    copied instanceof BoundExpression.ColumnReference reference
+                                    && reference.columnId() != BoundExpression.ColumnReference.ROW_KEY_COLUMN_ID
+                                    && value instanceof Scalar.Slot
                             ? scope.getColumn(reference.rangeId(), reference.columnId())
                                     .withName(column.name())
                                     .withValue(value)
@@ -141,9 +143,13 @@ final class ExpressionCompiler {
             when column.columnId() == BoundExpression.ColumnReference.TABLE_OID_COLUMN_ID ->
                 context.readTableOid(
                         Objects.requireNonNull(scope.getRange(column.rangeId()).table()));
-            case BoundExpression.ColumnReference column when column.columnId() == BoundExpression.ColumnReference.ROW_KEY_COLUMN_ID ->
-context.readColumn(new NamedValue("ctid", Objects.requireNonNull(scope.getRange(column.rangeId()).table()).getRowKey()));
-case BoundExpression.ColumnReference column ->
+            case BoundExpression.ColumnReference column
+            when column.columnId() == BoundExpression.ColumnReference.ROW_KEY_COLUMN_ID ->
+                context.readColumn(new NamedValue(
+                        "ctid",
+                        Objects.requireNonNull(scope.getRange(column.rangeId()).table())
+                                .getRowKey()));
+            case BoundExpression.ColumnReference column ->
                 context.readColumn(scope.getColumn(column.rangeId(), column.columnId()));
             case BoundExpression.WholeRow row -> compileWholeRow(row);
             case BoundExpression.OutputReference output ->

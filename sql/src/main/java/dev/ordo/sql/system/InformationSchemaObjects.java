@@ -217,7 +217,9 @@ final class InformationSchemaObjects {
     }
 
     static @Nullable Integer findCharacterLength(SqlType type) {
-        return (type.category() == 'S' || type.kind() == TypeKind.BIT_STRING) && type.precision() >= 0 ? type.precision() : null;
+        return (type.category() == 'S' || type.kind() == TypeKind.BIT_STRING) && type.precision() >= 0
+                ? type.precision()
+                : null;
     }
 
     static @Nullable Integer findNumericPrecision(SqlType type) {

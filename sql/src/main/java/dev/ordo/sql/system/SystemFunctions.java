@@ -1,8 +1,5 @@
 package dev.ordo.sql.system;
 
-import java.util.Collections;
-import dev.ordo.sql.catalog.UpdatableView;
-import dev.ordo.sql.function.FunctionRegistry;
 import static dev.ordo.sql.type.Types.BOOL;
 import static dev.ordo.sql.type.Types.INT4;
 import static dev.ordo.sql.type.Types.NAME;
@@ -28,10 +25,12 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.catalog.TableTrigger;
+import dev.ordo.sql.catalog.UpdatableView;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.function.FunctionDefinition;
+import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.system.FunctionList.Call;
@@ -40,6 +39,7 @@ import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -60,7 +60,11 @@ public final class SystemFunctions {
         addSetReturningFunctions(functions);
         addAbsentFeatureFunctions(functions);
         PrivilegeFunctions.addAll(functions);
-functions.add("pg_relation_is_updatable", List.of(Types.REGCLASS, Types.BOOL), Types.INT4, SystemFunctions::computeUpdatability);
+        functions.add(
+                "pg_relation_is_updatable",
+                List.of(Types.REGCLASS, Types.BOOL),
+                Types.INT4,
+                SystemFunctions::computeUpdatability);
         PublicationCatalogs.addFunctions(functions);
         PartitionCatalogs.addFunctions(functions);
         InformationSchemaRoutines.addFunctions(functions);
@@ -225,15 +229,21 @@ functions.add("pg_relation_is_updatable", List.of(Types.REGCLASS, Types.BOOL), T
     }
 
     /** Returns the bits of the commands that can change the rows of a relation: 4 for UPDATE, 8 for INSERT and 16 for DELETE. */
-private static int computeUpdatability(Call call) {
-if (!(call.findObject() instanceof View view)) {
-return call.findObject() instanceof Table table && table.materialization() == null ? 28 : 0;
-}
-UpdatableView updatable = UpdatableView.tryCreate(call.getCatalog(), view, FunctionRegistry.getBuiltin()::isSetReturning);
-return updatable == null ? 0 : view.columns().stream().anyMatch(column -> updatable.findTableColumn(call.getCatalog(), column.id()) != null) ? 28 : 16;
-}
+    private static int computeUpdatability(Call call) {
+        if (!(call.findObject() instanceof View view)) {
+            return call.findObject() instanceof Table table && table.materialization() == null ? 28 : 0;
+        }
+        UpdatableView updatable =
+                UpdatableView.tryCreate(call.getCatalog(), view, FunctionRegistry.getBuiltin()::isSetReturning);
+        return updatable == null
+                ? 0
+                : view.columns().stream()
+                                .anyMatch(column -> updatable.findTableColumn(call.getCatalog(), column.id()) != null)
+                        ? 28
+                        : 16;
+    }
 
-private static @Nullable String formatView(Call call, int oid) {
+    private static @Nullable String formatView(Call call, int oid) {
         View view = Materialization.findDefinition(call.getCatalog().findObject(oid));
         return view == null ? null : call.getFormatter().formatView(view, call.getFlag());
     }
@@ -294,8 +304,12 @@ private static @Nullable String formatView(Call call, int oid) {
     }
 
     private static void addSetReturningFunctions(FunctionList functions) {
-SqlType extension = SqlType.createRecord(List.of(new SqlType.Field("name", Types.NAME), new SqlType.Field("default_version", TEXT), new SqlType.Field("comment", TEXT)));
-functions.addSetReturning("pg_available_extensions", List.of(), extension, (_, _) -> Collections.emptyIterator());
+        SqlType extension = SqlType.createRecord(List.of(
+                new SqlType.Field("name", Types.NAME),
+                new SqlType.Field("default_version", TEXT),
+                new SqlType.Field("comment", TEXT)));
+        functions.addSetReturning(
+                "pg_available_extensions", List.of(), extension, (_, _) -> Collections.emptyIterator());
         SqlType keyword = SqlType.createRecord(
                 List.of(new SqlType.Field("word", TEXT), new SqlType.Field("catcode", Types.CHAR)));
         functions.addSetReturning(

@@ -195,8 +195,12 @@ public final class Casts {
                 target.category() != 'S'
                         ? parser
                         : (value, context) -> parser.apply(Values.stripPadding((String) value), context);
-            case NETWORK -> (value, context) -> parser.apply(NetworkAddress.decode((byte[]) value).format(!target.isSameAs(Types.NAME) || source.isSameAs(Types.CIDR)), context);
-case BOOLEAN ->
+            case NETWORK ->
+                (value, context) -> parser.apply(
+                        NetworkAddress.decode((byte[]) value)
+                                .format(!target.isSameAs(Types.NAME) || source.isSameAs(Types.CIDR)),
+                        context);
+            case BOOLEAN ->
                 (value, context) ->
                         target.isSameAs(Types.NAME) ? TextFormat.format(source, value, context) : value.toString();
             default -> (value, context) -> parser.apply(TextFormat.format(source, value, context), context);
@@ -233,10 +237,18 @@ case BOOLEAN ->
         }
         return switch (source.name() + " " + target.name()) {
             case "bit varbit", "varbit bit", "cidr inet" -> new Conversion(IMPLICIT, Cast.IDENTITY);
-case "int4 bit", "int8 bit" -> new Conversion(EXPLICIT, (value, _) -> BitStrings.fromInteger((Long) value, Math.max(1, target.modifier())));
-case "bit int4", "bit int8" -> new Conversion(EXPLICIT, (value, _) -> BitStrings.toInteger((byte[]) value, target));
-case "inet cidr" -> new Conversion(ASSIGNMENT, (value, _) -> NetworkAddress.decode((byte[]) value).getNetwork().encode());
-case "int4 bool" -> new Conversion(EXPLICIT, (value, _) -> (Long) value != 0);
+            case "int4 bit", "int8 bit" ->
+                new Conversion(
+                        EXPLICIT, (value, _) -> BitStrings.fromInteger((Long) value, Math.max(1, target.modifier())));
+            case "bit int4", "bit int8" ->
+                new Conversion(EXPLICIT, (value, _) -> BitStrings.toInteger((byte[]) value, target));
+            case "inet cidr" ->
+                new Conversion(
+                        ASSIGNMENT,
+                        (value, _) -> NetworkAddress.decode((byte[]) value)
+                                .getNetwork()
+                                .encode());
+            case "int4 bool" -> new Conversion(EXPLICIT, (value, _) -> (Long) value != 0);
             case "bool int4" -> new Conversion(EXPLICIT, (value, _) -> (Boolean) value ? 1L : 0L);
             case "json jsonb" -> new Conversion(ASSIGNMENT, (value, context) -> Json.parse((String) value, context));
             case "jsonb json" -> new Conversion(ASSIGNMENT, (value, _) -> Json.format(((Jsonb) value).root()));

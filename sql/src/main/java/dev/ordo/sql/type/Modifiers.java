@@ -20,7 +20,7 @@ public final class Modifiers {
         return switch (type.kind()) {
             case TEXT, PADDED_TEXT -> fitString(type, (String) value, isExplicit);
             case BIT_STRING -> BitStrings.fitLength(type, (byte[]) value, isExplicit);
-case NUMERIC -> fitNumeric(type, (BigDecimal) value);
+            case NUMERIC -> fitNumeric(type, (BigDecimal) value);
             case TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimes.roundMicros((Long) value, type.precision());
             case INTERVAL -> {
                 Interval interval = (Interval) value;

@@ -6,26 +6,28 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+
 /** The text form of tid, which has PostgreSQL's shape: the whole key as the block number, and the offset 0. */
 final class RowKeys {
-private static final Pattern FORMAT = Pattern.compile("\\((\\d{1,20000}),(\\d{1,5})\\)");
+    private static final Pattern FORMAT = Pattern.compile("\\((\\d{1,20000}),(\\d{1,5})\\)");
 
-private RowKeys() {}
+    private RowKeys() {}
 
-/** A key starts with a byte other than 0, so the number determines its length. */
-static String format(byte[] key) {
-return "(" + new BigInteger(1, key) + ",0)";
-}
+    /** A key starts with a byte other than 0, so the number determines its length. */
+    static String format(byte[] key) {
+        return "(" + new BigInteger(1, key) + ",0)";
+    }
 
-static byte[] parse(String text) {
-Matcher matcher = FORMAT.matcher(text);
-if (!matcher.matches()) {
-throw SqlException.format(SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type tid: \"%s\"", text);
-}
-if (!matcher.group(2).equals("0")) {
-throw SqlException.unsupported("a tid that does not stem from ctid");
-}
-byte[] bytes = new BigInteger(matcher.group(1)).toByteArray();
-return bytes[0] == 0 ? Arrays.copyOfRange(bytes, 1, bytes.length) : bytes;
-}
+    static byte[] parse(String text) {
+        Matcher matcher = FORMAT.matcher(text);
+        if (!matcher.matches()) {
+            throw SqlException.format(
+                    SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type tid: \"%s\"", text);
+        }
+        if (!matcher.group(2).equals("0")) {
+            throw SqlException.unsupported("a tid that does not stem from ctid");
+        }
+        byte[] bytes = new BigInteger(matcher.group(1)).toByteArray();
+        return bytes[0] == 0 ? Arrays.copyOfRange(bytes, 1, bytes.length) : bytes;
+    }
 }

@@ -108,8 +108,8 @@ public record SqlType(
                 || isSameAs(Types.FLOAT8)
                 || isSameAs(Types.OID)
                 || isSameAs(Types.BOOL)
-|| isSameAs(Types.VARBIT)
-|| isSameAs(Types.INET)
+                || isSameAs(Types.VARBIT)
+                || isSameAs(Types.INET)
                 || isSameAs(Types.TIMESTAMPTZ)
                 || isSameAs(Types.INTERVAL);
     }
@@ -186,7 +186,9 @@ public record SqlType(
 
     /** Returns the name for error messages, without the modifier: {@code character varying}. */
     public String displayName() {
-        return scalarType().isSameAs(Types.BIT) ? (isArray() ? "bit[]" : name) : withoutModifier().toString();
+        return scalarType().isSameAs(Types.BIT)
+                ? (isArray() ? "bit[]" : name)
+                : withoutModifier().toString();
     }
 
     /** Returns the name as {@code format_type} prints it: {@code character varying(20)}. */
@@ -206,8 +208,8 @@ public record SqlType(
             case "float8" -> "double precision";
             case "char", "any" -> '"' + name + '"';
             case "bit" -> suffix.isEmpty() ? "\"bit\"" : name + suffix; // Without quotes it would mean bit(1).
-case "varbit" -> "bit varying" + suffix;
-case "varchar" -> "character varying" + suffix;
+            case "varbit" -> "bit varying" + suffix;
+            case "varchar" -> "character varying" + suffix;
             case "bpchar" -> "character" + suffix;
             case "time", "timestamp" -> name + suffix + " without time zone";
             case "timestamptz" -> "timestamp" + suffix + " with time zone";

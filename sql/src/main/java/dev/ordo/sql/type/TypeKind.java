@@ -18,12 +18,12 @@ public enum TypeKind {
     PADDED_TEXT,
     /** {@code byte[]}. */
     BYTEA,
-/** A byte[] with one element, 0 or 1, for each bit. */
-BIT_STRING,
-/** The byte[] of a row's key in the keyspace. */
-ROW_KEY,
-/** A byte[] in the form of {@link NetworkAddress#encode}. */
-NETWORK,
+    /** A byte[] with one element, 0 or 1, for each bit. */
+    BIT_STRING,
+    /** The byte[] of a row's key in the keyspace. */
+    ROW_KEY,
+    /** A byte[] in the form of {@link NetworkAddress#encode}. */
+    NETWORK,
     /** {@link Long}: days since 2000-01-01. The extreme long values are the infinities. */
     DATE,
     /** {@link Long}: microseconds since midnight. */

@@ -35,10 +35,10 @@ public final class Types {
 
     public static final SqlType BYTEA = define(17, 1001, "bytea", TypeKind.BYTEA, 'U', -1);
     public static final SqlType BIT = define(1560, 1561, "bit", TypeKind.BIT_STRING, 'V', -1);
-public static final SqlType VARBIT = define(1562, 1563, "varbit", TypeKind.BIT_STRING, 'V', -1, "bit varying");
-public static final SqlType INET = define(869, 1041, "inet", TypeKind.NETWORK, 'I', -1);
-public static final SqlType CIDR = define(650, 651, "cidr", TypeKind.NETWORK, 'I', -1);
-public static final SqlType DATE = define(1082, 1182, "date", TypeKind.DATE, 'D', 4);
+    public static final SqlType VARBIT = define(1562, 1563, "varbit", TypeKind.BIT_STRING, 'V', -1, "bit varying");
+    public static final SqlType INET = define(869, 1041, "inet", TypeKind.NETWORK, 'I', -1);
+    public static final SqlType CIDR = define(650, 651, "cidr", TypeKind.NETWORK, 'I', -1);
+    public static final SqlType DATE = define(1082, 1182, "date", TypeKind.DATE, 'D', 4);
     public static final SqlType TIME = define(1083, 1183, "time", TypeKind.TIME, 'D', 8, "time without time zone");
     public static final SqlType TIMESTAMP =
             define(1114, 1115, "timestamp", TypeKind.TIMESTAMP, 'D', 8, "timestamp without time zone");
@@ -50,7 +50,7 @@ public static final SqlType DATE = define(1082, 1182, "date", TypeKind.DATE, 'D'
     public static final SqlType JSONB = define(3802, 3807, "jsonb", TypeKind.JSONB, 'U', -1);
     public static final SqlType OID = define(26, 1028, "oid", TypeKind.OBJECT_ID, 'N', 4);
     public static final SqlType TID = define(27, 1010, "tid", TypeKind.ROW_KEY, 'U', 6);
-public static final SqlType XID = define(28, 1011, "xid", TypeKind.OBJECT_ID, 'U', 4);
+    public static final SqlType XID = define(28, 1011, "xid", TypeKind.OBJECT_ID, 'U', 4);
     public static final SqlType XID8 = define(5069, 271, "xid8", TypeKind.OBJECT_ID, 'U', 8);
     public static final SqlType PG_LSN = define(3220, 3221, "pg_lsn", TypeKind.OBJECT_ID, 'U', 8);
     public static final SqlType REGPROC = define(24, 1008, "regproc", TypeKind.OBJECT_ID, 'N', 4);
@@ -133,12 +133,12 @@ public static final SqlType XID = define(28, 1011, "xid", TypeKind.OBJECT_ID, 'U
             return type.withModifier(checkModifier("length for type " + type.displayName(), first, 1, 10_485_760) + 4);
         }
         if (type.isSameAs(BIT) && first > BitStrings.MAX_FIXED_LENGTH) {
-throw SqlException.unsupported("bit(n) with n above " + BitStrings.MAX_FIXED_LENGTH);
-}
-if (type.kind() == TypeKind.BIT_STRING) {
-return type.withModifier(checkModifier("length for type " + type.displayName(), first, 1, 83_886_080));
-}
-if (type.isSameAs(NUMERIC)) {
+            throw SqlException.unsupported("bit(n) with n above " + BitStrings.MAX_FIXED_LENGTH);
+        }
+        if (type.kind() == TypeKind.BIT_STRING) {
+            return type.withModifier(checkModifier("length for type " + type.displayName(), first, 1, 83_886_080));
+        }
+        if (type.isSameAs(NUMERIC)) {
             int scale = checkModifier("NUMERIC scale", modifiers.size() == 2 ? modifiers.get(1) : 0, -1000, 1000);
             return type.withModifier(
                     ((checkModifier("NUMERIC precision", first, 1, 1000) << 16) | (scale & 0x7FF)) + 4);

@@ -1,7 +1,5 @@
 package dev.ordo.sql.executor.table;
 
-import dev.ordo.sql.type.TypeKind;
-import dev.ordo.sql.type.Types;
 import com.google.common.base.Suppliers;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
@@ -21,6 +19,8 @@ import dev.ordo.sql.executor.expression.Call;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -118,14 +118,18 @@ public final class ForeignKeyLink {
         this.childName =
                 Identifiers.quote(catalog.getSchema(child.schemaOid()).name()) + "." + Identifiers.quote(child.name());
         this.childCondition = IntStream.range(0, childColumns.length)
-.mapToObj(i -> Identifiers.quote(child.columns().get(childColumns[i]).name()) + (ignoresPadding(childTypes.get(i), parentTypes.get(i)) ? "::pg_catalog.bpchar" : "") + " = $" + (i + 1))
-.collect(Collectors.joining(" AND ", " WHERE ", ""));
-}
+                .mapToObj(i ->
+                        Identifiers.quote(child.columns().get(childColumns[i]).name())
+                                + (ignoresPadding(childTypes.get(i), parentTypes.get(i)) ? "::pg_catalog.bpchar" : "")
+                                + " = $" + (i + 1))
+                .collect(Collectors.joining(" AND ", " WHERE ", ""));
+    }
 
-/** Returns whether a text or varchar column refers to a char(n) column, which compares without trailing spaces. */
-public static boolean ignoresPadding(SqlType childType, SqlType parentType) {
-return (childType.isSameAs(Types.TEXT) || childType.isSameAs(Types.VARCHAR)) && parentType.kind() == TypeKind.PADDED_TEXT;
-}
+    /** Returns whether a text or varchar column refers to a char(n) column, which compares without trailing spaces. */
+    public static boolean ignoresPadding(SqlType childType, SqlType parentType) {
+        return (childType.isSameAs(Types.TEXT) || childType.isSameAs(Types.VARCHAR))
+                && parentType.kind() == TypeKind.PADDED_TEXT;
+    }
 
     boolean isValidated() {
         return key.isValidated();

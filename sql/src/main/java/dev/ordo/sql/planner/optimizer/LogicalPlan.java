@@ -1,6 +1,5 @@
 package dev.ordo.sql.planner.optimizer;
 
-import dev.ordo.sql.type.Types;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.SpecialFormExpression;
@@ -8,6 +7,7 @@ import dev.ordo.sql.executor.operator.AggregateCall;
 import dev.ordo.sql.executor.operator.Operators;
 import dev.ordo.sql.executor.operator.Window;
 import dev.ordo.sql.executor.sort.Ordering;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -119,11 +119,11 @@ public abstract sealed class LogicalPlan {
         }
 
         /** Returns the system column ctid. */
-public Scalar getRowKey() {
-return new Scalar.Slot(Types.TID, getKeySlot(), alias + ".ctid");
-}
+        public Scalar getRowKey() {
+            return new Scalar.Slot(Types.TID, getKeySlot(), alias + ".ctid");
+        }
 
-public int getKeySlot() {
+        public int getKeySlot() {
             return firstSlot + table.columns().size();
         }
     }

@@ -1,6 +1,5 @@
 package dev.ordo.sql.planner.optimizer;
 
-import java.util.Objects;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
@@ -26,6 +25,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +81,10 @@ public final class PhysicalPlanner {
             when !table.policyConditions.isEmpty() -> planWithPolicies(table, remaining);
             case LogicalPlan.TableRows table
             when table.table.isPartitioned() -> new PartitionPlanner(context, table).plan(remaining);
-            case LogicalPlan.TableRows table -> Objects.requireNonNullElseGet(new RowKeyPlanner(context, table).tryPlan(remaining), () -> new AccessPlanner(context, table).plan(remaining));
+            case LogicalPlan.TableRows table ->
+                Objects.requireNonNullElseGet(
+                        new RowKeyPlanner(context, table).tryPlan(remaining),
+                        () -> new AccessPlanner(context, table).plan(remaining));
             case LogicalPlan.InnerJoin join -> new JoinPlanner(context, join, remaining).plan();
             case LogicalPlan.OuterJoin join -> planOuterJoin(join, remaining);
             case LogicalPlan.Projection projection -> planProjection(projection, remaining);
