@@ -51,3 +51,6 @@ create function get_host(client inet) returns text language plpgsql as $$ declar
 select get_host('1.2.3.4/8'), get_host(cidr '10/8');
 select '1.2.3.4'::text::inet, '1'::text::varbit;
 select address, count(*) from (select address from client union all select network from client) s group by 1 order by 1 limit 3;
+select days, bit_length(days), days << 5 from calendar union select B'1', 1, B'0' order by 1;
+select network, array_agg(address order by address) from client where network <<= '192.0.2.0/24' group by 1;
+select name from pg_available_extensions() where name in ('plpgsql', 'missing');

@@ -39,11 +39,11 @@ import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that read the catalog. Their context is a {@link dev.ordo.sql.catalog.CatalogContext}. */
@@ -309,7 +309,12 @@ public final class SystemFunctions {
                 new SqlType.Field("default_version", TEXT),
                 new SqlType.Field("comment", TEXT)));
         functions.addSetReturning(
-                "pg_available_extensions", List.of(), extension, (_, _) -> Collections.emptyIterator());
+                "pg_available_extensions",
+                List.of(),
+                extension,
+                (_, _) -> Stream.of("btree_gist", "pg_stat_statements", "pgcrypto", "plpgsql", "unaccent", "uuid-ossp")
+                        .<@Nullable Object>map(name -> Arrays.asList(name, null, "built in, wholly or in part"))
+                        .iterator());
         SqlType keyword = SqlType.createRecord(
                 List.of(new SqlType.Field("word", TEXT), new SqlType.Field("catcode", Types.CHAR)));
         functions.addSetReturning(

@@ -67,6 +67,7 @@ class PostgresComparisonTest {
             // PostgreSQL 15 wraps around, or overflows in an intermediate result.
             "^.(make_interval|overlay|right).*(214748364[78]|1e15|1e308|NaN|Infinity)",
             "^.age.*infinity",
+            "inet. - '-9223372036854775808",
             "^.age.*00:30:00.5Z.*01:30:00",
             "^.age.*01:30:00.*00:30:00.5Z",
             // Ordo validates the other arguments even if the value is infinite.
