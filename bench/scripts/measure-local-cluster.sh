@@ -44,9 +44,11 @@ sample_ticks() {
 print_cpu_time() {
   awk -v label="$1" -v rate="$2" -v group_count="$thread_group_count" '
     NR == FNR { before[$1] = $3; next }
-    { ticks[$2] += $3 - before[$1] }
+    { ticks[$2] += $3 - before[$1]; if ($1 ~ /^[0-9]+$/) thread_ticks += $3 - before[$1] }
     END {
       clock = ticks["clock"]
+      # The JVM ends compiler threads whose queue is empty.
+      ticks["ended"] = ticks["sites"] - thread_ticks
       printf "%s: %.2f cores, steal %.2f, idle %.1f", label, ticks["sites"] / clock, ticks["steal"] / clock, ticks["idle"] / clock
       delete ticks["clock"]; delete ticks["steal"]; delete ticks["idle"]
       for (rank = 0; rate > 0 && rank < group_count; rank++) {

@@ -103,6 +103,7 @@
 - [Removed: a warm-up before a site is ready](warm-up.md)
 - [State transfer](state-transfer.md)
 - [Restarting a site under load](cold-start.md)
+- [The JIT compiler's share of a cold start](inlining.md)
 - [A rolling restart under load](rolling-restart.md)
 - [Rolled-back disks, clones and the last good copy](rollbacks-and-last-copies.md)
 - [Point-in-time recovery from the order](archive.md)

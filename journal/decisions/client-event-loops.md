@@ -103,6 +103,29 @@ One run of 15 s at 40 GB took 2.5 cores, 1.8 of them in the loops, with a p99 of
 1.2 to 1.5 earlier, and we did not separate the threshold from the host's drift. At twice the load under pressure, reads queued for 3 to 4 s
 while updates had a p50 of 4.3 and a p99 of 15. No request failed.
 
+## Overload
+
+In [a sales opening on nine machines](../measurements/first-run-of-checkouts-on-nine-machines.md), 0.5% of the reads were answered. We blamed the rule that updates overtake queries. It was
+not that: a locking query counts as a query, and waited with the reads. The causes were these.
+
+| Cause | Change |
+| --- | --- |
+| A session moved to a loop for updates after four submitted commits. A connection of a pool of 5,000 had run fewer, and an update that was refused as overload, or a locking query that was rolled back, counted against the move | The first update moves a session, whatever its outcome |
+| Deferred sessions took turns, so 5,000 with costly scans left 550 with cheap reads a tenth of the turns, and far less of the time | `FairQueue` shares the time equally |
+| Once those sessions have moved, saturated loops at nice -10 would take the cores from the reads | `PriorityBudget` returns a loop that uses over 0.6 cores to the normal priority |
+
+Two single sites ran one region's opening side by side, each with its generator on 6 crowded cores, of which they got about 4. The three changes were not measured apart.
+
+| One run, with 62,000 reads and 2,400 updates offered each second | Before | After |
+| --- | --- | --- |
+| Reads answered a second | 1,281 | 23,321 |
+| Updates committed a second | 1,801 | 1,045 |
+| Cores of the loops for queries, and for updates | 0.90, 0.31 | 0.65, 1.03 |
+
+The same run on nine machines had idle cores while reads failed, and we suspected the count of loops. All four were in use. At the slowest site each ran for 2.5 s and waited 4.6 s in the kernel's run
+queue, and even the threads at nice -10 waited as long as they ran. That machine was 84% busy or stolen. The generator has connections for a mean latency of 5 ms, so such waits cap
+what it offers. Nine sites on 32 cores likewise leave 12 to 17% idle however far they are behind, also with four times the connections. So about 85% of a machine is usable, and we changed nothing.
+
 ## What did not help
 
 | Attempt | Result |

@@ -74,6 +74,19 @@ We expected the driver to be a quarter of the cost, and it was under a tenth. Th
 runs are reported apart. The updates take the remaining 0.4 cores. Polling them every 300 µs saved a sixth of that, and was not kept because each round
 trip of an update pays for it. Reusing their most recent connection saved nothing.
 
+## A last attempt
+
+A profile of the loops for reads has the kernel at over half, the driver at a fifth, and the switches between virtual threads at a tenth. Three generators ran side by side, once, each with
+a site's share of the peak:
+
+| Generator | Cores |
+| --- | --- |
+| As before | 0.91 |
+| Huge pages for its heap and code, and compact object headers; kept | 0.89 |
+| Also [less inlining](inlining.md) | 0.89 |
+
+One process that drives several busy sites now polls its updates every 300 µs, since their threads compete with all sites. Only `--read-pipeline` makes the generator much cheaper.
+
 ## A fault of our own
 
 The first version closed each idle connection at the last arrival. With 5,800 connections that blocked the loops, and the

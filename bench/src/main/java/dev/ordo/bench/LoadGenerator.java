@@ -31,6 +31,8 @@ public final class LoadGenerator {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
     /** Saves a busy loop of reads a quarter of its CPU. Updates would pay for it with each round trip. */
     private static final long BUSY_POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    /** Saves a loop of updates a sixth of its CPU, and adds 0.3 ms to an update. It is for many busy sites on one machine. */
+    private static final long SHARED_POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
 
     /** Without a start time, the run starts after this long even if connections are still being opened. */
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
@@ -116,10 +118,11 @@ public final class LoadGenerator {
                 roundTripRate > ROUND_TRIP_RATE_PER_LOOP ? coreCount : Math.max(1, coreCount / 4));
         boolean isBusy =
                 !isForUpdates && (sharesReadRoundTrips() || roundTripRate > loopCount * ROUND_TRIP_RATE_PER_LOOP / 2);
+        boolean isShared = siteCount > 1 && roundTripRate > ROUND_TRIP_RATE_PER_LOOP;
+        long pollIntervalNanos =
+                isBusy ? BUSY_POLL_INTERVAL_NANOS : isShared ? SHARED_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS;
         for (int index = 0; index < loopCount; index++) {
-            loops.add(new EventLoop(
-                    (isForUpdates ? "updates-" : "reads-") + index,
-                    isBusy ? BUSY_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS));
+            loops.add(new EventLoop((isForUpdates ? "updates-" : "reads-") + index, pollIntervalNanos));
         }
         return List.copyOf(loops.subList(loops.size() - loopCount, loops.size()));
     }

@@ -7,6 +7,7 @@ import dev.ordo.bench.Report;
 import dev.ordo.bench.RunResult;
 import dev.ordo.bench.RunSettings;
 import dev.ordo.bench.Workload;
+import dev.ordo.cli.site.HeapPrefaulter;
 import dev.ordo.storage.platform.ThreadPriority;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -144,6 +145,7 @@ final class RunCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
+        HeapPrefaulter.startThreads(Runtime.getRuntime().totalMemory(), 1);
         List<Endpoint> endpoints = target.getEndpoints(failsOver);
         var settings = new RunSettings(
                 endpoints,

@@ -50,6 +50,15 @@ public final class LocalCluster {
     private static final List<String> SHARED_CORE_JVM_OPTIONS =
             List.of("-XX:TieredStopAtLevel=1", "-XX:-UseZGC", "-XX:+UseSerialGC", "-Xmn48m");
 
+    /**
+     * Each site compiles the same code, so with few cores for each the compilers starve the requests for most of a minute. Less
+     * inlining halves their work, but slows large scans by about a quarter. See journal/decisions/inlining.md.
+     */
+    private static final List<String> SHARED_MACHINE_JVM_OPTIONS =
+            List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000");
+
+    private static final int MIN_SITE_CORES_FOR_FULL_INLINING = 4;
+
     private final Path directory;
     private final ClusterLayout layout;
     private final NetworkControl network;
@@ -269,8 +278,11 @@ public final class LocalCluster {
         if (process.find().isEmpty()) {
             var jvmOptions = new ArrayList<>(
                     SiteConfiguration.load(getConfigurationFile(site)).getJvmOptions());
-            if (Runtime.getRuntime().availableProcessors() < layout.countSites()) {
+            int coresPerSite = Runtime.getRuntime().availableProcessors() / layout.countSites();
+            if (coresPerSite == 0) {
                 jvmOptions.addAll(SHARED_CORE_JVM_OPTIONS);
+            } else if (layout.countSites() > 1 && coresPerSite < MIN_SITE_CORES_FOR_FULL_INLINING) {
+                jvmOptions.addAll(SHARED_MACHINE_JVM_OPTIONS);
             }
             String extraOptions = Objects.requireNonNullElse(System.getenv("ORDO_SITE_JAVA_OPTIONS"), "");
             jvmOptions.addAll(Splitter.on(' ').omitEmptyStrings().splitToList(extraOptions));

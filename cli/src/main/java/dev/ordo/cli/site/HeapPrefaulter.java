@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * file that it uses from offset 0. Reading a page of that file allocates it and changes no byte, so ZGC later finds its
  * pages present. Huge pages then replace them, which a memory file does not get by default. See journal/decisions/cold-start.md.
  */
-final class HeapPrefaulter {
+public final class HeapPrefaulter {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeapPrefaulter.class);
     private static final Path DESCRIPTOR_DIRECTORY = Path.of("/proc/self/fd");
     private static final long SLICE_BYTES = 32 << 20;
@@ -41,7 +41,7 @@ final class HeapPrefaulter {
     private HeapPrefaulter() {}
 
     /** Starts {@code threadCount} threads that allocate the first {@code sizeBytes}, if the heap is a memory file. */
-    static Thread[] startThreads(long sizeBytes, int threadCount) throws IOException {
+    public static Thread[] startThreads(long sizeBytes, int threadCount) throws IOException {
         return findHeapFile().stream()
                 .flatMap(file -> IntStream.range(0, threadCount)
                         .mapToObj(index -> Thread.ofPlatform()
