@@ -27,6 +27,7 @@ max_prepared_stmt_count = 1000000
 table_open_cache = 8000
 transaction_isolation = READ-COMMITTED
 binlog_format = ROW
+log_bin_trust_function_creators = ON
 innodb_autoinc_lock_mode = 2
 innodb_buffer_pool_size = 6G
 innodb_log_file_size = 512M

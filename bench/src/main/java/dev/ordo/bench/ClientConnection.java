@@ -34,6 +34,10 @@ final class ClientConnection {
         this.loop = loop;
     }
 
+    boolean hasPostgresDialect() {
+        return connector.endpoint.isPostgresProtocol();
+    }
+
     boolean isOpen() {
         return connection != null;
     }

@@ -36,25 +36,20 @@ public final class Loader {
 
     public void load(DataSet dataSet) throws SQLException, IOException, InterruptedException {
         List<TableRows> tables = TableRows.listTables(dataSet);
-        if (endpoint.isPostgresProtocol()) {
-            dropShop();
-        }
+        dropShop();
         createSchema(dataSet, tables);
         loadTables(tables);
     }
 
     /** Adds the shop's tables. Only {@link #load} drops them, so that they always agree with the result files. */
     public void loadShop(ShopDataSet shop) throws SQLException, IOException, InterruptedException {
-        if (!endpoint.isPostgresProtocol()) {
-            throw new SQLException("the shop's schema needs PostgreSQL's dialect, but url=" + endpoint);
-        }
         try (var connection = endpoint.connect("bench-load")) {
             if (DataSet.read(connection).shop() != null) {
                 throw new SQLException("the shop is already loaded; `ordo bench load` resets all tables");
             }
         }
         dropShop();
-        executeSql(ShopDataSet.getSchema());
+        executeSql(ShopDataSet.listSchemaStatements(endpoint));
         loadTables(shop.listTables());
     }
 
@@ -63,8 +58,15 @@ public final class Loader {
         String tableNames =
                 SiteScan.SHOP_TABLES.stream().map(SiteScan.Table::getSqlName).collect(Collectors.joining(", "));
         try {
-            executeSql("DROP TABLE bench_shop, " + tableNames
-                    + "; DROP FUNCTION create_order, record_change, set_updated_at");
+            executeSql(
+                    endpoint.isPostgresProtocol()
+                            ? List.of("DROP TABLE bench_shop, " + tableNames
+                                    + "; DROP FUNCTION create_order, record_change, set_updated_at")
+                            : List.of(
+                                    "DROP TABLE bench_shop",
+                                    "SET foreign_key_checks = 0",
+                                    "DROP TABLE " + tableNames,
+                                    "DROP FUNCTION create_order"));
         } catch (SQLException exception) {
             if (!DataSet.isUndefinedTable(exception)) {
                 throw exception;
@@ -72,10 +74,12 @@ public final class Loader {
         }
     }
 
-    private void executeSql(String sql) throws SQLException {
+    private void executeSql(List<String> statements) throws SQLException {
         try (var connection = endpoint.connect("bench-load");
                 var statement = connection.createStatement()) {
-            statement.execute(sql);
+            for (String sql : statements) {
+                statement.execute(sql);
+            }
         }
     }
 
@@ -173,6 +177,6 @@ public final class Loader {
 
     /** Declares the counter of the inventory an escrow column, or an ordinary one. */
     public void setEscrow(boolean isEscrow) throws SQLException {
-        executeSql("ALTER TABLE seat_inventory ALTER COLUMN sold SET (escrow = " + isEscrow + ")");
+        executeSql(List.of("ALTER TABLE seat_inventory ALTER COLUMN sold SET (escrow = " + isEscrow + ")"));
     }
 }

@@ -1,5 +1,6 @@
 package dev.ordo.bench;
 
+import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -43,8 +44,15 @@ public record ShopDataSet(int customerCount, int trainCount) {
         }
     }
 
-    static String getSchema() throws IOException {
-        return Resources.toString(Resources.getResource(ShopDataSet.class, "shop.sql"), StandardCharsets.UTF_8);
+    /** In PostgreSQL's dialect, one element holds all statements, so that they are one transaction. */
+    static List<String> listSchemaStatements(Endpoint endpoint) throws IOException {
+        return endpoint.isPostgresProtocol()
+                ? List.of(readResource("shop.sql"))
+                : Splitter.on("\n\n").splitToList(readResource("shop-mariadb.sql"));
+    }
+
+    private static String readResource(String name) throws IOException {
+        return Resources.toString(Resources.getResource(ShopDataSet.class, name), StandardCharsets.UTF_8);
     }
 
     /** Returns the tables that have initial rows. {@code bench_shop} is last, so that its row marks a complete load. */

@@ -183,7 +183,7 @@ final class Worker implements Runnable {
     }
 
     private Outcome executeAttempt(Request request, long deadlineNanos) {
-        boolean hasRequestId = request.type() == RequestType.CHECKOUT
+        boolean hasRequestId = (request.type() == RequestType.CHECKOUT && connection.hasPostgresDialect())
                 || (run.settings.usesRequestIds() && request.type().isUpdate());
         String requestId = hasRequestId ? createRequestId() : null;
         try {

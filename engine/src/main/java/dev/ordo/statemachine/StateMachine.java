@@ -70,6 +70,7 @@ public final class StateMachine {
     private final StatementDictionary dictionary;
     private final SqlEvaluators evaluators;
     private final ParallelReplay parallelReplay;
+    private final HeapSizeTable.SmallestHeap smallestHeap;
     private final LockTable locks;
     private final ChunkTable chunks;
     private final TableWatches watches;
@@ -97,10 +98,10 @@ public final class StateMachine {
         this.storedOrderState = ClusterRecord.readOrderState(writer);
         this.record = ClusterRecord.read(writer, BlockingMode.BLOCKING);
         this.dictionary = new StatementDictionary(writer);
+        this.smallestHeap = new HeapSizeTable.SmallestHeap(writer);
         this.locks = new LockTable(
                 writer,
-                () -> HeapSizeTable.findSmallestHeap(writer, getOrderState().getConfiguration())
-                        .byteCount(),
+                () -> smallestHeap.getByteCount(getOrderState().getConfiguration()),
                 record::getOrderedTimeMillis,
                 new ShortBatchEvaluator(sqlEngine, dictionary, writer));
         this.sqlEngine = sqlEngine;
@@ -469,7 +470,7 @@ public final class StateMachine {
             case Message.FinalizeUpgrade upgrade -> {
                 return new Outcome.Answer(finalizeUpgrade(upgrade.clusterVersion()));
             }
-            case Message.DeclareHeap heap -> HeapSizeTable.putHeapBytes(writer, originSiteId, heap.heapBytes());
+            case Message.DeclareHeap heap -> smallestHeap.putHeapBytes(originSiteId, heap.heapBytes());
             case Message.SetReplay setting -> record.isReplayEnabled = setting.isEnabled();
             case Message.SetRequestRetention setting -> record.requestRetentionSeconds = setting.seconds();
             case Message.Commit _,

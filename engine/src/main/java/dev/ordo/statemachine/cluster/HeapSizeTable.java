@@ -45,6 +45,30 @@ public final class HeapSizeTable {
         }
     }
 
+    /** The writer's access to the table. It caches the smallest size, which each request for row locks needs. */
+    public static final class SmallestHeap {
+        private final StoreWriter writer;
+        private @Nullable Configuration cachedConfiguration;
+        private long cachedByteCount;
+
+        public SmallestHeap(StoreWriter writer) {
+            this.writer = writer;
+        }
+
+        public void putHeapBytes(int siteId, long heapBytes) {
+            writer.put(getKey(siteId), Longs.toByteArray(heapBytes));
+            cachedConfiguration = null;
+        }
+
+        public long getByteCount(Configuration configuration) {
+            if (!configuration.equals(cachedConfiguration)) {
+                cachedByteCount = findSmallestHeap(writer, configuration).byteCount();
+                cachedConfiguration = configuration;
+            }
+            return cachedByteCount;
+        }
+    }
+
     /** Returns the smallest heap of the sites of state. */
     public static Heap findSmallestHeap(StoreReader state) {
         return findSmallestHeap(
@@ -57,10 +81,6 @@ public final class HeapSizeTable {
                 .map(site -> new Heap(site.id(), getHeapBytes(state, site.id())))
                 .min(Comparator.comparingLong(Heap::byteCount))
                 .orElseThrow();
-    }
-
-    public static void putHeapBytes(StoreWriter writer, int siteId, long heapBytes) {
-        writer.put(getKey(siteId), Longs.toByteArray(heapBytes));
     }
 
     /** Returns {@link Long#MAX_VALUE} if the site has declared none. */

@@ -60,8 +60,6 @@ public final class LockTable {
     private final LongSupplier smallestHeapBytes;
     private final LongSupplier orderedTimeMillis;
     private final ShortBatches.Evaluator batchEvaluator;
-    private long maxRowLockBytes;
-    private long maxRowLockBytesSeqno;
 
     public LockTable(
             StoreWriter writer,
@@ -211,7 +209,7 @@ public final class LockTable {
             return Outcome.Applied.INSTANCE;
         }
 
-        long maxBytes = getMaxRowLockBytes(seqno) / (locks.size() > MAX_SMALL_REQUEST_ROW_COUNT ? 2 : 1);
+        long maxBytes = smallestHeapBytes.getAsLong() / ROW_LOCK_HEAP_DIVISOR / (locks.size() > MAX_SMALL_REQUEST_ROW_COUNT ? 2 : 1);
         if (queues.getRowLockBytes() + LockRequest.estimateHeapBytes(locks) > maxBytes) {
             return new Outcome.Failed(new SqlException(
                             SqlState.OUT_OF_MEMORY,
@@ -263,14 +261,6 @@ public final class LockTable {
             }
         }
         return false;
-    }
-
-    private long getMaxRowLockBytes(long seqno) {
-        if (maxRowLockBytesSeqno != seqno) {
-            maxRowLockBytesSeqno = seqno;
-            maxRowLockBytes = smallestHeapBytes.getAsLong() / ROW_LOCK_HEAP_DIVISOR;
-        }
-        return maxRowLockBytes;
     }
 
     public static SqlException createDeadlockError(String lockName) {
