@@ -76,6 +76,21 @@ No recorder got an error outside an outage of its site, except two 40003 under a
 The one run of the former controller had 8,900 and 1,400 commits a second, so slow links are no better, and at 4 Mbit/s
 probably worse.
 
+## Unequal shares beside a lagging site
+
+At 40,000 checkouts a second on nine machines, four sites accepted everything. Three fell from 4,800 commits a second to under 100 within a second, and stayed there
+with idle cores and a latency of 150 ms. Two slower sites lagged throughout, so the headroom rule applied. It had two faults:
+
+| Fault | Change | Effect alone |
+| --- | --- | --- |
+| Only a site that was overloaded itself gave headroom, again for each queue that the others caused. That kept the queue too short for the others to see an overload | A site whose rate is below 84% of the weighted mean gives none | In `AdmissionFairnessTest`, commits in 2 s by site: 956, 956, 431, 430 for good before; about 650 each after 6 s |
+| The headroom window was 84% of the rate times the *base* latency, which is the least ever seen. The measured sites had probably started before their links were delayed, so that it was about 1 ms | It uses the measured latency without the known queue. A latency that is steady for 4.5 s without a congestion becomes the base | Each has a case in `CongestionControllerTest` |
+
+The second cause is inferred from the speed of the fall: the sites' base latencies were not logged. A sequencer that moves away has the same effect on a smaller scale.
+The first guess was a common bottleneck with a slow convergence of the shares; the metrics showed no queue at the refusing sites.
+
+Sites without a queue of their own still take 2 to 12 s to join an overload of the majority, the longer the smaller the excess. Telling them in the progress reports was not built.
+
 ## Next
 
 A sudden cap leaves over 2 s of data on the links. TCP's retransmission timeout reaches 2 s, and only the sequencer's log advances.

@@ -80,6 +80,22 @@ With `wait` and an escrow counter, 2 of 21,700 holds and no payment failed at 1,
 
 A claim that keeps losing its candidates repeated up to 100 rounds without a timeout, and now honors `lock_timeout`. That may explain the one claim that an earlier check saw run for 60 s, which did not recur.
 
+## The scan that finds no seat
+
+On nine machines, `opening` spent 60% of the client threads in the scans of `SKIP LOCKED`. A scan that ran out of rows read its range a second time, only to record it in the read set.
+The first scan now keeps its matches and their row indexes, from which `ScanMatches` records the same ranges. It falls back for an index, a reverse scan, own writes in the range, and large rows.
+
+A block with one such query on a sold-out train of 650 rows took the client threads 584 µs before and 300 µs after, in one run each on cores of their own. About 130 µs of that are its three round trips.
+What remains is 260 ns a row: two fifths in the store's cursors, a quarter in the condition, and a fifth in decoding. In a healthy run, these scans are a quarter of the client threads and no other item exceeds a tenth.
+
+| Rejected, by estimate | Reason |
+| --- | --- |
+| Evaluating the condition on the cursor's buffers | About a third of the scan, or 4% of a site, for a second scan loop |
+| Remembering that a range has no match | Validating it needs a change log for the range, and hot trains change all the time |
+| Fewer spare candidates for a cold train | About 4% of a site. A hot train that has just opened looks cold, and its claims would take two rounds |
+
+The smallest heap, which bounds the lock table, was read from the store for each entry with a request. That was 3 to 4% of the apply thread, and is now cached.
+
 ## Not done
 
 - The full rate was not run. At 6,000/s the apply thread spent 35 to 45 µs on an update, and 0.12 to 0.25% of the holds failed in the runs without steal.

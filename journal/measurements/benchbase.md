@@ -46,3 +46,11 @@ At `ff408d97`, all 20 terminals were at site 1 of three, so these rates do not c
 
 NewOrder's round trips explain the loss; only 7% of its attempts were retried in the second run. The client sends each `FOR UPDATE` after the previous result, and may act on that result,
 so exclusion needs a grant before each. Only locks that a site can grant locally, such as leases on key ranges, would avoid that. They were not built.
+
+Both `fail` and `wait` pay this: 11 grants and the commit are 12 latencies of 83 ms. The default was kept, after weighing these:
+
+| Option | TPC-C | Why not |
+| --- | --- | --- |
+| `off` by default | As at `ad6e011f` | Orders are charged twice again, with default settings |
+| Only a transaction's first locking statement waits, and the later grants overlap | About half of that, by estimate | A row is returned before it is excluded, so an order is charged twice whenever its lock is not the first |
+| Leases on key ranges | Unchanged unless each warehouse is used at one site | Two sites cannot both answer for one row without a message. Other sites' plain writes would wait for a revocation |

@@ -30,7 +30,10 @@ final class CheckoutRequests {
         Request.Body body = connection -> {
             BigDecimal total = isFunction
                     ? readDecimal(connection.queryWithWrites(
-                            "SELECT create_order(?, ?, ?)", order.id(), order.customerId(), connection.hasPostgresDialect() ? order.legIds() : Arrays.toString(order.legIds())))
+                            "SELECT create_order(?, ?, ?)",
+                            order.id(),
+                            order.customerId(),
+                            connection.hasPostgresDialect() ? order.legIds() : Arrays.toString(order.legIds())))
                     : executeStatements(connection, order);
             if (total.compareTo(EXPECTED_TOTAL) != 0) {
                 run.recordAnomaly("checkout returned total=%s, expected %s".formatted(total, EXPECTED_TOTAL));

@@ -209,7 +209,9 @@ public final class LockTable {
             return Outcome.Applied.INSTANCE;
         }
 
-        long maxBytes = smallestHeapBytes.getAsLong() / ROW_LOCK_HEAP_DIVISOR / (locks.size() > MAX_SMALL_REQUEST_ROW_COUNT ? 2 : 1);
+        long maxBytes = smallestHeapBytes.getAsLong()
+                / ROW_LOCK_HEAP_DIVISOR
+                / (locks.size() > MAX_SMALL_REQUEST_ROW_COUNT ? 2 : 1);
         if (queues.getRowLockBytes() + LockRequest.estimateHeapBytes(locks) > maxBytes) {
             return new Outcome.Failed(new SqlException(
                             SqlState.OUT_OF_MEMORY,

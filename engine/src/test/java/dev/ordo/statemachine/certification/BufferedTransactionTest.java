@@ -8,6 +8,7 @@ import dev.ordo.storage.MemoryStore;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -48,6 +49,63 @@ class BufferedTransactionTest {
         NavigableMap<Integer, Integer> range = rows.subMap(start, true, end, false);
         return (reverse ? range.descendingMap() : range)
                 .entrySet().stream().limit(limit).map(Object::toString).toList();
+    }
+
+    /** Lists the ranges that it records. */
+    private static final class RangeRecorder extends BufferedTransaction {
+        final List<String> ranges = new ArrayList<>();
+
+        RangeRecorder(MemoryStore store) {
+            super(store.getWriter(), BlockingMode.BLOCKING);
+        }
+
+        @Override
+        protected void recordRange(byte[] start, byte[] end, long rowCount) {
+            ranges.add(Arrays.toString(start) + Arrays.toString(end) + rowCount);
+        }
+
+        /** Takes the even keys of rows as matches, and excludes the multiples of 4. Returns the matches and the recorded ranges. */
+        List<String> recordMatches(KeyValueCursor rows) {
+            ranges.clear();
+            try (rows) {
+                while (rows.next()) {
+                    if (rows.getKey()[0] % 2 == 0) {
+                        ranges.add(rows.getKey()[0] + "=" + rows.getValue()[0]);
+                        rows.markMatch();
+                    }
+                    if (rows.getKey()[0] % 4 == 0) {
+                        rows.excludeEntry(rows.getKey());
+                    }
+                }
+            }
+            return List.copyOf(ranges);
+        }
+    }
+
+    @Test
+    void recordsTheMatchesOfAnUnrecordedScanAsASecondScanWould() {
+        int reusedScanCount = 0;
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            MemoryStore store = new MemoryStore();
+            loadRows(store, random);
+            RangeRecorder transaction = new RangeRecorder(store);
+            byte[] start = toBytes(random.nextInt(KEY_COUNT / 2));
+            byte[] end = toBytes(random.nextInt(KEY_COUNT / 2, KEY_COUNT));
+            boolean reverse = random.nextInt(4) == 0;
+            transaction.append(
+                    new Write(toBytes(random.nextInt(KEY_COUNT)), random.nextBoolean() ? toBytes(1) : null, null));
+            KeyValueCursor firstScan = transaction.scanUnrecorded(start, end, reverse);
+            transaction.recordMatches(firstScan);
+
+            KeyValueCursor matches = transaction.openMatches(firstScan, start, end, reverse);
+
+            reusedScanCount += matches instanceof ScanMatches ? 1 : 0;
+            assertThat(transaction.recordMatches(matches))
+                    .as("seed=%d", seed)
+                    .isEqualTo(transaction.recordMatches(transaction.scan(start, end, reverse)));
+        }
+        assertThat(reusedScanCount).isBetween(SEED_COUNT / 4, SEED_COUNT * 3 / 4);
     }
 
     @Test
