@@ -46,6 +46,7 @@
 - [A COMMIT that was refused for lack of workers left its block open](refused-commit-leaves-transaction-open.md)
 - [A COPY's notices had no limit](copy-notices-are-unbounded.md)
 - [A COPY's trigger events exhausted the heap](copy-trigger-events-exhaust-heap.md)
+- [A correlated subquery ran its volatile filter twice](volatile-filter-runs-twice.md)
 - [A DELETE before a TRUNCATE stopped a subscriber](truncate-after-delete-stops-subscriber.md)
 - [A DELETE beside REPLICA IDENTITY FULL exhausted every heap](published-delete-crashes-all-sites.md)
 - [A Flyway instance that has waited for its lock applies a migration twice](flyway-applies-migration-twice.md)

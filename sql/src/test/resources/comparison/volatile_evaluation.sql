@@ -122,3 +122,9 @@ select count(*) from (select floor(random() * 3) a, floor(random() * 3) b from g
 create table players (id int primary key, team int)
 insert into players select id, id % 2 from generate_series(1, 100) id
 select count(distinct (select u.id from (select *, random() r from players) u where u.team = p.team order by r limit 1)) > 10 from players p
+-- A volatile filter of a correlated subquery runs once for each row, also for the first outer row.
+create sequence filter_calls
+select (select 1 where nextval('filter_calls') + id > 0) from players where id <= 3
+select currval('filter_calls')
+select id, (select count(*) from players b where b.team = a.team and nextval('filter_calls') > 0) from players a where id <= 3 order by id
+select currval('filter_calls')

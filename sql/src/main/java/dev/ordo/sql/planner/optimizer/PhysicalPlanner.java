@@ -164,7 +164,10 @@ public final class PhysicalPlanner {
         if (context.volatileSources.isRecomputedByRecursion(source)) {
             outerSlots.or(context.activeWorkingTableSlots);
         }
-        boolean isFirstUseDirect = !isJoinInner && !context.volatileSources.isVolatile(source);
+        // The direct plan contains the varying filters, so its rows pass them twice.
+        boolean isFirstUseDirect = !isJoinInner
+                && !context.volatileSources.isVolatile(source)
+                && varying.stream().noneMatch(Scalar::isVolatile);
         HashLookup lookup = new HashLookup(
                 build.operator(),
                 isFirstUseDirect ? direct.operator() : null,
