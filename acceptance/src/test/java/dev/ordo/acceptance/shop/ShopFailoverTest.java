@@ -120,7 +120,11 @@ class ShopFailoverTest {
         String parameters = documentedUrl.group(1) + "&sslrootcert=" + directory.resolve("ca.crt");
         openStorefront(
                 "direct-" + homeSite, siteIds.stream().map(sites::getPort).toList(), parameters);
-        openStorefront("haproxy-" + homeSite, List.of(proxies.haproxyPort), parameters);
+        // This pool abandons requests that the site can still commit, so their retries overlap them.
+        openStorefront(
+                "haproxy-" + homeSite,
+                List.of(proxies.haproxyPort),
+                parameters.replaceFirst("socketTimeout=\\d+", "socketTimeout=1"));
         openStorefront("pgbouncer-" + homeSite, List.of(proxies.pgbouncerPort), "sslmode=disable&prepareThreshold=0");
     }
 
