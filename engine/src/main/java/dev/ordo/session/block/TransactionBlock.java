@@ -174,7 +174,8 @@ public final class TransactionBlock {
                 && !truncation.cascade()
                 && !truncation.restartIdentity()
                 && !getTransaction().hasWrites()) {
-            truncatedTable = truncation.tables().getFirst();
+            QualifiedName name = truncation.tables().getFirst();
+            truncatedTable = new QualifiedName(name.schema(), name.name()); // The name in COPY has no ONLY.
         }
     }
 

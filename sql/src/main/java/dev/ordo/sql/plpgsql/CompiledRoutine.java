@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A parsed function, procedure or DO block. Thread-safe; its statements are planned when they first run. */
 public final class CompiledRoutine {
     /** The stack that a call uses besides its statements, in levels of {@link Execution#MAX_DEPTH}. */
-    private static final int CALL_DEPTH = 4;
+    private static final int CALL_DEPTH = 6;
 
     private final Routine routine;
     private final Compilation compilation;
