@@ -131,10 +131,11 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
 
     private void reportLoad(long nowNanos) {
         controller.reportLoad(busyNanos, nowNanos - reportStartNanos, nowNanos);
+        long cpuNanos = THREADS.getCurrentThreadCpuTime() - reportedCpuNanos;
+        reportedCpuNanos += cpuNanos;
+        controller.reportCpuTime(cpuNanos, nowNanos);
         if (priorityBudget != null) {
-            long cpuNanos = THREADS.getCurrentThreadCpuTime();
-            setPriority(priorityBudget.chargeTime(cpuNanos - reportedCpuNanos, nowNanos - reportStartNanos));
-            reportedCpuNanos = cpuNanos;
+            setPriority(priorityBudget.chargeTime(cpuNanos, nowNanos - reportStartNanos));
         }
         reportStartNanos = nowNanos;
         busyNanos = 0;

@@ -16,9 +16,9 @@ final class ClientLoopGroup extends MultiThreadIoEventLoopGroup {
 
     private final List<ClientEventLoop> loops = ImmutableList.copyOf(Iterables.filter(this, ClientEventLoop.class));
 
-    ClientLoopGroup(int threadCount, ThreadFactory threadFactory) {
-        var sharedController = new LoopCountController(threadCount, System.nanoTime());
-        super(threadCount, threadFactory, NioIoHandler.newFactory(), sharedController);
+    ClientLoopGroup(int threadCount, int maxThreadCount, ThreadFactory threadFactory) {
+        var sharedController = new LoopCountController(threadCount, maxThreadCount, System.nanoTime());
+        super(maxThreadCount, threadFactory, NioIoHandler.newFactory(), sharedController);
         this.controller = sharedController;
     }
 

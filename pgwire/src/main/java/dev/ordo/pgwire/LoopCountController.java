@@ -21,19 +21,47 @@ final class LoopCountController {
     /** One report above this utilization doubles the count. */
     private static final double SATURATED_UTILIZATION = 0.9;
 
+    /** Loops beyond the regular maximum are added above this mean share of a core, which they get only while cores are spare. */
+    private static final double HIGH_CORE_SHARE = 0.75;
+
+    /** Such a loop is removed if the others then stay below this share. */
+    private static final double LOW_CORE_SHARE = 0.6;
+
     private final int maxLoopCount;
+    private final int maxExtendedCount;
     private volatile int loopCount;
+
+    /** The count while it exceeds maxLoopCount, and otherwise 0. */
+    private volatile int extendedCount;
+
+    private long cpuIntervalStartNanos;
+    private long intervalCpuNanos;
     private long intervalStartNanos;
     private long intervalBusyNanos;
 
-    LoopCountController(int maxLoopCount, long nowNanos) {
+    LoopCountController(int maxLoopCount, int maxExtendedCount, long nowNanos) {
+        this.maxExtendedCount = maxExtendedCount;
+        this.cpuIntervalStartNanos = nowNanos;
         this.maxLoopCount = maxLoopCount;
         this.loopCount = maxLoopCount;
         this.intervalStartNanos = nowNanos;
     }
 
     int getLoopCount() {
-        return loopCount;
+        return Math.max(loopCount, extendedCount);
+    }
+
+    /** Records the CPU time of one loop since its last report. Unlike its utilization, that omits its wait for a core. */
+    synchronized void reportCpuTime(long cpuNanos, long nowNanos) {
+        intervalCpuNanos += cpuNanos;
+        if (nowNanos - cpuIntervalStartNanos >= AVERAGING_INTERVAL_NANOS) {
+            double coreCount = (double) intervalCpuNanos / (nowNanos - cpuIntervalStartNanos);
+            int keptCount = Math.min(extendedCount, (int) Math.ceil(coreCount / LOW_CORE_SHARE));
+            int count = Math.min(maxExtendedCount, Math.max(keptCount, (int) Math.ceil(coreCount / HIGH_CORE_SHARE)));
+            extendedCount = count > maxLoopCount ? count : 0;
+            cpuIntervalStartNanos = nowNanos;
+            intervalCpuNanos = 0;
+        }
     }
 
     /** Records that one loop has worked for {@code busyNanos} of the last {@code elapsedNanos}. */

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     is accepted only with a loopback {@code address}
  * @param maxConnections sessions beyond this count are refused with SQLSTATE 53300
  * @param maxMessageBytes a longer protocol message is refused with SQLSTATE 54000
- * @param ioThreadCount the event loops, which also run short statements
+ * @param ioThreadCount the event loops for queries, and those for updates. They also run short statements
+ * @param maxQueryThreadCount the event loops for queries while they are saturated and cores are spare; at least {@code ioThreadCount}
  * @param workerThreadCount the threads for statements that read from disk; a long statement gets an extra one
  * @param authenticationTimeout a connection that has not authenticated within this time is closed
  * @param uploadTimeout a connection that stalls for this long inside a large message is closed
@@ -27,6 +28,7 @@ public record PgServerConfig(
         int maxConnections,
         int maxMessageBytes,
         int ioThreadCount,
+        int maxQueryThreadCount,
         int workerThreadCount,
         Duration authenticationTimeout,
         Duration uploadTimeout,

@@ -257,6 +257,7 @@ class EventLoopSchedulingTest {
                 100,
                 TestServer.MAX_MESSAGE_BYTES,
                 loopCount,
+                loopCount,
                 2,
                 Duration.ofMinutes(1),
                 PgServerConfig.DEFAULT_UPLOAD_TIMEOUT,

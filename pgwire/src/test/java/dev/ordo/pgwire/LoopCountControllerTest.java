@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class LoopCountControllerTest {
     private static final long INTERVAL_NANOS = LoopCountController.REPORT_INTERVAL_NANOS;
 
-    private final LoopCountController controller = new LoopCountController(4, 0);
+    private final LoopCountController controller = new LoopCountController(4, 6, 0);
     private long nowNanos;
 
     @Test
@@ -31,6 +31,19 @@ class LoopCountControllerTest {
             controller.reportLoad(INTERVAL_NANOS, INTERVAL_NANOS, nowNanos);
             assertThat(controller.getLoopCount()).isEqualTo(expectedCount);
         }
+    }
+
+    @Test
+    void onlyLoopsThatGetTheirCoresExceedTheRegularMaximum() {
+        List<Integer> counts = DoubleStream.of(2, 2.9, 3.5, 4.8, 6, 3.5, 2.8, 2)
+                .mapToObj(coreCount -> {
+                    nowNanos += TimeUnit.SECONDS.toNanos(1);
+                    controller.reportLoad(INTERVAL_NANOS, INTERVAL_NANOS, nowNanos);
+                    controller.reportCpuTime((long) (coreCount * TimeUnit.SECONDS.toNanos(1)), nowNanos);
+                    return controller.getLoopCount();
+                })
+                .toList();
+        assertThat(counts).containsExactly(4, 4, 5, 6, 6, 6, 5, 4);
     }
 
     /** Spreads each load, in cores, over four loops for a second. Returns the count after each second. */

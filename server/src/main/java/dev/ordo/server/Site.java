@@ -290,6 +290,7 @@ final class Site implements Node, SiteMonitor.Source {
                 configuration.get(Setting.CLIENT_MAX_CONNECTIONS),
                 PgServerConfig.DEFAULT_MAX_MESSAGE_BYTES,
                 configuration.get(Setting.CLIENT_IO_THREADS).orElse(Math.max(1, configuration.getCpuCount() / 2)),
+                configuration.get(Setting.CLIENT_IO_THREADS).orElse(Math.max(1, configuration.getCpuCount() * 3 / 4)),
                 PgServerConfig.DEFAULT_WORKER_THREAD_COUNT,
                 PgServerConfig.DEFAULT_AUTHENTICATION_TIMEOUT,
                 PgServerConfig.DEFAULT_UPLOAD_TIMEOUT,

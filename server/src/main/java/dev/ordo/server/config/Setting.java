@@ -50,7 +50,7 @@ public record Setting<T>(String key, String defaultText, String description, Fun
     public static final Setting<Optional<Integer>> CLIENT_IO_THREADS = define(
             "client.io_threads",
             AUTOMATIC,
-            "The most threads that serve clients and run short statements; auto is half of cpu.count.",
+            "The most threads that serve clients and run short statements; auto is half of cpu.count, and three quarters for reads.",
             allowAutomatic(text -> parseInteger(text, 1, 4096)));
     public static final Setting<Optional<String>> PEER_LISTEN_ADDRESS = define(
             "peer.listen_address",
