@@ -46,8 +46,10 @@ public final class PgServer implements AutoCloseable {
 
     private PgServer(PgServerConfig config, ClientSessionFactory sessionFactory, BooleanSupplier isCatchingUp)
             throws IOException {
-        queryLoops = new ClientLoopGroup(config.ioThreadCount(), config.maxQueryThreadCount(), new DefaultThreadFactory("client-io"));
-        updateLoops = new ClientLoopGroup(config.ioThreadCount(), config.ioThreadCount(), new DefaultThreadFactory("client-update"));
+        queryLoops = new ClientLoopGroup(
+                config.ioThreadCount(), config.maxQueryThreadCount(), new DefaultThreadFactory("client-io"));
+        updateLoops = new ClientLoopGroup(
+                config.ioThreadCount(), config.ioThreadCount(), new DefaultThreadFactory("client-update"));
         updateLoops.enablePriority();
         eventLoopMonitor = new EventLoopMonitor(Iterables.concat(queryLoops, updateLoops));
         workers = new WorkerPool(config.workerThreadCount(), WorkerPool.DEFAULT_QUEUE_TIMEOUT);

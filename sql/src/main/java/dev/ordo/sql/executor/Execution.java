@@ -1,34 +1,23 @@
 package dev.ordo.sql.executor;
 
 import dev.ordo.sql.DeferredConstraints;
-import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.ExecutionContext;
-import dev.ordo.sql.ProcedureProgress;
-import dev.ordo.sql.SpillSpace;
-import dev.ordo.sql.TableBuilds;
-import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogContext;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.ExportView;
-import dev.ordo.sql.catalog.IdAllocator;
 import dev.ordo.sql.catalog.ObjectNames;
-import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Sequence;
-import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
-import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.trace.StatementTrace;
-import dev.ordo.sql.type.DateOrder;
-import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
@@ -42,8 +31,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The state that a top-level statement shares with the functions and statements that it invokes. */
-public final class Execution implements CatalogContext, ExecutionContext {
-
+public final class Execution extends ForwardingContext implements CatalogContext {
     /** The most plan levels that nested calls may add up to. They fit a thread stack of 1 MiB. */
     public static final int MAX_DEPTH = 2000;
 
@@ -59,7 +47,6 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     private final StatementRunner runner;
     private final CatalogStore catalogStore;
-    private final ExecutionContext context;
     private final boolean isReplay;
     private KeyValueTransaction transaction;
     private Catalog catalog;
@@ -112,10 +99,10 @@ public final class Execution implements CatalogContext, ExecutionContext {
             CatalogStore catalogStore,
             KeyValueTransaction transaction,
             ExecutionContext context) {
+        super(context);
         this.runner = runner;
         this.catalogStore = catalogStore;
         this.transaction = transaction;
-        this.context = context;
         this.isReplay = context.isReplay();
         this.catalog = catalogStore.load(transaction);
         context.checkRole(catalog);
@@ -126,11 +113,6 @@ public final class Execution implements CatalogContext, ExecutionContext {
     public ProcedureCalls getProcedureCalls() {
         procedureCalls = procedureCalls != null ? procedureCalls : new ProcedureCalls();
         return procedureCalls;
-    }
-
-    @Override
-    public @Nullable ProcedureProgress findProcedureProgress() {
-        return context.findProcedureProgress();
     }
 
     public StatementRunner getRunner() {
@@ -348,16 +330,6 @@ public final class Execution implements CatalogContext, ExecutionContext {
         return byteCount > (memoryBytes / 2 > thresholdBytes ? thresholdBytes / 8 : thresholdBytes);
     }
 
-    @Override
-    public long getSpillThresholdBytes() {
-        return context.getSpillThresholdBytes();
-    }
-
-    @Override
-    public SpillSpace.SpillFile createSpillFile() {
-        return context.createSpillFile();
-    }
-
     public long getReservedBytes() {
         return reservedBytes;
     }
@@ -386,11 +358,6 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     @Override
-    public void denyReplay(String construct) {
-        context.denyReplay(construct);
-    }
-
-    @Override
     public void chargeCost(long cost) {
         if (isReplay) {
             context.chargeCost(cost);
@@ -406,11 +373,6 @@ public final class Execution implements CatalogContext, ExecutionContext {
         }
         ledger.selectScope(getRoleName(), getSearchPath());
         return ledger.chargePlanning(key, variant, catalog.getVersion(), textLength, this, planner, stepCounter);
-    }
-
-    @Override
-    public void chargeBudget(long units) {
-        context.chargeBudget(units);
     }
 
     /** Charges the work of processing value once to the budget, if there is one. */
@@ -450,16 +412,6 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     @Override
-    public IntervalStyle getIntervalStyle() {
-        return context.getIntervalStyle();
-    }
-
-    @Override
-    public DateOrder getDateOrder() {
-        return context.getDateOrder();
-    }
-
-    @Override
     public SqlTimeZone getTimeZone() {
         return overridingZone != null ? overridingZone : context.getTimeZone();
     }
@@ -472,71 +424,6 @@ public final class Execution implements CatalogContext, ExecutionContext {
         } finally {
             overridingZone = null;
         }
-    }
-
-    @Override
-    public long getTransactionTimestamp() {
-        return context.getTransactionTimestamp();
-    }
-
-    @Override
-    public long getStatementTimestamp() {
-        return context.getStatementTimestamp();
-    }
-
-    @Override
-    public long getClockTimestamp() {
-        return context.getClockTimestamp();
-    }
-
-    @Override
-    public long nextRandomLong() {
-        return context.nextRandomLong();
-    }
-
-    @Override
-    public long nextRowId() {
-        return context.nextRowId();
-    }
-
-    @Override
-    public long nextSequenceValue(Sequence sequence) {
-        return context.nextSequenceValue(sequence);
-    }
-
-    @Override
-    public long getCurrentSequenceValue(@Nullable Sequence sequence) {
-        return context.getCurrentSequenceValue(sequence);
-    }
-
-    @Override
-    public int getLastSequenceOid() {
-        return context.getLastSequenceOid();
-    }
-
-    @Override
-    public void setCurrentSequenceValue(Sequence sequence, long value) {
-        context.setCurrentSequenceValue(sequence, value);
-    }
-
-    @Override
-    public void sendNotice(String severity, SqlException notice) {
-        context.sendNotice(severity, notice);
-    }
-
-    @Override
-    public DeferredConstraints getDeferredConstraints() {
-        return context.getDeferredConstraints();
-    }
-
-    @Override
-    public RowLocker getRowLocker() {
-        return context.getRowLocker();
-    }
-
-    @Override
-    public TransactionLocks getTransactionLocks() {
-        return context.getTransactionLocks();
     }
 
     @Override
@@ -584,21 +471,6 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     @Override
-    public void reserveMemory(long byteCount) {
-        context.reserveMemory(byteCount);
-    }
-
-    @Override
-    public void reserveWorkingMemory(long byteCount) {
-        context.reserveWorkingMemory(byteCount);
-    }
-
-    @Override
-    public void reserveParserMemory(String text) {
-        context.reserveParserMemory(text);
-    }
-
-    @Override
     public Object getStatementToken() {
         if (statementToken == null) {
             statementToken = new Object();
@@ -616,24 +488,9 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     @Override
-    public @Nullable EscrowWrites getEscrowWrites() {
-        return context.getEscrowWrites();
-    }
-
-    @Override
     public Catalog getDisplayedCatalog() {
         ExportView view = getExportView();
         return view == null ? getCatalog() : view.qualifyDefinitions(getCatalog());
-    }
-
-    @Override
-    public @Nullable ExportView getExportView() {
-        return context.getExportView();
-    }
-
-    @Override
-    public void reportCatalogRead() {
-        context.reportCatalogRead();
     }
 
     @Override
@@ -642,61 +499,6 @@ public final class Execution implements CatalogContext, ExecutionContext {
             context.reportObjectUse(oids);
             context.reportSearchPath(getSearchPath(), getRoleName());
         }
-    }
-
-    @Override
-    public void reportSearchPath(List<String> searchPath, String roleName) {
-        context.reportSearchPath(searchPath, roleName);
-    }
-
-    @Override
-    public Catalog trackLookups(Catalog current) {
-        return context.trackLookups(current);
-    }
-
-    @Override
-    public @Nullable TableBuilds findTableBuilds() {
-        return context.findTableBuilds();
-    }
-
-    @Override
-    public IdAllocator getIdAllocator() {
-        return context.getIdAllocator();
-    }
-
-    @Override
-    public void reportModification(boolean isOutermost) {
-        context.reportModification(isOutermost);
-    }
-
-    @Override
-    public void reportMemberScan(int tableOid, int memberOid) {
-        context.reportMemberScan(tableOid, memberOid);
-    }
-
-    @Override
-    public void reportSchemaEvent(SchemaEvent event) {
-        context.reportSchemaEvent(event);
-    }
-
-    @Override
-    public boolean mayHaveReplicationSlot() {
-        return context.mayHaveReplicationSlot();
-    }
-
-    @Override
-    public void reportSetval(Sequence sequence) {
-        context.reportSetval(sequence);
-    }
-
-    @Override
-    public boolean tryClaimSequenceValues(Sequence sequence, SequenceStore.Counter counter) {
-        return context.tryClaimSequenceValues(sequence, counter);
-    }
-
-    @Override
-    public SequenceStore.@Nullable Counter reclaimSequenceValues(Sequence previous, Sequence altered) {
-        return context.reclaimSequenceValues(previous, altered);
     }
 
     /** Returns the sorted hashes of the keys of each outdated index whose table the statement has searched. */
