@@ -84,7 +84,7 @@ with idle cores and a latency of 150 ms. Two slower sites lagged throughout, so 
 | Fault | Change | Effect alone |
 | --- | --- | --- |
 | Only a site that was overloaded itself gave headroom, again for each queue that the others caused. That kept the queue too short for the others to see an overload | A site whose rate is below 84% of the weighted mean gives none | In `AdmissionFairnessTest`, commits in 2 s by site: 956, 956, 431, 430 for good before; about 650 each after 6 s |
-| The headroom window was 84% of the rate times the *base* latency, which is the least ever seen. The measured sites had probably started before their links were delayed, so that it was about 1 ms | It uses the measured latency without the known queue. A latency that is steady for 4.5 s without a congestion becomes the base | Each has a case in `CongestionControllerTest` |
+| The headroom window was 84% of the rate times the *base* latency, which is the least ever seen. The measured sites had probably started before their links were delayed, so that it was about 1 ms | It uses the measured latency without the known queue. A latency that is steady for 4.5 s without a congestion becomes the base | In `CongestionControllerTest`, a site with such a base used 44% of the capacity before, and over 60% after |
 
 The second cause is inferred from the speed of the fall: the sites' base latencies were not logged. A sequencer that moves away has the same effect on a smaller scale.
 The first guess was a common bottleneck with a slow convergence of the shares; the metrics showed no queue at the refusing sites.

@@ -43,6 +43,12 @@ outside the read set is an assumption about the disk. In a profile of `ApplyBenc
 2.5% of the apply thread. One pair of runs gave 5.5 to 7.2 µs a transaction before and 7.5 µs after, with other changes
 and a profiler in the second.
 
+## Later additions
+
+A checkout written as one statement with `WITH`, which numbered its lines with `row_number()`, failed 95% of the time at 2,100 a second on three sites. Without that call none failed.
+The ranking functions hold no rows and compare only values that were charged when they were evaluated, so they were admitted at cluster version 5. So was `encode`, without which
+`gen_random_bytes` cannot make a ticket's code. `to_char` remains outside: a checkout that formats its order number with it aborts on a hot row.
+
 ## Upgrades
 
 Keeping the old semantics beside the new made first execution and replay disagree. Instead, a log that 601185d recorded

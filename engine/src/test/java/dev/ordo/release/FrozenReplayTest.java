@@ -118,7 +118,7 @@ class FrozenReplayTest {
     void keepsTheAllowList() throws IOException {
         assertThat(Resources.asByteSource(Resources.getResource("dev/ordo/sql/replay/replayable-functions.txt"))
                         .hash(Hashing.crc32c()))
-                .hasToString("3e413cd2");
+                .hasToString("2d95d898");
     }
 
     @Test

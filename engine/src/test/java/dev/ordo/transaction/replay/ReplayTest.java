@@ -55,6 +55,18 @@ class ReplayTest {
     }
 
     @Test
+    void replaysASaleThatNumbersItsLinesAndEncodesATicket() {
+        client.execute("""
+                WITH taken AS (UPDATE stock SET sold = sold + 1 RETURNING id, sold)
+                INSERT INTO sales SELECT id, row_number() OVER (ORDER BY sold, id), encode(sold::text::bytea, 'hex') FROM taken""");
+        otherClient.run(INCREMENT, 1);
+        client.commit();
+        cluster.settle();
+
+        assertThat(otherClient.run("SELECT * FROM sales ORDER BY id")).containsExactly("1,2,32", "2,1,31");
+    }
+
+    @Test
     void replaysWithTheIntervalStyleOfTheSession() {
         client.intervalStyle = IntervalStyle.ISO_8601;
         client.execute("UPDATE stock SET note = make_interval(days => sold)::text WHERE id = 1");

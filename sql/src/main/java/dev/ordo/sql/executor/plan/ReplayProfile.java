@@ -15,6 +15,7 @@ import dev.ordo.sql.executor.operator.Modifications;
 import dev.ordo.sql.executor.operator.NestedLoop;
 import dev.ordo.sql.executor.operator.Operators;
 import dev.ordo.sql.executor.operator.ProjectSet;
+import dev.ordo.sql.executor.operator.Ranking;
 import dev.ordo.sql.executor.operator.Sort;
 import dev.ordo.sql.executor.operator.TableScan;
 import dev.ordo.sql.executor.partition.LeafScan;
@@ -50,6 +51,7 @@ public record ReplayProfile(int planningStepCount, @Nullable String deniedConstr
             NestedLoop.class,
             HashLookup.class,
             Sort.class,
+            Ranking.class,
             AdaptiveOperator.class,
             AdaptiveLookup.class,
             Aggregate.class,
