@@ -56,3 +56,8 @@ insert into sale values (2, 4), (1, 5);
 select price from sale where ctid in (select ctid from sale where price = 4) and day = 2;
 select a.price from sale a join sale b on a.ctid = b.ctid and a.tableoid = b.tableoid where b.price > 3;
 delete from sale_2 where ctid in (select ctid from sale where price = 3) returning *;
+create index ordered_bodies on keyed (body desc, id nulls first);
+select p, pg_index_column_has_property('ordered_bodies', n, p) from generate_series(1, 3) n, unnest('{asc,desc,nulls_first,nulls_last,orderable}'::text[]) p;
+select has_column_privilege('key_clerk', 'keyed', 'body', 'select'), has_column_privilege('key_clerk', 'keyed'::regclass, 1::int2, 'update'), has_column_privilege('keyed', 9::int2, 'select'), has_column_privilege('keyed', 'id', 'insert');
+select has_column_privilege('keyed', 'missing', 'select');
+select grantor::regrole::text, grantee::regrole::text, privilege_type, is_grantable from pg_class, aclexplode(relacl) where relname = 'keyed';

@@ -65,6 +65,7 @@ final class BinaryFunctions {
                 .unary((String text) -> Hashing.md5().hashString(text, UTF_8).toString());
         all.define("md5", TEXT, BYTEA)
                 .unary((byte[] bytes) -> Hashing.md5().hashBytes(bytes).toString());
+        all.define("sha224", BYTEA, BYTEA).unary((byte[] bytes) -> ExtensionFunctions.computeDigest(bytes, "sha224"));
         defineDigest(all, "sha256", Hashing.sha256());
         defineDigest(all, "sha384", Hashing.sha384());
         defineDigest(all, "sha512", Hashing.sha512());

@@ -71,7 +71,7 @@ public final class ExtensionFunctions {
         return name;
     }
 
-    private static byte[] computeDigest(byte[] data, String algorithm) {
+    static byte[] computeDigest(byte[] data, String algorithm) {
         try {
             return MessageDigest.getInstance(getJavaName(algorithm)).digest(data);
         } catch (GeneralSecurityException e) {

@@ -8,14 +8,22 @@ import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.SystemRelation;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Identifiers;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Formats privileges as {@code aclitem} arrays, which are null while an object has its default privileges. */
 final class AccessLists {
     private static final List<Grant> ROUTINE_DEFAULTS = List.of(new Grant(Role.PUBLIC_OID, Privilege.EXECUTE));
+
+    private static final Pattern ITEM_FORMAT =
+            Pattern.compile("((?:\"[^\"]*+\")++|[^=\"]*+)=([a-zA-Z*]*+)/((?:\"[^\"]*+\")++|[^\"]*+)");
 
     private AccessLists() {}
 
@@ -59,6 +67,38 @@ final class AccessLists {
                                 .collect(Collectors.joining())
                         + "/" + formatRole(catalog, ownerOid))
                 .toList();
+    }
+
+    /** Implements aclexplode: a row of grantor, grantee, privilege and grant option for each privilege in items. */
+    static List<@Nullable Object> explode(Catalog catalog, List<@Nullable Object> items) {
+        List<@Nullable Object> rows = new ArrayList<>();
+        for (Object item : items) {
+            Matcher matcher = ITEM_FORMAT.matcher(item instanceof String text ? text : "NULL");
+            if (!matcher.matches()) {
+                throw SqlException.format(
+                        SqlState.INVALID_TEXT_REPRESENTATION, "invalid ACL item \"%s\"", String.valueOf(item));
+            }
+            for (Privilege privilege : Privilege.values()) {
+                if (matcher.group(2).indexOf(privilege.abbreviation()) >= 0) {
+                    rows.add(List.of(
+                            parseRole(catalog, matcher.group(3)),
+                            parseRole(catalog, matcher.group(1)),
+                            privilege.name(),
+                            matcher.group(2).contains(privilege.abbreviation() + "*")));
+                }
+            }
+        }
+        return rows;
+    }
+
+    private static long parseRole(Catalog catalog, String text) {
+        return text.isEmpty()
+                ? Role.PUBLIC_OID
+                : catalog.getRole(
+                                text.startsWith("\"")
+                                        ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
+                                        : text)
+                        .oid();
     }
 
     private static String formatRole(Catalog catalog, int oid) {

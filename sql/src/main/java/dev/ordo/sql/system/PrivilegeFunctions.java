@@ -6,9 +6,12 @@ import static dev.ordo.sql.type.Types.OID;
 import static dev.ordo.sql.type.Types.TEXT;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogContext;
 import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SchemaObject;
@@ -18,6 +21,9 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.system.FunctionList.Call;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.Values;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToIntBiFunction;
@@ -45,6 +51,17 @@ final class PrivilegeFunctions {
         for (String name : List.of("has_table_privilege", "has_any_column_privilege", "has_sequence_privilege")) {
             addOverloads(functions, name, (call, text) -> (int) call.getNames().resolveOid(Types.REGCLASS, text));
         }
+        addColumnOverloads(functions);
+        SqlType grant = SqlType.createRecord(List.of(
+                new SqlType.Field("grantor", OID),
+                new SqlType.Field("grantee", OID),
+                new SqlType.Field("privilege_type", TEXT),
+                new SqlType.Field("is_grantable", BOOL)));
+        functions.addSetReturning("aclexplode", List.of(Types.ACLITEM.arrayType()), grant, (context, arguments) -> {
+            Call call = new Call((CatalogContext) context, arguments);
+            return AccessLists.explode(call.getCatalog(), Values.asList(call.getValue(0)))
+                    .iterator();
+        });
         addOverloads(functions, "has_function_privilege", (call, text) ->
                 (int) call.getNames().resolveOid(Types.REGPROCEDURE, text));
         addOverloads(
@@ -70,6 +87,40 @@ final class PrivilegeFunctions {
                 functions.add(name, types, BOOL, call -> evaluate(call, nameResolver));
             }
         }
+    }
+
+    /** A role has a privilege on a column if it has it on the table, since there are no column privileges. */
+    private static void addColumnOverloads(FunctionList functions) {
+        for (List<SqlType> types : Lists.cartesianProduct(
+                List.of(NAME, OID), List.of(TEXT, OID), List.of(TEXT, Types.INT2), List.of(TEXT))) {
+            functions.add("has_column_privilege", types, BOOL, PrivilegeFunctions::evaluateOnColumn);
+            if (types.getFirst().equals(NAME)) {
+                functions.add(
+                        "has_column_privilege",
+                        List.copyOf(types.subList(1, types.size())),
+                        BOOL,
+                        PrivilegeFunctions::evaluateOnColumn);
+            }
+        }
+    }
+
+    private static @Nullable Boolean evaluateOnColumn(Call call) {
+        List<@Nullable Object> arguments = new ArrayList<>();
+        Collections.addAll(arguments, call.arguments());
+        int columnIndex = arguments.size() - 2;
+        int oid = call.getValue(columnIndex - 1) instanceof String text
+                ? (int) call.getNames().resolveOid(Types.REGCLASS, text)
+                : call.getInt(columnIndex - 1);
+        if (!(call.getCatalog().findObject(oid) instanceof Relation relation)) {
+            return null;
+        }
+        int columnId = call.getValue(columnIndex) instanceof String name
+                ? relation.getColumn(name).id()
+                : call.getInt(columnIndex);
+        arguments.remove(columnIndex);
+        return relation.columns().stream().anyMatch(column -> column.id() == columnId)
+                ? evaluate(new Call(call.context(), arguments.toArray()), (_, _) -> oid)
+                : null;
     }
 
     private static @Nullable Boolean evaluate(Call call, ToIntBiFunction<Call, String> nameResolver) {

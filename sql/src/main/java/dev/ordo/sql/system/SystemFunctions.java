@@ -7,11 +7,13 @@ import static dev.ordo.sql.type.Types.OID;
 import static dev.ordo.sql.type.Types.REGCLASS;
 import static dev.ordo.sql.type.Types.TEXT;
 
+import com.google.common.base.Ascii;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Comment;
 import dev.ordo.sql.catalog.ExportView;
+import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Materialization;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
@@ -60,6 +62,11 @@ public final class SystemFunctions {
         addSetReturningFunctions(functions);
         addAbsentFeatureFunctions(functions);
         PrivilegeFunctions.addAll(functions);
+        functions.add(
+                "pg_index_column_has_property",
+                List.of(REGCLASS, INT4, TEXT),
+                Types.BOOL,
+                SystemFunctions::findKeyProperty);
         functions.add(
                 "pg_relation_is_updatable",
                 List.of(Types.REGCLASS, Types.BOOL),
@@ -301,6 +308,25 @@ public final class SystemFunctions {
     private static @Nullable String findComment(Call call, int columnId) {
         Comment comment = call.getCatalog().findComment(call.getInt(0), columnId);
         return comment == null ? null : comment.text();
+    }
+
+    /** Returns null if the index has no such key. */
+    private static @Nullable Boolean findKeyProperty(Call call) {
+        TableIndex found = call.getCatalog().findIndex(call.getInt(0));
+        int position = call.getInt(1);
+        if (found == null || position < 1 || position > found.index().keys().size()) {
+            return null;
+        }
+        Index.Key key = found.index().getDeclaredKeys().get(position - 1);
+        boolean isOrdered = found.index().getMethod().equals("btree");
+        return switch (Ascii.toLowerCase(call.getText(2))) {
+            case "orderable" -> isOrdered;
+            case "asc" -> isOrdered && !key.descending();
+            case "desc" -> key.descending();
+            case "nulls_first" -> key.nullsFirst();
+            case "nulls_last" -> isOrdered && !key.nullsFirst();
+            default -> throw SqlException.unsupported("the index column property " + call.getText(2));
+        };
     }
 
     private static void addSetReturningFunctions(FunctionList functions) {
