@@ -126,6 +126,29 @@ The same run on nine machines had idle cores while reads failed, and we suspecte
 queue, and even the threads at nice -10 waited as long as they ran. That machine was 84% busy or stolen. The generator has connections for a mean latency of 5 ms, so such waits cap
 what it offers. Nine sites on 32 cores likewise leave 12 to 17% idle however far they are behind, also with four times the connections. So about 85% of a machine is usable, and we changed nothing.
 
+One site and its generator on 4 cores show the same, at 4,400 updates and 33,000 reads a second. The priority and time slice of both sides' loops for reads changed every 4 s, four times each:
+
+| Loops for reads | Idle cores | The site's loops run, and wait, cores | Read p99 of a second, median and worst, ms |
+| --- | --- | --- | --- |
+| Default | 0.55 to 0.79 | 0.7; 1.1 to 2.1 | 17, 250 |
+| Nice -5 | 0.64 to 0.84 | 0.7; 0.8 to 1.0 | 10, 29 |
+| Slices of 0.1 ms | 0.76 to 1.09 | 0.7; 0.7 to 1.9 | 18, 81 |
+| Both | 0.70 to 0.95 | 0.7; 0.8 to 1.1 | 10, 37 |
+
+Other processes also ran on those cores. Nice -5 shortens the tail, as it did before. It is not the default, because it takes from the commit path's lead and from the collector, and we did not test it under faults.
+
+## More than half of the cores
+
+Against PostgreSQL, Ordo's worst ratio was the rate of 64 saturating clients, since its loops had only half of the cores. Loops for queries may now take three quarters. The additional ones
+start only while the others each get over 75% of a core. Their utilization would not do, as it also rises when cores are scarce. On 8 cores, in thousands a second and two alternating runs:
+
+| | Four loops | Up to six |
+| --- | --- | --- |
+| One row, prepared | 238, 182 | 254, 310 |
+| 50 rows | 36, 29 | 52, 45 |
+
+The last quarter is left for applying, flushing and compacting.
+
 ## What did not help
 
 | Attempt | Result |

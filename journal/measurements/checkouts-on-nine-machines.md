@@ -54,4 +54,4 @@ The times are divided by the offered requests, so they understate the cost of an
 
 The nine compilers still take 2.2 to 3.7 cores after 25 s of load, against 1.2 before, so the run measures code that is not fully compiled.
 The 14 largest thread groups leave 14 µs of the total unexplained in the first run of `4703b7e6` and about 10 in the others, against 1 to 2 in `ad6e011f`.
-Threads that end between the two samples are missing from the groups. We did not determine which threads those are, nor why there is more to compile.
+Threads that end between the two samples are missing from the groups. We did not determine which threads those are, nor why there is more to compile. [A later entry](../decisions/inlining.md) does.
