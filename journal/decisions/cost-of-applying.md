@@ -69,6 +69,9 @@ With 1 to 1.5 GB live in a working heap of 2.1 GB, collections ran back to back.
 collections have run for a quarter of 5 s. A synthetic program kept 1.2 GB live and allocated 440 MB/s, with a rule of a fifth of 2 s. Its collector took 0.62, 0.63 and 0.65 cores with 2 GB, and 0.28 and 0.30 with 4.5 GB; a third run was still growing.
 The growth itself took about 9 s of CPU time, in page faults.
 
+On nine machines the heap then grew twice within 20 s of 20,000 checkouts/s, and those faults took 0.3 to 0.5 cores of sites that had none to spare. The prefaulter had touched every small page before it
+collapsed them. It now touches one in each huge page: 2 GB take 1.2, 1.6 and 0.8 s of CPU time instead of 6.7, 3.2 and 2.9, on a busy machine. That pays for an initial working heap of a quarter of the heap instead of a sixth.
+
 ## The compiler
 
 One of three sites was recorded for 110 s, of which the last 100 had 3,000 checkouts/s and 20,000 reads/s in the cluster. C2 made 3,401 compilations of 2,864 methods in 46 s of

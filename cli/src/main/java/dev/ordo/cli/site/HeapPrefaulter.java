@@ -86,8 +86,12 @@ public final class HeapPrefaulter {
                 try (Arena arena = Arena.ofConfined()) {
                     MemorySegment slice = channel.map(
                             FileChannel.MapMode.READ_ONLY, offset, Math.min(SLICE_BYTES, limitOffset - offset), arena);
-                    slice.load();
+                    // A collapse needs one present page, and fills the holes at a fraction of the cost of their faults.
+                    for (long pageOffset = 0; pageOffset < slice.byteSize(); pageOffset += HUGE_PAGE_BYTES) {
+                        slice.asSlice(pageOffset, 1).load();
+                    }
                     collapsePages(Integer.parseInt(heapFile.getFileName().toString()), offset, slice.byteSize());
+                    slice.load();
                 }
             }
         } catch (IOException exception) {

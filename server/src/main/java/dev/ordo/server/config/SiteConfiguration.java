@@ -288,7 +288,7 @@ public final class SiteConfiguration {
 
     /** Returns the heap that stays resident from the start, and that the page cache therefore lacks. */
     public long getWorkingHeapBytes() {
-        return Math.min(getHeapBytes(), Math.clamp(getHeapBytes() / 6, MIN_WORKING_HEAP_BYTES, MAX_WORKING_HEAP_BYTES));
+        return Math.min(getHeapBytes(), Math.clamp(getHeapBytes() / 4, MIN_WORKING_HEAP_BYTES, MAX_WORKING_HEAP_BYTES));
     }
 
     public long getBlockCacheBytes() {
