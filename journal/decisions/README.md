@@ -75,6 +75,7 @@
 - [SQL values and their encodings](values-and-codecs.md)
 - [The catalog: one version key, and expressions as text](catalog.md)
 - [Plans that survive skew](adaptive-plans.md)
+- [Statistics for long queries only, at each site](statistics.md)
 - [Online index builds and validation](online-schema-changes.md)
 - [Triggers](triggers.md)
 - [Deferrable keys](deferrable-keys.md)

@@ -61,7 +61,7 @@ public record KeyRange(byte[] start, byte[] end) {
     }
 
     /** Returns a key above the first stored one and not above the last, or null if there are fewer than two. */
-    private byte @Nullable [] findMiddle(Snapshot snapshot) {
+    public byte @Nullable [] findMiddle(Snapshot snapshot) {
         try (Cursor first = scan(snapshot);
                 Cursor last = snapshot.scan(start, end, true, BlockingMode.BLOCKING)) {
             int index = first.next() && last.next() ? Arrays.mismatch(first.getKey(), last.getKey()) : -1;

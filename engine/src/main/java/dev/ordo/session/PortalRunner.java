@@ -126,6 +126,7 @@ final class PortalRunner {
         }
         runningPortal = null;
         context.fetchDemand = null;
+        context.isStatementAlone = false;
         schemaChange = null;
         procedure = null;
         context.endStatement();
@@ -139,6 +140,7 @@ final class PortalRunner {
             block.output.markResultsReceived();
         }
         portal.isAloneInTransaction = portal.isLastOfRequest && block.canCommitInParts();
+        context.isStatementAlone = portal.isAloneInTransaction;
         context.hasSentTransactionEnd = hasSentTransactionEnd(portal);
         runningPortal = portal;
         context.procedureProgress = null;

@@ -118,6 +118,15 @@ public interface ExecutionContext extends FunctionContext {
         return null;
     }
 
+    /** Returns the rows that a query may read before it is planned again with {@link #getTableSizes}, or the largest value if it never is. */
+    default long getReplanningRowCount() {
+        return Long.MAX_VALUE;
+    }
+
+    default TableSizes getTableSizes() {
+        throw new IllegalStateException("this context has no table sizes");
+    }
+
     /** Returns null unless the client copies tables. It is the same object for all statements of a transaction. */
     default @Nullable ExportView getExportView() {
         return null;

@@ -21,6 +21,7 @@ class GeneratedStatementsTest {
                 InMemorySpillSpace spillSpace =
                         new InMemorySpillSpace(seed % 3 == 2 ? seed * 50 % 1000 : Long.MAX_VALUE);
                 comparison.getDatabase().setSpillSpace(spillSpace);
+                comparison.getDatabase().setReplanningRowCount(seed % 3 == 1 ? 0 : Long.MAX_VALUE);
                 for (int i = 0;
                         i < STATEMENTS_PER_SEED && comparison.getDifferences().isEmpty();
                         i++) {

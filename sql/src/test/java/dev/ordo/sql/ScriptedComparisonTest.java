@@ -65,6 +65,7 @@ class ScriptedComparisonTest {
                     new PostgresComparison(Files.readAllLines(answerFile).iterator());
             InMemorySpillSpace spillSpace = new InMemorySpillSpace(thresholdBytes);
             comparison.getDatabase().setSpillSpace(spillSpace);
+            comparison.getDatabase().setReplanningRowCount(thresholdBytes == 0 ? 0 : Long.MAX_VALUE);
             compareScript(script, comparison);
             assertThat(spillSpace.openFileCount).isZero();
         }

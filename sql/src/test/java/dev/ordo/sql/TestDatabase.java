@@ -6,9 +6,11 @@ import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
+import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlTimeZone;
@@ -41,11 +43,37 @@ public final class TestDatabase implements ExecutionContext {
     private long lastRowId;
     private RowLocker rowLocker = RowLocker.UNCONTENDED;
 
+    private long replanningRowCount = Long.MAX_VALUE;
     private long chargedRowCount;
     private long rowBudget = 200_000_000;
 
     public TestDatabase() {
         CatalogStore.bootstrap(transaction, roleName, "");
+    }
+
+    public void setReplanningRowCount(long rowCount) {
+        replanningRowCount = rowCount;
+    }
+
+    @Override
+    public long getReplanningRowCount() {
+        return replanningRowCount;
+    }
+
+    @Override
+    public TableSizes getTableSizes() {
+        return new TableSizes() {
+            @Override
+            public long estimateStoredBytes(int storageId) {
+                return 0;
+            }
+
+            @Override
+            public List<Range> listSampleRanges(int storageId) {
+                byte[] prefix = TableLayout.encodePrefix(storageId);
+                return List.of(new Range(prefix, KeyCodec.getPrefixEnd(prefix), 0));
+            }
+        };
     }
 
     public SqlEngine getEngine() {

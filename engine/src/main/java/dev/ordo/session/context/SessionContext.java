@@ -45,6 +45,9 @@ public final class SessionContext implements ClientContext {
     /** See {@link #hasSentTransactionEnd()}. */
     public boolean hasSentTransactionEnd;
 
+    /** See {@link #isStatementAlone()}. */
+    public boolean isStatementAlone;
+
     /** See {@link #takeFetchDemand}. */
     public @Nullable LongSupplier fetchDemand;
 
@@ -381,6 +384,11 @@ public final class SessionContext implements ClientContext {
     @Override
     public long getRowLockIdleTimeoutNanos() {
         return settings.getValues().getRowLockIdleTimeoutNanos();
+    }
+
+    @Override
+    public boolean isStatementAlone() {
+        return isStatementAlone;
     }
 
     @Override

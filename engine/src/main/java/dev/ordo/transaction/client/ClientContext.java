@@ -75,6 +75,11 @@ public interface ClientContext extends MemoryOwner {
         return null;
     }
 
+    /** Returns whether the running statement is a transaction of its own. */
+    default boolean isStatementAlone() {
+        return false;
+    }
+
     /** Returns null unless this client copies tables. */
     default ExportView.@Nullable Client findExportClient() {
         return null;

@@ -8,6 +8,7 @@ import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.sql.SpillSpace;
+import dev.ordo.sql.TableSizes;
 import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ExportView;
@@ -45,6 +46,7 @@ import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.record.StatementAttempt;
 import dev.ordo.transaction.request.RequestIdParticipant;
 import dev.ordo.transaction.sequence.SequenceParticipant;
+import dev.ordo.transaction.snapshot.StoredTableSizes;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -55,6 +57,9 @@ import org.jspecify.annotations.Nullable;
  * StatementAttempt}, and passes all other calls to the participant concerned, which it creates on first use.
  */
 public final class OriginContext implements ExecutionContext, DetachedContexts {
+    private static final long SOLE_QUERY_REPLANNING_ROW_COUNT = 10_000;
+    private static final long REPLANNING_ROW_COUNT = 200_000;
+
     public final SessionState session;
     public final ClientContext client;
 
@@ -410,6 +415,17 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
     @Override
     public @Nullable ProcedureProgress findProcedureProgress() {
         return client.findProcedureProgress();
+    }
+
+    /** A query that starts over is certified by its ranges alone, which matters only if its transaction writes. */
+    @Override
+    public long getReplanningRowCount() {
+        return client.isStatementAlone() ? SOLE_QUERY_REPLANNING_ROW_COUNT : REPLANNING_ROW_COUNT;
+    }
+
+    @Override
+    public TableSizes getTableSizes() {
+        return new StoredTableSizes(environment.database().store);
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.codec.RowOutput;
@@ -14,6 +15,7 @@ import dev.ordo.sql.executor.PlanVersion;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.executor.plan.DmlPlan;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.trace.StatementTrace;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
@@ -48,7 +50,19 @@ final class CachedStatement implements PreparedSql {
 
         @Override
         public StatementResult execute(@Nullable Object[] parameters) {
-            return described.version.plan().execute(parameters, execution);
+            StatementPlan plan = described.version.plan();
+            CachedStatement query = described.statement;
+            return plan.mayBeReplanned() && execution.getReplanningRowCount() < Long.MAX_VALUE
+                    ? new ReplannedQuery(
+                            plan,
+                            new ReplannedQuery.Planner(
+                                    query.engine.getPlans(),
+                                    () -> (DmlStatement)
+                                            Parser.parseStatement(query.text).statement(),
+                                    query.parameterTypes),
+                            parameters,
+                            execution)
+                    : plan.execute(parameters, execution);
         }
 
         @Override

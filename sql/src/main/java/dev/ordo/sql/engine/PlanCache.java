@@ -87,6 +87,8 @@ final class PlanCache implements StatementRunner, PlanFactory {
             Cache<Key, TemplatePlan> templates,
             Cache<RoutineKey, CachedRoutine> routines) {}
 
+    final StatisticsCache statistics = new StatisticsCache();
+
     private final SqlEngine engine;
     private final SiteObjects siteObjects;
     private final FunctionRegistry functions;
@@ -280,8 +282,7 @@ final class PlanCache implements StatementRunner, PlanFactory {
                 execution);
     }
 
-    private StatementPlanner createPlanner(
-            List<SqlType> parameterTypes, @Nullable Variables variables, Execution execution) {
+    StatementPlanner createPlanner(List<SqlType> parameterTypes, @Nullable Variables variables, Execution execution) {
         return new StatementPlanner(getEnvironment(execution), execution, parameterTypes, variables);
     }
 
@@ -307,7 +308,12 @@ final class PlanCache implements StatementRunner, PlanFactory {
             case DmlStatement dml -> planner.planDml(dml);
             case Statement.Call call -> planner.planCall(call);
             case Statement.Explain explain ->
-                new UtilityPlans.Explain(planner.planDml(explain.statement()), explain.analyze());
+                new UtilityPlans.Explain(
+                        planner.planDml(explain.statement()),
+                        explain.analyze(),
+                        planner.isTopLevel()
+                                ? new ReplannedQuery.Planner(this, explain::statement, planner.getParameterTypes())
+                                : null);
             case Statement.Do block -> new UtilityPlans.Do(block.body(), this);
             case DdlStatement ddl -> new UtilityPlans.Ddl(ddl, engine);
             case SessionStatement.SetVariable set when !set.values().isEmpty() -> new UtilityPlans.SetVariable(set);

@@ -128,6 +128,11 @@ record StatementTemplate(String text, List<String> literals, List<SqlType> types
             }
 
             @Override
+            public boolean mayBeReplanned() {
+                return templatePlan.mayBeReplanned();
+            }
+
+            @Override
             public long estimateHeapBytes() {
                 return templatePlan.estimateHeapBytes();
             }

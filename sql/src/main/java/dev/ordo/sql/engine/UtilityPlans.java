@@ -111,7 +111,8 @@ final class UtilityPlans {
         }
     }
 
-    record Explain(DmlPlan plan, boolean isAnalyze) implements StatementPlan {
+    record Explain(DmlPlan plan, boolean isAnalyze, ReplannedQuery.@Nullable Planner replanner)
+            implements StatementPlan {
         @Override
         public List<ResultColumn> getColumns() {
             return List.of(new ResultColumn("QUERY PLAN", Types.TEXT));
@@ -134,9 +135,16 @@ final class UtilityPlans {
             List<String> lines = plan.describe();
             if (isAnalyze) {
                 long startMicros = execution.getClockTimestamp();
-                try (StatementResult result = plan.execute(parameters, execution)) {
+                try (StatementResult result = replanner != null && plan.mayBeReplanned()
+                        ? new ReplannedQuery(plan, replanner, parameters, execution)
+                        : plan.execute(parameters, execution)) {
                     while (result.nextRow() != null) {
                         execution.chargeRows(1);
+                    }
+                    DmlPlan localPlan = result instanceof ReplannedQuery query ? query.findLocalPlan() : null;
+                    if (localPlan != null) {
+                        lines = localPlan.describe();
+                        lines.add("Planned again with statistics");
                     }
                     lines.add("Rows: " + result.getRowCount());
                 }

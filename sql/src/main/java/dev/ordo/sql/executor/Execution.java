@@ -43,6 +43,8 @@ public final class Execution extends ForwardingContext implements CatalogContext
     /** A character may take two bytes, and the next function makes a copy before that is charged. */
     private static final int HEAP_BYTES_PER_VALUE_BYTE = 4;
 
+    private static final int HASH_TABLE_THRESHOLD_FACTOR = 5;
+
     private static final int WORK_UNITS_PER_ROW = 256;
 
     private final StatementRunner runner;
@@ -113,6 +115,11 @@ public final class Execution extends ForwardingContext implements CatalogContext
     public ProcedureCalls getProcedureCalls() {
         procedureCalls = procedureCalls != null ? procedureCalls : new ProcedureCalls();
         return procedureCalls;
+    }
+
+    /** Returns an execution for another attempt of the same top-level statement. */
+    public Execution createSibling() {
+        return new Execution(runner, catalogStore, transaction, context);
     }
 
     public StatementRunner getRunner() {
@@ -328,6 +335,11 @@ public final class Execution extends ForwardingContext implements CatalogContext
         long thresholdBytes = context.getSpillThresholdBytes();
         // A statement with several large structures spills each sooner.
         return byteCount > (memoryBytes / 2 > thresholdBytes ? thresholdBytes / 8 : thresholdBytes);
+    }
+
+    /** The same for the rows of a hash join. Each of them then costs a random read, so they spill last. */
+    public boolean shouldSpillHashTable() {
+        return memoryBytes / HASH_TABLE_THRESHOLD_FACTOR > context.getSpillThresholdBytes();
     }
 
     public long getReservedBytes() {

@@ -6,6 +6,7 @@ import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.TableBuilds;
+import dev.ordo.sql.TableSizes;
 import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ExportView;
@@ -31,6 +32,16 @@ public abstract sealed class ForwardingContext implements ExecutionContext permi
     @Override
     public @Nullable ProcedureProgress findProcedureProgress() {
         return context.findProcedureProgress();
+    }
+
+    @Override
+    public long getReplanningRowCount() {
+        return context.getReplanningRowCount();
+    }
+
+    @Override
+    public TableSizes getTableSizes() {
+        return context.getTableSizes();
     }
 
     @Override

@@ -27,6 +27,11 @@ public interface StatementPlan {
         return false;
     }
 
+    /** Returns whether it is a query that may start over with another plan, once it has proved long. */
+    default boolean mayBeReplanned() {
+        return false;
+    }
+
     /** Returns the steps that the planner took. */
     default int getPlanningStepCount() {
         return 0;

@@ -71,6 +71,7 @@ final class CompilerContext extends PlanningContext {
     /** Whether the statement is the query of a cursor that skips the locked rows which have changed since it was opened. */
     boolean isLockingCursor;
 
+    boolean locksRows;
     boolean hasInnerLock;
     int tableScanCount;
 

@@ -27,6 +27,7 @@ import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import dev.ordo.sql.planner.optimizer.NamedValue;
 import dev.ordo.sql.planner.optimizer.PhysicalPlan;
 import dev.ordo.sql.planner.optimizer.ScalarFactory;
+import dev.ordo.sql.planner.optimizer.UnusedJoins;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -342,6 +343,9 @@ final class FromCompiler {
             case LEFT, FULL -> new LogicalPlan.OuterJoin(left.source, right.source, conditions, type == JoinType.FULL);
             case RIGHT -> new LogicalPlan.OuterJoin(right.source, left.source, conditions, false);
         };
+        if (source instanceof LogicalPlan.OuterJoin outerJoin) {
+            UnusedJoins.registerJoin(outerJoin, context);
+        }
         return new From(source, ranges);
     }
 

@@ -101,6 +101,7 @@ final class LockedTables {
                 .filter(policy -> clauses.stream().anyMatch(clause -> clause.waitPolicy() == policy))
                 .findFirst()
                 .orElse(WaitPolicy.WAIT);
+        context.locksRows = true;
         rows.isSkipLocked = waitPolicy == WaitPolicy.SKIP_LOCKED;
         context.referencedSlots.set(rows.getKeySlot());
         if (rows.isSkipLocked || !position.isOutermost()) {

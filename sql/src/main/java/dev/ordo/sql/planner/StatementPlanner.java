@@ -46,6 +46,7 @@ import dev.ordo.sql.planner.optimizer.NamedValue;
 import dev.ordo.sql.planner.optimizer.PhysicalPlan;
 import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
 import dev.ordo.sql.planner.optimizer.ScalarFactory;
+import dev.ordo.sql.planner.optimizer.TableStatistics;
 import dev.ordo.sql.replay.PlanningBudget;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
@@ -59,6 +60,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes one statement through the analyzer, the rewriter and the compilers. An instance serves one statement. */
 public final class StatementPlanner {
+    /** A query of one table with a lower cost reads a few keys. */
+    private static final double MIN_REPLANNED_COST = 10;
+
     private final AccessControl access;
     private final List<String> searchPath;
     private final PlanningBudget analysisBudget;
@@ -106,6 +110,12 @@ public final class StatementPlanner {
         return this;
     }
 
+    /** Unless source is null, makes the plan depend on its statistics. It must then be neither cached nor replayed. */
+    public StatementPlanner useStatistics(@Nullable Function<Table, TableStatistics> source) {
+        context.statisticsSource = source;
+        return this;
+    }
+
     /** Only analyzes statement, and returns the parameter types that its uses determine. */
     public List<SqlType> inferParameterTypes(Statement statement) {
         switch (statement) {
@@ -116,6 +126,10 @@ public final class StatementPlanner {
                 inferParameterTypes(cursor.query().statement());
             default -> {}
         }
+        return analyzer.getParameterTypes();
+    }
+
+    public List<SqlType> getParameterTypes() {
         return analyzer.getParameterTypes();
     }
 
@@ -240,6 +254,8 @@ public final class StatementPlanner {
                 context.isModifying,
                 plan.isSingleRow(),
                 context.hasInnerLock,
+                plan.cost(),
+                effect == DmlPlan.Effect.NONE && mayBeReplanned(plan),
                 context.budget.getSlotCount(),
                 context.budget.getPeakDepth(),
                 List.copyOf(context.subqueries),
@@ -249,6 +265,18 @@ public final class StatementPlanner {
                 effect == DmlPlan.Effect.NONE && columns != null
                         ? new ResultEncoder(plan.operator(), outputs, columns, context.budget.getSlotCount())
                         : null);
+    }
+
+    /** Returns whether the query with plan may be long, can start over, and has only tables that can have statistics. */
+    private boolean mayBeReplanned(PhysicalPlan plan) {
+        return (plan.cost() >= MIN_REPLANNED_COST || context.tableScanCount > 1)
+                && context.tableScanCount > 0
+                && context.volatileCount == 0
+                && !context.callsRoutine
+                && !context.locksRows
+                && context.dependencies.listOids().stream()
+                        .noneMatch(oid -> context.catalog.findObject(oid) instanceof Table table
+                                && (table.isPartitioned() || table.rowSecurity() != null));
     }
 
     /** The cost of a step covers both the analysis and the compilation of a node, so the larger count applies. */

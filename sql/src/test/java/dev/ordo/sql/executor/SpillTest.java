@@ -34,7 +34,10 @@ class SpillTest {
                 "SELECT DISTINCT name FROM t",
                 "SELECT DISTINCT ON (k) * FROM t ORDER BY k DESC, i DESC",
                 "SELECT k FROM t UNION SELECT i FROM t",
-                "SELECT i, rank() OVER (PARTITION BY name ORDER BY k) FROM t"
+                "SELECT i, rank() OVER (PARTITION BY name ORDER BY k) FROM t",
+                "SELECT sum(k) OVER (ROWS 2 PRECEDING), lead(name, 900) OVER (), count(*) OVER () FROM t",
+                "SELECT a.i, b.i FROM t a LEFT JOIN t b ON b.name = a.name AND b.k > 9 WHERE a.k < 3000",
+                "WITH w AS MATERIALIZED (TABLE t) SELECT i, (SELECT max(name) FROM w) FROM w"
             })
     void spillingKeepsTheRowsAndTheirOrder(String query) {
         List<String> expected = database.query(query);
@@ -66,6 +69,8 @@ class SpillTest {
                 "SELECT name, 1 / (i - 39000) FROM t ORDER BY 2",
                 "SELECT k, sum(1 / (i - 39000)), array_agg(i) FROM t GROUP BY k",
                 "SELECT count(DISTINCT name), sum(1 / (i - 39000)) FROM t",
+                "SELECT 1 / (a.i - 39000) FROM t a JOIN t b USING (name)",
+                "SELECT 1 / (i - 39000), count(*) OVER () FROM t",
                 "SELECT DISTINCT name, 1 / (i - 39000) FROM t",
                 "INSERT INTO copies SELECT 1 / (i - 39000) FROM (SELECT * FROM t ORDER BY name OFFSET 1) sorted"
             })

@@ -7,6 +7,7 @@ import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.HashKey;
 import dev.ordo.sql.executor.MemoryAccount;
 import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.sort.SpillableRows;
 import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
@@ -31,8 +32,10 @@ public final class CommonTables {
     public record Definition(String name, Operator input, int[] columnSlots, int tableSlot, boolean isModifying) {}
 
     private static final class RowBuffer {
-        final List<@Nullable Object[]> rows = new ArrayList<>();
-        final MemoryAccount memory;
+        final SpillableRows rows;
+
+        @Nullable
+        Object[] lastRow = {};
 
         @Nullable
         Definition pendingDefinition;
@@ -41,7 +44,7 @@ public final class CommonTables {
         Cursor producer;
 
         RowBuffer(Frame frame, @Nullable Definition definition) {
-            this.memory = new MemoryAccount(frame.execution);
+            this.rows = new SpillableRows(frame);
             this.pendingDefinition = definition;
         }
 
@@ -57,7 +60,8 @@ public final class CommonTables {
                 pendingDefinition = null;
                 return false;
             }
-            rows.add(memory.addRow(frame.saveSlots(definition.columnSlots)));
+            lastRow = frame.saveSlots(definition.columnSlots);
+            rows.add(lastRow);
             return true;
         }
 
@@ -65,7 +69,7 @@ public final class CommonTables {
             if (producer != null) {
                 producer.close();
             }
-            memory.release();
+            rows.close();
         }
     }
 
@@ -125,11 +129,13 @@ public final class CommonTables {
 
                 @Override
                 public boolean next() {
-                    if (rowIndex == buffer.rows.size() && !buffer.pullRow(frame)) {
+                    boolean isAtEnd = rowIndex == buffer.rows.size();
+                    if (isAtEnd && !buffer.pullRow(frame)) {
                         return false;
                     }
                     frame.execution.chargeRows(1);
-                    frame.restoreSlots(slots, buffer.rows.get(rowIndex++));
+                    frame.restoreSlots(slots, isAtEnd ? buffer.lastRow : buffer.rows.get(rowIndex));
+                    rowIndex++;
                     return true;
                 }
             };
@@ -160,7 +166,7 @@ public final class CommonTables {
                         while (current.next()) {
                             @Nullable Object[] row = TracedValue.guardAll(frame.saveSlots(slots));
                             if (isAll || seenKeys.add(HashKey.create(types, row))) {
-                                newRows.rows.add((isAll ? newRows.memory : memory).addRow(row));
+                                newRows.rows.add(isAll ? row : memory.addRow(row));
                                 return true;
                             }
                         }

@@ -33,7 +33,8 @@ public record HashLookup(
             @Nullable Object[] outerValues,
             SqlType[] types,
             Map<Object, List<@Nullable Object[]>> buckets,
-            MemoryAccount memory) {}
+            MemoryAccount memory,
+            @Nullable SpilledHashTable overflow) {}
 
     @Override
     public Cursor open(Frame frame) {
@@ -42,6 +43,10 @@ public record HashLookup(
             return firstUse.open(frame);
         }
         HashTable table = getTable(frame);
+        if (table.overflow != null) {
+            Object key = HashKey.create(table.types, frame.evaluateAll(probes));
+            return table.overflow.openMatches(table.buckets.getOrDefault(key, List.of()), key, slots, frame);
+        }
         if (table.buckets.isEmpty()) {
             return Cursor.EMPTY;
         }
@@ -55,16 +60,28 @@ public record HashLookup(
                 return table;
             }
             table.memory.release();
+            frame.setState(stateIndex, firstUse);
+            if (table.overflow != null) {
+                table.overflow.close();
+            }
         }
         HashTable table = new HashTable(
                 frame.saveSlots(outerSlots),
                 HashKey.getTypes(keys),
                 new HashMap<>(),
-                new MemoryAccount(frame.execution));
+                new MemoryAccount(frame.execution),
+                null);
+        SpilledHashTable overflow = null;
         try (Cursor rows = input.open(frame)) {
             while (rows.next()) {
                 @Nullable Object[] keyValues = frame.evaluateAll(keys);
-                if (!Call.hasNull(keyValues)) {
+                if (Call.hasNull(keyValues)) {
+                    continue;
+                }
+                if (overflow != null || frame.execution.shouldSpillHashTable()) {
+                    overflow = overflow != null ? overflow : new SpilledHashTable(frame, table.memory, table.types);
+                    overflow.addRow(HashKey.create(table.types, keyValues), frame.saveSlots(slots, keyValues));
+                } else {
                     table.buckets
                             .computeIfAbsent(HashKey.create(table.types, keyValues), _ -> {
                                 table.memory.addRow(keyValues);
@@ -74,8 +91,9 @@ public record HashLookup(
                 }
             }
         }
-        frame.setState(stateIndex, table);
-        return table;
+        HashTable complete = new HashTable(table.outerValues, table.types, table.buckets, table.memory, overflow);
+        frame.setState(stateIndex, complete);
+        return complete;
     }
 
     @Override

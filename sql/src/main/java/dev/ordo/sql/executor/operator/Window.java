@@ -7,7 +7,7 @@ import dev.ordo.sql.executor.MemoryAccount;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.sort.Ordering;
-import java.util.ArrayList;
+import dev.ordo.sql.executor.sort.SpillableRows;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -42,8 +42,8 @@ public record Window(
         Comparator<@Nullable Object[]> partitionOrder = Ordering.createComparator(partition, slots.length);
         MemoryAccount memory = new MemoryAccount(frame.execution);
         return new Cursor.Buffering(input.open(frame), memory) {
-            private List<@Nullable Object[]> rows = List.of();
-            private List<@Nullable Object[]> results = List.of();
+            private SpillableRows rows = new SpillableRows(frame);
+            private List<SpillableRows> results = List.of();
             private @Nullable Object @Nullable [] firstRowOfNextPartition;
             private int rowIndex;
 
@@ -58,10 +58,22 @@ public record Window(
                 }
                 frame.restoreSlots(slots, rows.get(rowIndex));
                 for (int i = 0; i < calls.size(); i++) {
-                    frame.slots[calls.get(i).slot] = results.get(i)[rowIndex];
+                    frame.slots[calls.get(i).slot] = results.get(i).get(rowIndex)[0];
                 }
                 rowIndex++;
                 return true;
+            }
+
+            @Override
+            public void close() {
+                super.close();
+                releasePartition();
+            }
+
+            private void releasePartition() {
+                memory.release();
+                rows.close();
+                results.forEach(SpillableRows::close);
             }
 
             private boolean readPartition() {
@@ -69,21 +81,20 @@ public record Window(
                 if (row == null) {
                     return false;
                 }
-                memory.release();
-                rows = new ArrayList<>();
+                releasePartition();
+                rows = new SpillableRows(frame);
                 rowIndex = 0;
                 // The input expects its slots as it left them.
                 frame.restoreSlots(slots, row);
                 do {
-                    rows.add(memory.addRow(row));
+                    rows.add(row);
+                    memory.addBytes(WindowPartition.BYTES_PER_ROW);
                     row = readRow();
                 } while (row != null && partitionOrder.compare(rows.getFirst(), row) == 0);
                 firstRowOfNextPartition = row;
                 WindowPartition window =
                         new WindowPartition(frame, slots, rows, order, slots.length + partition.size());
-                results = calls.stream()
-                        .map(call -> memory.addRow(window.computeResults(call)))
-                        .toList();
+                results = calls.stream().map(window::computeResults).toList();
                 return true;
             }
         };

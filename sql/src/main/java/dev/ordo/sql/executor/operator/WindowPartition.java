@@ -2,6 +2,7 @@ package dev.ordo.sql.executor.operator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import dev.ordo.sql.ast.WindowSpecification.BoundKind;
 import dev.ordo.sql.ast.WindowSpecification.FrameMode;
 import dev.ordo.sql.error.SqlException;
@@ -11,14 +12,16 @@ import dev.ordo.sql.executor.MemoryAccount;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.operator.Window.WindowCall;
 import dev.ordo.sql.executor.sort.Ordering;
-import dev.ordo.sql.type.Values;
-import java.util.ArrayList;
+import dev.ordo.sql.executor.sort.SpillableRows;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one partition of a {@link Window}, divided into groups of peers. */
 final class WindowPartition {
+    /** The memory of the groups, which do not spill. */
+    static final int BYTES_PER_ROW = 2 * Integer.BYTES;
+
     private final Frame frame;
     private final int[] slots;
     private final List<@Nullable Object[]> rows;
@@ -27,7 +30,7 @@ final class WindowPartition {
     private final int[] groupOfRow;
 
     /** The index of the first row of each group, followed by the row count. */
-    private final List<Integer> groupStarts = new ArrayList<>();
+    private final List<Integer> groupStarts;
 
     /** @param keyOffset the index in each row of the first value of order */
     WindowPartition(Frame frame, int[] slots, List<@Nullable Object[]> rows, List<Ordering> order, int keyOffset) {
@@ -37,40 +40,42 @@ final class WindowPartition {
         this.rowOrder = Ordering.createComparator(order, keyOffset);
         this.keyOffset = keyOffset;
         this.groupOfRow = new int[rows.size()];
+        int[] starts = new int[rows.size() + 1];
+        int groupCount = 0;
         for (int i = 0; i < rows.size(); i++) {
             if (i == 0 || rowOrder.compare(rows.get(i - 1), rows.get(i)) != 0) {
-                groupStarts.add(i);
+                starts[groupCount++] = i;
             }
-            groupOfRow[i] = groupStarts.size() - 1;
+            groupOfRow[i] = groupCount - 1;
         }
-        groupStarts.add(rows.size());
+        starts[groupCount] = rows.size();
+        this.groupStarts = Ints.asList(starts).subList(0, groupCount + 1);
     }
 
     /** Returns the value of call for each row. */
-    @Nullable
-    Object[] computeResults(WindowCall call) {
+    SpillableRows computeResults(WindowCall call) {
         if (call.aggregate() != null) {
             return computeAggregate(call, call.aggregate());
         }
-        @Nullable Object[] results = new Object[rows.size()];
-        for (int i = 0; i < results.length; i++) {
-            results[i] = computeFunction(call, i);
+        SpillableRows results = new SpillableRows(frame);
+        for (int i = 0; i < rows.size(); i++) {
+            results.add(new @Nullable Object[] {computeFunction(call, i)});
         }
         return results;
     }
 
-    private @Nullable Object[] computeAggregate(WindowCall call, AggregateCall aggregate) {
-        @Nullable Object[] results = new Object[rows.size()];
+    private SpillableRows computeAggregate(WindowCall call, AggregateCall aggregate) {
+        SpillableRows results = new SpillableRows(frame);
         MemoryAccount memory = new MemoryAccount(frame.execution);
         AggregateCall.State state = aggregate.new State();
         int stateStart = 0;
         int stateEnd = 0;
-        long resultBytes = 0;
-        for (int i = 0; i < results.length; i++) {
+        @Nullable Object[] result = {};
+        for (int i = 0; i < rows.size(); i++) {
             int start = findBound(call, i, false);
             int end = Math.max(start, findBound(call, i, true));
             if (i > 0 && start == stateStart && end == stateEnd) {
-                results[i] = results[i - 1];
+                results.add(result);
                 continue;
             }
             if (start != stateStart || end < stateEnd) {
@@ -83,10 +88,9 @@ final class WindowPartition {
                 frame.restoreSlots(slots, rows.get(stateEnd));
                 state.addRow(frame, memory);
             }
-            results[i] = state.getResult(frame);
-            resultBytes += Values.estimateSize(results[i]);
-            frame.execution.reserveResult(resultBytes);
-            frame.execution.chargeValue(results[i]);
+            result = new @Nullable Object[] {state.getResult(frame)};
+            results.add(result);
+            frame.execution.chargeValue(result[0]);
         }
         memory.release();
         return results;

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns null if the statement has no result set
  * @param tagPrefix the command tag without the row count
  * @param isSingleRow whether it provably has at most one row
+ * @param cost the estimate of the planner, in rows of a sequential scan
  * @param depth the nesting of its expressions and operators
  * @param dependencyOids the catalog objects that the statement refers to, also through views and defaults
  * @param operatorBytes an estimate of the heap that its expressions and operators take
@@ -49,6 +50,8 @@ public record DmlPlan(
         boolean isModifying,
         boolean isSingleRow,
         boolean hasInnerLock,
+        double cost,
+        boolean mayBeReplanned,
         int slotCount,
         int depth,
         List<Subquery> subqueries,
@@ -83,6 +86,11 @@ public record DmlPlan(
     @Override
     public boolean hasInnerLock() {
         return hasInnerLock;
+    }
+
+    @Override
+    public boolean mayBeReplanned() {
+        return mayBeReplanned;
     }
 
     @Override

@@ -46,15 +46,14 @@ final class AccessPlanner {
             }
             PhysicalPlan alternative = null;
             if (SpecialFormExpression.hasKind(filter, SpecialFormExpression.Kind.OR)
-                    && (isAdaptive || best.cost() > PhysicalPlan.TABLE_ROW_COUNT / 100)) {
+                    && (isAdaptive || best.cost() > source.getScanCost() / 100)) {
                 if (filter.getOperands().stream().allMatch(branch -> PhysicalPlanner.reads(branch, source.outputs))) {
                     alternative = planUnion(filter, required, best.cost(), isAdaptive);
-                } else if (best.cost() > PhysicalPlan.TABLE_ROW_COUNT / 100
+                } else if (best.cost() > source.getScanCost() / 100
                         || isNarrowing(SpecialFormExpression.createOr(filter.getOperands().stream()
                                 .filter(branch -> PhysicalPlanner.reads(branch, source.outputs))
                                 .toList()))) {
-                    alternative = planOptionalFilter(
-                            filter, required, isAdaptive ? PhysicalPlan.TABLE_ROW_COUNT : best.cost());
+                    alternative = planOptionalFilter(filter, required, isAdaptive ? source.getScanCost() : best.cost());
                 }
             } else if (filter instanceof Quantified test && test.isMembershipTest() && test.isRow()) {
                 alternative = planRowLookups(test, required);
@@ -63,7 +62,7 @@ final class AccessPlanner {
                         filter,
                         context.semiJoins.get(filter),
                         required,
-                        isAdaptive ? Math.max(best.cost(), PhysicalPlan.TABLE_ROW_COUNT) : best.cost());
+                        isAdaptive ? Math.max(best.cost(), source.getScanCost()) : best.cost());
             }
             if (alternative != null) {
                 plans.add(alternative);
@@ -73,7 +72,7 @@ final class AccessPlanner {
         return addAlternatives(
                 best,
                 plans.stream()
-                        .filter(plan -> plan.cost() < PhysicalPlan.TABLE_ROW_COUNT)
+                        .filter(plan -> plan.cost() < source.getScanCost())
                         .toList(),
                 required,
                 false);
@@ -107,7 +106,7 @@ final class AccessPlanner {
     private boolean isNarrowing(Scalar condition) {
         return planSingleIndex(RequiredProperties.ALL_ROWS.withFilters(LogicalPlan.splitConjuncts(condition)), false)
                         .cost()
-                < PhysicalPlan.TABLE_ROW_COUNT;
+                < source.getScanCost();
     }
 
     private PhysicalPlan planSingleIndex(RequiredProperties required, boolean needsKey) {
@@ -172,7 +171,7 @@ final class AccessPlanner {
      */
     private @Nullable PhysicalPlan planUnion(
             Scalar disjunction, RequiredProperties required, double singleCost, boolean isAdaptive) {
-        boolean isPreferred = singleCost > PhysicalPlan.TABLE_ROW_COUNT / 100;
+        boolean isPreferred = singleCost > source.getScanCost() / 100;
         List<Operator> branches = new ArrayList<>();
         double cost = 0;
         for (Scalar branch : disjunction.getOperands()) {
@@ -189,7 +188,7 @@ final class AccessPlanner {
         }
         cost = isPreferred
                 ? Math.min(cost, singleCost * FULL_SCAN_FRACTION)
-                : Math.min(singleCost + cost, PhysicalPlan.TABLE_ROW_COUNT - 1);
+                : Math.min(singleCost + cost, source.getScanCost() - 1);
         Scalar[] rowKey = {new Scalar.Slot(Types.BYTEA, source.getKeySlot(), source.alias)};
         return new PhysicalPlan(
                 new Distinct(new Operators.Append(branches), rowKey, null), cost / 2, cost, false, false);
@@ -201,6 +200,10 @@ final class AccessPlanner {
         PhysicalPlan list = semiJoin.list().get();
         // No condition passes a LIMIT, so a scan of the table would compute the same list.
         double listCost = list.operator() instanceof Operators.Limit ? 0 : list.cost();
+        if (list.hasStatistics()) {
+            // Otherwise each row would probe the subquery, which costs up to as much as the list.
+            listCost = Math.max(0, listCost - scanCost * IndexPath.SEEK_COST);
+        }
         if (listCost + list.rowCount() >= scanCost) {
             return null;
         }
@@ -209,14 +212,18 @@ final class AccessPlanner {
         PhysicalPlan lookups = membership.isRow() && membership.isMembershipTest()
                 ? planRowLookups(membership, replaced)
                 : planSingleIndex(replaced, false);
+        double scale = source.statistics != null && list.hasStatistics()
+                ? Math.max(1, list.rowCount()) / IndexPath.LIST_SIZE
+                : 1;
         return lookups == null
                 ? null
                 : new PhysicalPlan(
                         lookups.operator(),
-                        lookups.rowCount(),
-                        lookups.cost() + listCost,
+                        lookups.rowCount() * scale,
+                        lookups.cost() * (lookups.cost() < source.getScanCost() ? scale : 1) + listCost,
                         lookups.isOrdered(),
-                        lookups.isSingleRow());
+                        lookups.isSingleRow(),
+                        lookups.hasStatistics());
     }
 
     /** Plans {@code (a, b) IN (query)} as a lookup for each distinct row of the query, or returns null. */

@@ -32,6 +32,9 @@ public final class IndexPath {
     /** The assumed length of a list whose values are not known. */
     public static final double LIST_SIZE = 10;
 
+    /** The cost of finding a key in a large table, in rows of a sequential scan. */
+    static final double SEEK_COST = 10;
+
     private final PlanningContext context;
     private final LogicalPlan.TableRows source;
     private final @Nullable Index index;
@@ -407,6 +410,23 @@ public final class IndexPath {
                 new TableScan.Mode(isPoint, isReverse, !source.isSkipLocked),
                 residual,
                 createCondition());
+        if (source.statistics != null) {
+            double fraction = isPoint && ranges.isSingleRange()
+                    ? 1.0 / source.statistics.rowCount()
+                    : context.selectivities.estimateSelectivity(narrowingFilters)
+                            * (index != null && index.predicate() != null ? 0.2 : 1);
+            double matchCount = fraction * source.statistics.rowCount();
+            double cost = rangeCount * SEEK_COST
+                    + (rowCount < PhysicalPlan.TABLE_ROW_COUNT ? matchCount : source.getScanCost())
+                            * (isClustered ? 1 : output.rowDecoder() == null ? 1.1 : SEEK_COST);
+            return new PhysicalPlan(
+                    scan,
+                    matchCount * context.selectivities.estimateSelectivity(residual),
+                    cost,
+                    isForward || isReverse,
+                    isPoint && ranges.isSingleRange(),
+                    true);
+        }
         double entryCount = rangeCount * (isPoint ? 1 : 1 + rowCount);
         return new PhysicalPlan(
                 source.leafSlot < 0

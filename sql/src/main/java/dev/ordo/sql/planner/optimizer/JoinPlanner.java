@@ -128,6 +128,7 @@ public final class JoinPlanner {
                 .skip(1)
                 .filter(plan -> (plan.isOrdered() || !needsOrder)
                         && (plan.cost() < PhysicalPlan.TABLE_ROW_COUNT || best.cost() >= PhysicalPlan.TABLE_ROW_COUNT))
+                .filter(plan -> !best.hasStatistics() || best.cost() < PhysicalPlan.TABLE_ROW_COUNT)
                 .limit(MAX_ALTERNATIVE_COUNT)
                 .toList();
         return best.withAlternatives(
@@ -191,6 +192,7 @@ public final class JoinPlanner {
                 outer.rowCount() * inner.rowCount(),
                 outer.cost() + outer.rowCount() * inner.cost(),
                 determinesOrder ? inner.isOrdered() && !ordered.order().isEmpty() : outer.isOrdered(),
-                outer.isSingleRow() && inner.isSingleRow());
+                outer.isSingleRow() && inner.isSingleRow(),
+                outer.hasStatistics() || inner.hasStatistics());
     }
 }

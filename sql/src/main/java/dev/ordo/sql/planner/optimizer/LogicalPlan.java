@@ -100,12 +100,19 @@ public abstract sealed class LogicalPlan {
         /** For the rows of one layout of a partitioned table, the slot of the partition to read. Otherwise -1. */
         final int leafSlot;
 
+        @Nullable
+        TableStatistics statistics;
+
         /** For a partitioned table that has been planned, the rows of each of its layouts. */
         @Nullable
         List<TableRows> layoutRows;
 
         public TableRows(Table table, String alias, PlanningContext context) {
             this(table, alias, context.budget.allocateSlots(table.columns().size() + 1), -1);
+            this.statistics = context.statisticsSource == null ? null : context.statisticsSource.apply(table);
+            if (statistics != null) {
+                context.selectivities.addTable(this, statistics);
+            }
         }
 
         TableRows(Table table, String alias, int firstSlot, int leafSlot) {
@@ -121,6 +128,11 @@ public abstract sealed class LogicalPlan {
         /** Returns the system column ctid. */
         public Scalar getRowKey() {
             return new Scalar.Slot(Types.TID, getKeySlot(), alias + ".ctid");
+        }
+
+        /** Returns the cost of reading all rows. A small table may have grown since it was sampled. */
+        double getScanCost() {
+            return Math.max(PhysicalPlan.TABLE_ROW_COUNT, statistics == null ? 0 : (double) statistics.rowCount());
         }
 
         public int getKeySlot() {

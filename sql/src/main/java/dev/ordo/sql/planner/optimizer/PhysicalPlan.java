@@ -8,18 +8,31 @@ import dev.ordo.sql.executor.operator.Operators;
 import java.util.List;
 
 /**
- * An operator with estimates for one opening of it. They come from fixed assumptions, not from statistics.
+ * An operator with estimates for one opening of it.
  *
  * @param isOrdered whether the rows have the order that was requested
  * @param isSingleRow whether it provably has at most one row
+ * @param hasStatistics whether the estimates stem from statistics, and not only from fixed assumptions
  */
-public record PhysicalPlan(Operator operator, double rowCount, double cost, boolean isOrdered, boolean isSingleRow) {
+public record PhysicalPlan(
+        Operator operator,
+        double rowCount,
+        double cost,
+        boolean isOrdered,
+        boolean isSingleRow,
+        boolean hasStatistics) {
     /** The assumed size of every table. */
     static final double TABLE_ROW_COUNT = 10_000;
 
     public PhysicalPlan {
-        rowCount = isSingleRow ? 1 : Math.clamp(rowCount, 2, 1e15);
+        rowCount = hasStatistics
+                ? Math.clamp(rowCount, 1e-4, isSingleRow ? 1 : 1e15)
+                : isSingleRow ? 1 : Math.clamp(rowCount, 2, 1e15);
         isOrdered |= isSingleRow;
+    }
+
+    public PhysicalPlan(Operator operator, double rowCount, double cost, boolean isOrdered, boolean isSingleRow) {
+        this(operator, rowCount, cost, isOrdered, isSingleRow, false);
     }
 
     /** Creates the plan of an operator that computes about rowCount rows in no order. */
@@ -28,7 +41,7 @@ public record PhysicalPlan(Operator operator, double rowCount, double cost, bool
     }
 
     public PhysicalPlan withOperator(Operator newOperator) {
-        return new PhysicalPlan(newOperator, rowCount, cost, isOrdered, isSingleRow);
+        return new PhysicalPlan(newOperator, rowCount, cost, isOrdered, isSingleRow, hasStatistics);
     }
 
     /** Returns a plan that can change to one of alternatives. Its consumer reads only slots. */
@@ -37,7 +50,7 @@ public record PhysicalPlan(Operator operator, double rowCount, double cost, bool
     }
 
     PhysicalPlan withOrder(boolean newIsOrdered) {
-        return new PhysicalPlan(operator, rowCount, cost, newIsOrdered, isSingleRow);
+        return new PhysicalPlan(operator, rowCount, cost, newIsOrdered, isSingleRow, hasStatistics);
     }
 
     PhysicalPlan filter(List<Scalar> conditions) {
@@ -46,7 +59,8 @@ public record PhysicalPlan(Operator operator, double rowCount, double cost, bool
                 rowCount * estimateSelectivity(conditions),
                 cost,
                 isOrdered,
-                isSingleRow);
+                isSingleRow,
+                hasStatistics);
     }
 
     static double estimateSelectivity(List<Scalar> conditions) {

@@ -143,7 +143,12 @@ public final class PhysicalPlanner {
         }
         PhysicalPlan build = plan(source, RequiredProperties.ALL_ROWS.withFilters(local));
         boolean isRegrouping = hasGrouping(source) && required.openCount() > MAX_REGROUPING_COUNT;
-        boolean isIndexed = direct.cost() < build.cost() && (keys.isEmpty() || direct.cost() <= MAX_LOOKUP_COST);
+        boolean isIndexed = direct.cost() < build.cost()
+                && (keys.isEmpty()
+                        || direct.cost()
+                                <= (build.hasStatistics()
+                                        ? Math.max(MAX_LOOKUP_COST, build.cost() / 10)
+                                        : MAX_LOOKUP_COST));
         // If an index serves the local filters, they may leave fewer rows than there are lookups.
         boolean isAdaptive = !keys.isEmpty()
                 && varying.isEmpty()
@@ -151,7 +156,12 @@ public final class PhysicalPlanner {
                 && !direct.isSingleRow()
                 && build.cost() < PhysicalPlan.TABLE_ROW_COUNT
                 && context.isRestartable(source, required.filters());
-        if (isIndexed && !isRegrouping && !isAdaptive && !mustRunOnce) {
+        boolean isByCost = isIndexed
+                && !mustRunOnce
+                && !keys.isEmpty()
+                && context.volatileCount == 0
+                && HashJoinCosts.isApplicable(build, required);
+        if (isIndexed && !isByCost && !isRegrouping && !isAdaptive && !mustRunOnce) {
             return direct;
         }
         if (!mustRunOnce
@@ -176,8 +186,16 @@ public final class PhysicalPlanner {
                 context.getReferencedOutputs(source),
                 LogicalPlan.subtract(outerSlots, source.outputs).stream().toArray(),
                 context.allocateState());
+        if (isByCost) {
+            return new HashJoinCosts(direct, build, required.openCount())
+                    .planDeferredHash(Operators.Filter.create(lookup, varying), context.allocateState());
+        }
         if (isIndexed && isAdaptive) {
             return direct.withOperator(new AdaptiveLookup(direct.operator(), lookup, context.allocateState()));
+        }
+        if (build.hasStatistics()) {
+            return new HashJoinCosts(direct, build, required.openCount())
+                    .planHash(Operators.Filter.create(lookup, varying), keys.isEmpty());
         }
         double matchCount = keys.isEmpty() ? build.rowCount() : Math.min(build.rowCount() / 200, 20);
         double cost = (build.cost() + build.rowCount()) / required.openCount() + matchCount;
@@ -224,6 +242,9 @@ public final class PhysicalPlanner {
     }
 
     private PhysicalPlan planOuterJoin(LogicalPlan.OuterJoin join, RequiredProperties required) {
+        if (UnusedJoins.tryRemoveJoin(join, context)) {
+            return plan(join.left, required);
+        }
         if (!join.isFull && required.filters().stream().anyMatch(filter -> rejectsNulls(filter, join.right.outputs))) {
             return plan(LogicalPlan.InnerJoin.create(List.of(join.left, join.right), join.conditions), required);
         }
@@ -272,7 +293,8 @@ public final class PhysicalPlanner {
                 outerPlan.rowCount() * innerPlan.rowCount(),
                 outerPlan.cost() + outerPlan.rowCount() * innerPlan.cost(),
                 outerPlan.isOrdered() && !required.order().isEmpty(),
-                outerPlan.isSingleRow() && innerPlan.isSingleRow());
+                outerPlan.isSingleRow() && innerPlan.isSingleRow(),
+                outerPlan.hasStatistics() || innerPlan.hasStatistics());
     }
 
     /** Returns whether filter cannot be true if all of slots are null. */
@@ -400,10 +422,13 @@ public final class PhysicalPlanner {
                 isInputOrdered);
         return new PhysicalPlan(
                 aggregate,
-                input.rowCount() / 4,
+                input.hasStatistics()
+                        ? context.selectivities.estimateGroupCount(grouping.keys, input.rowCount())
+                        : input.rowCount() / 4,
                 input.cost() + input.rowCount(),
                 isResultOrdered,
-                grouping.keys.isEmpty());
+                grouping.keys.isEmpty(),
+                input.hasStatistics());
     }
 
     /** Plans a query of only min and max as one index probe for each, or returns null. */

@@ -14,6 +14,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The state of the planning of one statement, as far as the choice of operators needs it. */
 public abstract class PlanningContext {
@@ -24,6 +26,7 @@ public abstract class PlanningContext {
     public final PhysicalPlanner planner;
     public final VolatileSources volatileSources;
     public final WidenedDates widenedDates;
+    final Selectivities selectivities;
 
     /** The slots that some expression reads. Scans decode no other columns. */
     public final BitSet referencedSlots = new BitSet();
@@ -51,6 +54,9 @@ public abstract class PlanningContext {
     /** Whether a text is cast to an interval at run time, which depends on IntervalStyle. */
     public boolean parsesInterval;
 
+    /** Null unless a long query is planned again; see {@link TableStatistics}. */
+    public @Nullable Function<Table, TableStatistics> statisticsSource;
+
     private int stateCount;
 
     @SuppressWarnings("this-escape")
@@ -62,6 +68,7 @@ public abstract class PlanningContext {
         this.planner = new PhysicalPlanner(this);
         this.volatileSources = new VolatileSources(this);
         this.widenedDates = new WidenedDates(this);
+        this.selectivities = new Selectivities(this);
     }
 
     /** Returns whether a stored definition is being compiled, whose constants must not depend on the session. */

@@ -25,7 +25,7 @@ public record RequiredProperties(List<Scalar> filters, List<Ordering> order, dou
 
     public RequiredProperties {
         // Rounding up to a power of two lets similar requests share one plan.
-        openCount = openCount <= 1 ? 1 : Math.scalb(1.0, Math.min(Math.getExponent(openCount - 1) + 1, 16));
+        openCount = openCount <= 1 ? 1 : Math.scalb(1.0, Math.min(Math.getExponent(openCount - 1) + 1, 28));
     }
 
     public RequiredProperties(List<Scalar> filters, List<Ordering> order, boolean isLimited, double openCount) {
