@@ -36,6 +36,9 @@ final class ExpressionCompiler {
     final RangeScope scope;
     private final ScalarFactory scalars;
 
+/** Whether a condition of WHERE, ON or a policy is being compiled. */
+boolean isInCondition;
+
     /** The values of the placeholders in the comparisons that are being compiled. */
     private List<Scalar> placeholderValues = List.of();
 
@@ -92,7 +95,12 @@ final class ExpressionCompiler {
                         context);
             case BoundExpression.SubqueryComparison test ->
                 LogicalPlan.splitConjuncts(SubqueryCompiler.compileComparison(this, test, true));
-            default -> LogicalPlan.splitConjuncts(compile(condition));
+            default -> {
+isInCondition = true;
+Scalar value = compile(condition);
+isInCondition = false;
+yield LogicalPlan.splitConjuncts(value);
+}
         };
     }
 

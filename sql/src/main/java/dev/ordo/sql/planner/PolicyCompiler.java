@@ -1,5 +1,6 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.executor.expression.StatefulFunctions;
 import dev.ordo.sql.ast.PolicyCommand.Operation;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
@@ -149,9 +150,10 @@ final class PolicyCompiler {
         if (context.functions.getOverloads("current_setting").isEmpty()) {
             return new Scalar.Constant(Types.BOOL, true); // The engine has no site, and so no settings.
         }
-        ResolvedFunction function = context.functions.resolveFunction("current_setting", List.of(Types.TEXT));
-        return new RowSecuritySetting(
+        ResolvedFunction function = StatefulFunctions.toStable(context.functions.resolveFunction("current_setting", List.of(Types.TEXT)));
+        Scalar check = new RowSecuritySetting(
                 context.scalars.createCall(function, List.of(new Scalar.Constant(Types.TEXT, "row_security"))),
                 table.name());
+return SpecialFormExpression.createOnce(check, context.allocateState());
     }
 }

@@ -1,5 +1,6 @@
 package dev.ordo.sql.executor.operator;
 
+import dev.ordo.sql.executor.expression.StatefulFunctions;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.catalog.Column;
@@ -141,7 +142,7 @@ public final class TableScan implements Operator {
     private static boolean isRowLocal(Scalar expression) {
         boolean isNodeLocal = switch (expression) {
             case Scalar.Constant _, Scalar.Parameter _, Scalar.Slot _, SpecialFormExpression _, Quantified _ -> true;
-            case Call call -> !(call.getFunction().body() instanceof RoutineBody);
+            case Call call -> !(call.getFunction().body() instanceof RoutineBody) && !StatefulFunctions.readsSetting(call.getFunction());
             default -> false;
         };
         return isNodeLocal
