@@ -15,10 +15,15 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Converts this release's values, types and errors to their portable forms, and back. */
 public final class Conversions {
+    /** The kinds of type that the previous release lacks. */
+    private static final Set<TypeKind> LATER_KINDS =
+            Set.of(TypeKind.RANGE, TypeKind.MULTIRANGE, TypeKind.BIT_STRING, TypeKind.NETWORK, TypeKind.ROW_KEY);
+
     private Conversions() {}
 
     public static @Nullable Object exportValue(@Nullable Object value) {
@@ -48,7 +53,7 @@ public final class Conversions {
     }
 
     public static PortableType exportType(SqlType type) {
-        if (type.isRangeCategory()) {
+        if (LATER_KINDS.contains(type.kind())) {
             throw SqlException.unsupported("the type " + type + " before the upgrade is finalized");
         }
         return new PortableType(

@@ -3,6 +3,9 @@ package dev.ordo.transaction.replay;
 import static dev.ordo.testkit.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import java.time.Duration;
@@ -109,6 +112,16 @@ class MergeTest {
                 "CREATE TABLE staging (LIKE stock)",
                 "SELECT 1 FROM stock GROUP BY ROLLUP (id)")) {
             assertThat(catchError(() -> seller.run(sql)).code()).isEqualTo("0A000");
+            seller.rollback();
+        }
+        for (SqlType type : List.of(Types.INET, Types.VARBIT, Types.TID.arrayType())) {
+            assertThat(catchError(() -> seller.getTransaction()
+                                    .prepare(
+                                            "INSERT INTO stock SELECT 1 WHERE $1 IS NULL",
+                                            List.of(type),
+                                            BlockingMode.BLOCKING))
+                            .code())
+                    .isEqualTo("0A000");
             seller.rollback();
         }
         upgraded.finalizeUpgrade();

@@ -1,10 +1,10 @@
 package dev.ordo.transaction.replay;
 
-import dev.ordo.statemachine.message.Message;
 import static dev.ordo.testkit.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.testkit.VirtualSession;
@@ -65,25 +65,26 @@ class RowSecurityTest {
     }
 
     @Test
-void policyOnASettingUsesAnIndexAndReadsOnlyItsRange() {
-owner.run("CREATE INDEX by_operator ON quotas (operator_id)");
-cluster.settle();
-assertThat(north.queryRows("EXPLAIN SELECT * FROM quotas")).anyMatch(line -> line.contains("by_operator"));
-cluster.apply(new Message.SetReplay(false));
-beginSale();
-owner.run("UPDATE quotas SET sold = 1 WHERE id = 777");
-north.queryRows("COMMIT");
-assertThat(north.queryRows("SELECT sold FROM quotas")).containsExactly("1");
-}
+    void policyOnASettingUsesAnIndexAndReadsOnlyItsRange() {
+        owner.run("CREATE INDEX by_operator ON quotas (operator_id)");
+        cluster.settle();
+        assertThat(north.queryRows("EXPLAIN SELECT * FROM quotas")).anyMatch(line -> line.contains("by_operator"));
+        cluster.apply(new Message.SetReplay(false));
+        beginSale();
+        owner.run("UPDATE quotas SET sold = 1 WHERE id = 777");
+        north.queryRows("COMMIT");
+        assertThat(north.queryRows("SELECT sold FROM quotas")).containsExactly("1");
+    }
 
-@Test
-void scanIsCertifiedWithTheSettingOfItsOwnTime() {
-north.queryRows("BEGIN; SELECT count(*) FROM quotas; SET app.operator_id = 2; UPDATE quotas SET sold = 1 WHERE id = 777");
-owner.run("INSERT INTO quotas VALUES (2, 1)");
-assertThat(catchError(() -> north.queryRows("COMMIT")).code()).isEqualTo("40001");
-}
+    @Test
+    void scanIsCertifiedWithTheSettingOfItsOwnTime() {
+        north.queryRows(
+                "BEGIN; SELECT count(*) FROM quotas; SET app.operator_id = 2; UPDATE quotas SET sold = 1 WHERE id = 777");
+        owner.run("INSERT INTO quotas VALUES (2, 1)");
+        assertThat(catchError(() -> north.queryRows("COMMIT")).code()).isEqualTo("40001");
+    }
 
-@Test
+    @Test
     void enablingConflictsWithAnOpenTransaction() {
         owner.run("ALTER TABLE quotas DISABLE ROW LEVEL SECURITY");
         cluster.settle();

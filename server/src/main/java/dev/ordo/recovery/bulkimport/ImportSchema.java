@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.ParsedStatement;
+import dev.ordo.sql.ast.PolicyCommand;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.engine.SqlEngine;
@@ -114,6 +115,9 @@ final class ImportSchema {
         return switch (statement) {
             case DdlStatement.ChangeOwner change -> List.of(change.owner());
             case DdlStatement.ChangePrivileges change -> change.grantees();
+            case DdlStatement.ChangePolicy change
+            when change.command().action() instanceof PolicyCommand.Create create ->
+                create.clauses().roleNames();
             default -> List.of();
         };
     }

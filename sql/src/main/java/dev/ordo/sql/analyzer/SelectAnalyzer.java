@@ -178,7 +178,7 @@ final class SelectAnalyzer {
 
     /** Checks the select list and otherNodes, and returns the result of {@link GroupingCheck#checkGrouped}. */
     private List<Integer> checkGrouped(List<BoundExpression> groupBy, List<Object> otherNodes) {
-        GroupingPlan plan = GroupingPlan.tryCreate(state.queryId, columns, groupBy);
+        GroupingPlan plan = GroupingPlan.tryCreate(state.queryId, columns, groupBy, analyzer.budget::chargeSteps);
         if (plan == null) {
             return new GroupingCheck(
                             state.queryId,
@@ -186,7 +186,7 @@ final class SelectAnalyzer {
                             groupBy.stream().map(this::getKeyValue).toList())
                     .checkGrouped(List.of(columns, otherNodes));
         }
-        analyzer.budget.chargeSteps(plan.getSets().size());
+
         return new GroupingCheck(state.queryId, from.variables(), plan.listCommonKeys())
                 .checkGrouped(List.of(plan.listGroupedColumns(), plan.replaceKeys(otherNodes)));
     }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,18 +28,21 @@ public final class GroupingPlan {
     private final Map<BoundExpression, Integer> indexesByKey = new LinkedHashMap<>();
     private final Map<Integer, Integer> keyIndexesByColumnIndex = new HashMap<>();
     private final List<BitSet> sets;
+    private final IntConsumer stepCharger;
 
-    private GroupingPlan(int queryId, List<OutputColumn> columns, List<BoundExpression> groupBy) {
+    private GroupingPlan(
+            int queryId, List<OutputColumn> columns, List<BoundExpression> groupBy, IntConsumer stepCharger) {
+        this.stepCharger = stepCharger;
         this.queryId = queryId;
         this.columns = columns;
         this.sets = combineSets(groupBy);
     }
 
-    /** Returns null if groupBy has only plain keys. */
+    /** Returns null if groupBy has only plain keys. stepCharger bounds the work, which grows with the number of sets. */
     public static @Nullable GroupingPlan tryCreate(
-            int queryId, List<OutputColumn> columns, List<BoundExpression> groupBy) {
+            int queryId, List<OutputColumn> columns, List<BoundExpression> groupBy, IntConsumer stepCharger) {
         return groupBy.stream().anyMatch(BoundExpression.GroupingSets.class::isInstance)
-                ? new GroupingPlan(queryId, columns, groupBy)
+                ? new GroupingPlan(queryId, columns, groupBy, stepCharger)
                 : null;
     }
 
@@ -65,6 +69,7 @@ public final class GroupingPlan {
         for (BoundExpression item : items) {
             List<BitSet> itemSets = expandItem(item);
             checkSetCount((long) combined.size() * itemSets.size());
+            stepCharger.accept(combined.size() * itemSets.size());
             combined = combined.stream()
                     .flatMap(left -> itemSets.stream().map(right -> unite(left, right)))
                     .toList();
@@ -231,6 +236,7 @@ public final class GroupingPlan {
 
     /** Returns a lookup of the set's index in the array of the results for all sets. */
     private BoundExpression replaceGrouping(BoundExpression.Grouping grouping) {
+        stepCharger.accept(sets.size());
         long[] masks = new long[sets.size()];
         for (BoundExpression key : grouping.keys()) {
             Integer keyIndex = indexesByKey.get(key);

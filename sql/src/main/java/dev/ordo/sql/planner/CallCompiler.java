@@ -97,8 +97,10 @@ final class CallCompiler {
                     name, call.function().parameterTypeOids(), Lists.transform(arguments, Scalar::getType));
         }
         // Elsewhere it stays volatile, which keeps it in order with set_config.
-function = expressions.isInCondition && StatefulFunctions.readsSetting(function) ? StatefulFunctions.toStable(function) : function;
-context.isWriting |= StatefulFunctions.isWriting(name);
+        function = expressions.isInCondition && StatefulFunctions.readsSetting(function)
+                ? StatefulFunctions.toStable(function)
+                : function;
+        context.isWriting |= StatefulFunctions.isWriting(name);
         boolean reservesRange = name.equals("setval")
                 && BoundTrees.findAll(call, FunctionId.class).stream()
                         .anyMatch(id -> id.name().equals("nextval"));

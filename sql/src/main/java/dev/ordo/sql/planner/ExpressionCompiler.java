@@ -23,7 +23,6 @@ import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +35,8 @@ final class ExpressionCompiler {
     final RangeScope scope;
     private final ScalarFactory scalars;
 
-/** Whether a condition of WHERE, ON or a policy is being compiled. */
-boolean isInCondition;
+    /** Whether a condition of WHERE, ON or a policy is being compiled. */
+    boolean isInCondition;
 
     /** The values of the placeholders in the comparisons that are being compiled. */
     private List<Scalar> placeholderValues = List.of();
@@ -96,11 +95,11 @@ boolean isInCondition;
             case BoundExpression.SubqueryComparison test ->
                 LogicalPlan.splitConjuncts(SubqueryCompiler.compileComparison(this, test, true));
             default -> {
-isInCondition = true;
-Scalar value = compile(condition);
-isInCondition = false;
-yield LogicalPlan.splitConjuncts(value);
-}
+                isInCondition = true;
+                Scalar value = compile(condition);
+                isInCondition = false;
+                yield LogicalPlan.splitConjuncts(value);
+            }
         };
     }
 
@@ -149,14 +148,10 @@ yield LogicalPlan.splitConjuncts(value);
             case BoundExpression.Parameter parameter -> new Scalar.Parameter(parameter.type(), parameter.index());
             case BoundExpression.ColumnReference column
             when column.columnId() == BoundExpression.ColumnReference.TABLE_OID_COLUMN_ID ->
-                context.readTableOid(
-                        Objects.requireNonNull(scope.getRange(column.rangeId()).table()));
+                context.readTableOid(getTableRows(column));
             case BoundExpression.ColumnReference column
             when column.columnId() == BoundExpression.ColumnReference.ROW_KEY_COLUMN_ID ->
-                context.readColumn(new NamedValue(
-                        "ctid",
-                        Objects.requireNonNull(scope.getRange(column.rangeId()).table())
-                                .getRowKey()));
+                context.readColumn(new NamedValue("ctid", getTableRows(column).getRowKey()));
             case BoundExpression.ColumnReference column ->
                 context.readColumn(scope.getColumn(column.rangeId(), column.columnId()));
             case BoundExpression.WholeRow row -> compileWholeRow(row);
@@ -228,6 +223,14 @@ yield LogicalPlan.splitConjuncts(value);
                         slice.upper() == null ? createInteger(Integer.MAX_VALUE) : compile(slice.upper()));
             case BoundExpression.Default _ -> throw new IllegalArgumentException("DEFAULT outside an assignment");
         };
+    }
+
+    private LogicalPlan.TableRows getTableRows(BoundExpression.ColumnReference systemColumn) {
+        LogicalPlan.TableRows rows = scope.getRange(systemColumn.rangeId()).table();
+        if (rows == null) {
+            throw SqlException.unsupported("ON CONFLICT DO UPDATE through a view that shows a system column");
+        }
+        return rows;
     }
 
     private Scalar compileConstant(BoundExpression.Constant constant) {

@@ -1,6 +1,5 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.executor.expression.StatefulFunctions;
 import dev.ordo.sql.ast.PolicyCommand.Operation;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
@@ -15,6 +14,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.RowSecuritySetting;
 import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.executor.expression.StatefulFunctions;
 import dev.ordo.sql.executor.operator.RowCheck;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.planner.optimizer.LogicalPlan;
@@ -150,10 +150,11 @@ final class PolicyCompiler {
         if (context.functions.getOverloads("current_setting").isEmpty()) {
             return new Scalar.Constant(Types.BOOL, true); // The engine has no site, and so no settings.
         }
-        ResolvedFunction function = StatefulFunctions.toStable(context.functions.resolveFunction("current_setting", List.of(Types.TEXT)));
+        ResolvedFunction function =
+                StatefulFunctions.toStable(context.functions.resolveFunction("current_setting", List.of(Types.TEXT)));
         Scalar check = new RowSecuritySetting(
                 context.scalars.createCall(function, List.of(new Scalar.Constant(Types.TEXT, "row_security"))),
                 table.name());
-return SpecialFormExpression.createOnce(check, context.allocateState());
+        return SpecialFormExpression.createOnce(check, context.allocateState());
     }
 }

@@ -48,7 +48,8 @@ final class SelectCompiler {
             RangeScope outerScope,
             QueryPosition position) {
         this.context = context;
-        GroupingPlan groupingPlan = GroupingPlan.tryCreate(query.id(), select.columns(), select.groupBy());
+        GroupingPlan groupingPlan =
+                GroupingPlan.tryCreate(query.id(), select.columns(), select.groupBy(), context.budget::chargeSteps);
         this.groupingSets = groupingPlan == null ? null : new GroupingSetCompiler(context, groupingPlan);
         this.query = groupingPlan == null ? query : groupingPlan.replaceKeys(query);
         this.select = groupingPlan == null ? select : (BoundQuery.Select) this.query.body();

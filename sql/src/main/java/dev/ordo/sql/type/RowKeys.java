@@ -11,14 +11,19 @@ import java.util.regex.Pattern;
 final class RowKeys {
     private static final Pattern FORMAT = Pattern.compile("\\((\\d{1,20000}),(\\d{1,5})\\)");
 
+    /** Its time is quadratic in the length of the key. */
+    private static final String SLOW_CONVERSION = "a cast between tid and text";
+
     private RowKeys() {}
 
     /** A key starts with a byte other than 0, so the number determines its length. */
-    static String format(byte[] key) {
+    static String format(byte[] key, ValueContext context) {
+        context.denyReplay(SLOW_CONVERSION);
         return "(" + new BigInteger(1, key) + ",0)";
     }
 
-    static byte[] parse(String text) {
+    static byte[] parse(String text, ValueContext context) {
+        context.denyReplay(SLOW_CONVERSION);
         Matcher matcher = FORMAT.matcher(text);
         if (!matcher.matches()) {
             throw SqlException.format(

@@ -30,7 +30,7 @@ public final class TextFormat {
             case OBJECT_ID -> formatObjectId(type, (Long) value, context);
             case FLOAT -> Numerics.formatFloat(type, (Double) value, context.getExtraFloatDigits());
             case NUMERIC -> ((BigDecimal) value).toPlainString();
-            case ROW_KEY -> RowKeys.format((byte[]) value);
+            case ROW_KEY -> RowKeys.format((byte[]) value, context);
             case BIT_STRING -> BitStrings.format((byte[]) value);
             case NETWORK -> NetworkAddress.decode((byte[]) value).format(type.isSameAs(Types.CIDR));
             case BYTEA -> "\\x" + HexFormat.of().formatHex((byte[]) value);
@@ -60,7 +60,7 @@ public final class TextFormat {
             case OBJECT_ID -> parseObjectId(type, text, context);
             case FLOAT -> Numerics.parseFloat(type, text);
             case NUMERIC -> Numerics.parseInput(text, context);
-            case ROW_KEY -> RowKeys.parse(text);
+            case ROW_KEY -> RowKeys.parse(text, context);
             case BIT_STRING -> BitStrings.parse(text);
             case NETWORK -> NetworkAddress.parse(type, text).encode();
             case BYTEA -> text.startsWith("\\x") ? Byteas.parseHex(text.substring(2)) : Byteas.parseEscaped(text);

@@ -211,14 +211,23 @@ public final class StatefulFunctions {
         return execution.getTransactionLocks().acquire(arguments, !isExclusive, waits);
     }
 
-/** Returns whether function reads a setting of the session, which no other site and no later moment can do. */
-public static boolean readsSetting(ResolvedFunction function) {
-return function.definition().name().equals("current_setting");
-}
+    /** Returns whether function reads a setting of the session, which no other site and no later moment can do. */
+    public static boolean readsSetting(ResolvedFunction function) {
+        return function.definition().name().equals("current_setting");
+    }
 
-/** Returns function, which {@link #readsSetting}, as STABLE, so that an index can serve a comparison with it. */
-public static ResolvedFunction toStable(ResolvedFunction function) {
-FunctionDefinition definition = function.definition();
-return new ResolvedFunction(FunctionDefinition.create(definition.name(), definition.parameterTypes(), definition.returnType(), Volatility.STABLE, function.body()), function.argumentTypes(), function.returnType(), function.body());
-}
+    /** Returns function, which {@link #readsSetting}, as STABLE, so that an index can serve a comparison with it. */
+    public static ResolvedFunction toStable(ResolvedFunction function) {
+        FunctionDefinition definition = function.definition();
+        return new ResolvedFunction(
+                FunctionDefinition.create(
+                        definition.name(),
+                        definition.parameterTypes(),
+                        definition.returnType(),
+                        Volatility.STABLE,
+                        function.body()),
+                function.argumentTypes(),
+                function.returnType(),
+                function.body());
+    }
 }

@@ -1,6 +1,5 @@
 package dev.ordo.sql.executor.operator;
 
-import dev.ordo.sql.executor.expression.StatefulFunctions;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.catalog.Column;
@@ -14,6 +13,7 @@ import dev.ordo.sql.executor.expression.Call;
 import dev.ordo.sql.executor.expression.Quantified;
 import dev.ordo.sql.executor.expression.RoutineBody;
 import dev.ordo.sql.executor.expression.SpecialFormExpression;
+import dev.ordo.sql.executor.expression.StatefulFunctions;
 import dev.ordo.sql.executor.table.IndexLayout;
 import dev.ordo.sql.executor.table.KeyRanges;
 import dev.ordo.sql.executor.table.TableLayout;
@@ -142,7 +142,9 @@ public final class TableScan implements Operator {
     private static boolean isRowLocal(Scalar expression) {
         boolean isNodeLocal = switch (expression) {
             case Scalar.Constant _, Scalar.Parameter _, Scalar.Slot _, SpecialFormExpression _, Quantified _ -> true;
-            case Call call -> !(call.getFunction().body() instanceof RoutineBody) && !StatefulFunctions.readsSetting(call.getFunction());
+            case Call call ->
+                !(call.getFunction().body() instanceof RoutineBody)
+                        && !StatefulFunctions.readsSetting(call.getFunction());
             default -> false;
         };
         return isNodeLocal
