@@ -3,11 +3,13 @@ package dev.ordo.transaction.replay;
 import static dev.ordo.testkit.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
+import dev.ordo.transaction.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,13 +117,13 @@ class MergeTest {
             seller.rollback();
         }
         for (SqlType type : List.of(Types.INET, Types.VARBIT, Types.TID.arrayType())) {
-            assertThat(catchError(() -> seller.getTransaction()
-                                    .prepare(
-                                            "INSERT INTO stock SELECT 1 WHERE $1 IS NULL",
-                                            List.of(type),
-                                            BlockingMode.BLOCKING))
-                            .code())
-                    .isEqualTo("0A000");
+            Transaction transaction = seller.getTransaction();
+            upgraded.await(transaction.awaitReady());
+            PreparedSql insert = transaction.prepare(
+                    "INSERT INTO stock SELECT 1 WHERE $1 IS NULL", List.of(type), BlockingMode.BLOCKING);
+            assertThat(catchError(() -> transaction.execute(insert, new Object[1], BlockingMode.BLOCKING))
+                            .getMessage())
+                    .contains("before the upgrade is finalized");
             seller.rollback();
         }
         upgraded.finalizeUpgrade();
