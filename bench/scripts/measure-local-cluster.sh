@@ -7,6 +7,7 @@
 #   measure-local-cluster.sh peak    latencies and CPU time of nine sites at the peak, and with 4,000 checkouts a second
 #   measure-local-cluster.sh latency the update latency at the nearest and a farthest of nine sites, without reads
 #   measure-local-cluster.sh replay  the same, and the CPU time, for checkouts at high rates
+#   measure-local-cluster.sh ids     the CPU time of nine sites for a sale, without and with a request id
 # SITE_COUNT, BASE_PORT, SCALE and RATE_PERCENT override the defaults. Further arguments go to `ordo cluster start`.
 set -euo pipefail
 scenario=${1:?scenario}
@@ -159,6 +160,16 @@ case $scenario in
     run_quietly run_bench load --scale "$scale"
     run_workload "20,000/s" 'all updates|site [18] updates' 20000 0 22 8 --first-seat 0
     run_workload "1,000/s" 'all updates|site [18] updates' 1000 0 3 6
+    ;;
+  ids)
+    thread_group_count=7
+    start_cluster 9 "$@"
+    run_quietly run_bench load --scale "$scale"
+    run_workload warm-up none 10000 0 15 4 --workload storm --request-ids >/dev/null
+    run_workload warm-up none 20000 0 10 4 --workload storm >/dev/null
+    for id_option in --request-ids '' --request-ids ''; do
+      run_workload "${id_option:-without ids}" 'all updates' 20000 0 7 9 --workload storm ${id_option:+"$id_option"}
+    done
     ;;
   sales)
     thread_group_count=0
