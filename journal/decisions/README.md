@@ -80,6 +80,7 @@
 - [Triggers](triggers.md)
 - [Deferrable keys](deferrable-keys.md)
 - [Spilling sorts and aggregates](spilling.md)
+- [SQL for ticketing applications: MERGE, reports, row security and views](railway-sql.md)
 - [Partitions, and procedures that commit](partitions.md)
 - [SQL of applications that were not written for Ordo](application-sql.md)
 - [The analyzer is separate from the planner](analyzer-and-bound-trees.md)
