@@ -87,7 +87,7 @@ public final class FilteredScans implements TransactionParticipant {
                         || transaction.hasStructuralWrites()
                         || !statement.isReadOnly())
                 && scanSteps.size() < MAX_SCAN_COUNT
-                && SqlEngine.findDml(statement) != null) {
+                && SqlEngine.mayHaveRowFilter(statement)) {
             scanSteps.add(new ScanStep(scan, transaction.getStepCount(), inputs.get()));
         }
     }

@@ -10,6 +10,7 @@ import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement;
+import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Schema;
@@ -123,17 +124,35 @@ public final class SqlEngine {
         };
     }
 
-    /** Returns the filter of the outermost scan of {@link #findDml}, or null if there is none. It reads no row. */
+    /** Returns the filter of the outermost scan of statement's query, or null if there is none. It reads no row. */
     public @Nullable RowFilter bindRowFilter(
             PreparedSql statement,
             @Nullable Object[] parameters,
             KeyValueTransaction transaction,
             ExecutionContext context) {
         Execution execution = createExecution(transaction, context);
-        StatementPlan plan = statement.getStatement() instanceof DdlStatement.CreateTableAs create
-                ? createPlanner(execution).planDml(create.query())
-                : ((CachedStatement) statement).getPlan(execution);
-        return plan.bindRowFilter(parameters, execution);
+        StatementPlan plan = switch (statement.getStatement()) {
+            case DdlStatement.CreateTableAs create -> createPlanner(execution).planDml(create.query());
+            case DdlStatement.Refresh refresh -> planRefreshQuery(refresh, execution);
+            default -> ((CachedStatement) statement).getPlan(execution);
+        };
+        return plan == null ? null : plan.bindRowFilter(parameters, execution);
+    }
+
+    /** Returns null unless the role is the view's owner, because the query's filter may read current_user. */
+    private @Nullable StatementPlan planRefreshQuery(DdlStatement.Refresh refresh, Execution execution) {
+        Catalog catalog = execution.getCatalog();
+        return catalog.findRelation(refresh.name(), execution.getExpandedSearchPath()) instanceof Table view
+                        && view.materialization() != null
+                        && catalog.getRole(view.header().ownerOid()).name().equals(execution.getRoleName())
+                ? createPlanner(execution)
+                        .planDml(view.materialization().query().decode(catalog, BoundQuery.class))
+                : null;
+    }
+
+    /** Returns whether {@link #bindRowFilter} takes statement. */
+    public static boolean mayHaveRowFilter(PreparedSql statement) {
+        return findDml(statement) != null || statement.getStatement() instanceof DdlStatement.Refresh;
     }
 
     /** Opens an inserter for columnNames of table, or for all of its columns if the list is empty. */
