@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Measures one site on 8 cores under its share of a multiple of the rail peak, from a checkout's root. It takes a ninth of
-# the reads and updates, and applies all updates. Two other sites and the generators share the remaining cores.
+# the reads and updates, and applies all updates. Its generator has 3 cores, and two other sites share the rest with theirs.
 #   measure-site-capacity.sh MULTIPLE...
-# SITE_CORES, OTHER_CORES, BASE_PORT and SCALE override the defaults. Each run warms up for 12 s and measures 10 s.
+# SITE_CORES, CLIENT_CORES, OTHER_CORES, BASE_PORT and SCALE override the defaults. Each run warms up for 12 s and measures 10 s.
 set -euo pipefail
-site_cores=${SITE_CORES:-0-7} other_cores=${OTHER_CORES:-8-$(($(nproc) - 1))} port=${BASE_PORT:-5440}
+site_cores=${SITE_CORES:-0-7} client_cores=${CLIENT_CORES:-8-10} other_cores=${OTHER_CORES:-11-$(($(nproc) - 1))} port=${BASE_PORT:-5440}
 generator=$(dirname "$0")/../../ordo
 directory=$(mktemp -d)
 cluster=$directory/cluster
@@ -20,10 +20,10 @@ export ORDO_PASSWORD
 
 format_url() { echo "--url=jdbc:postgresql://127.0.0.1:$((port + $1))/ordo?sslmode=disable"; }
 
-# Arguments: a name, and further options of `ordo bench run`.
+# Arguments: a name, the cores, and further options of `ordo bench run`.
 run_load() {
-  taskset -c "$other_cores" "$generator" bench run --results "$cluster/bench-results" --label "$1" --site-count 9 \
-    --rate $((20000 * multiple)) --first-seat "$first_seat" --start-at "$start_seconds" --warm-up 12 --duration 10 "${@:2}" \
+  taskset -c "$2" "$generator" bench run --results "$cluster/bench-results" --label "$1" --site-count 9 \
+    --rate $((20000 * multiple)) --first-seat "$first_seat" --start-at "$start_seconds" --warm-up 12 --duration 10 "${@:3}" \
     >"$directory/$1.log" 2>&1 || tail -2 "$directory/$1.log"
 }
 
@@ -41,8 +41,8 @@ for multiple in "$@"; do
   start_seconds=$((EPOCHSECONDS + 8))
   other_urls=()
   for site_id in 1 2 1 2 1 2 1 2; do other_urls+=("$(format_url $site_id)"); done
-  run_load others "${other_urls[@]}" --first-site 2 --read-rate 0 &
-  run_load site "$(format_url 3)" --read-rate $((200000 * multiple)) --read-pipeline 1 &
+  run_load others "$other_cores" "${other_urls[@]}" --first-site 2 --read-rate 0 &
+  run_load site "$client_cores" "$(format_url 3)" --read-rate $((200000 * multiple)) --read-pipeline 1 &
   sleep $((start_seconds + 13 - EPOCHSECONDS))
   read_cpu_nanos >"$directory/cpu"
   sleep 8
