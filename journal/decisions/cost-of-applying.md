@@ -84,3 +84,17 @@ deoptimizations, at most 10 had the same method and reason. No option was change
   That is 2% of a checkout's cost. The delay would keep a dropped table's space, and the others lengthen the bursts of writes beside the log's fsyncs, so nothing changed.
 - **Write-behind.** The range cache is 36% of it on a small store, and the memtable's B+ tree 24%.
 - **The flush.** RocksDB's table writer is 44% of it, and value compression 25%.
+
+## One site with 8 cores
+
+`SCALE=0.7 measure-site-capacity.sh 2 3 5` at `14c60bad`, three runs on one machine of 32 cores. The steal was 1.2 to 2.3 cores in the first run, and under 0.2 in the others. Every data check passed.
+In these runs the site's generator shared 24 saturated cores with the other two sites and their generator, so the latencies are upper bounds.
+
+| Multiple of the peak | Reads/s | Commits/s applied | Site, cores | Read p99, ms | Own update p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 2 | 44,400 | 38,400, 38,200, 38,400 | 4.0, 3.8, 3.7 | 198, 256, 58 | 111, 139, 89 |
+| 3 | 66,600 | 55,100, 57,600, 57,400 | 4.6, 4.6, 4.6 | 259, 419, 174 | 164, 326, 163 |
+| 5 | 111,000 | 57,300, 65,400, 53,300 | 7.0, 6.3, 6.7 | 1,540, 401, 457 | 253, 120, 133 |
+
+No request of this site failed. The other two sites could not originate more than about 50,000 updates/s, so 100,000 were never applied. At five times the peak, reads took 3.6 cores, the site's own updates 1.4,
+and everything else 1.3 to 1.8. Scaling that last part to 100,000/s gives about 7.7 cores, which leaves no reserve.
