@@ -21,14 +21,17 @@ public final class CommitReport {
         REPORTED
     }
 
-    /** The errors after which clients repeat a statement, because it has had no effect. */
+    /** The errors after which clients repeat a statement, because it has had no effect or, for 40003, if its request id resolves as aborted. */
     private static final Set<String> RETRIED_CODES =
-            Set.of("40001", "40P01", "53000", "53100", "25006", "57P01", "57P03");
+            Set.of("40001", "40003", "40P01", "53000", "53100", "25006", "57P01", "57P03");
 
     private State state = State.NONE;
 
     /** The updates that a procedure of the current request has committed with its own COMMIT. */
     private long procedureCommitCount;
+
+    /** Whether the running commit is one that a procedure has requested before its end. */
+    private boolean isAtProcedureCommit;
 
     /** That of the last submitted commit. */
     private @Nullable RequestReceipt receipt;
@@ -38,8 +41,13 @@ public final class CommitReport {
         state = State.SUBMITTED;
     }
 
+    public void beginProcedureCommit() {
+        isAtProcedureCommit = true;
+    }
+
     /** Records the success of a COMMIT or ROLLBACK inside a procedure. */
     public void recordProcedureBoundary() {
+        isAtProcedureCommit = false;
         procedureCommitCount += state == State.SUBMITTED ? 1 : 0;
         recordPartCommit();
     }
@@ -63,6 +71,7 @@ public final class CommitReport {
     /** Call it when ReadyForQuery is released. */
     public void endRequest() {
         procedureCommitCount = 0;
+        isAtProcedureCommit = false;
         reset();
     }
 
@@ -78,25 +87,19 @@ public final class CommitReport {
     /** Returns the error to send in place of cause. isFatal tells whether it ends the connection. */
     public SqlException convertError(SqlException cause, boolean isFatal) {
         SqlException error = convertAbort(cause, isFatal);
-        return procedureCommitCount == 0 ? error : describeProcedureCommits(error);
+        boolean mayHaveCommittedPart = procedureCommitCount > 0
+                || (isAtProcedureCommit && error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN);
+        return mayHaveCommittedPart && RETRIED_CODES.contains(error.code()) ? describeProcedureCommits(error) : error;
     }
 
     private SqlException describeProcedureCommits(SqlException error) {
         String progress =
                 "The procedure has committed transactionCount=%d before this error.".formatted(procedureCommitCount);
         String detail = error.detail() == null ? progress : progress + "\n" + error.detail();
-        if (error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
-            return new SqlException(error.state(), error.getMessage(), error)
-                    .withDetail(detail)
-                    .withHint(error.hint());
-        }
-        if (!RETRIED_CODES.contains(error.code())) {
-            return error;
-        }
         // The state remains, since the session reacts to it as to any refusal of its site.
         return new SqlException(
                         error.state(),
-                        "procedure stopped after a COMMIT by SQLSTATE %s: %s"
+                        "procedure stopped at or after a COMMIT by SQLSTATE %s: %s"
                                 .formatted(error.code(), error.getMessage()),
                         error)
                 .withCode(SqlState.PROCEDURE_PARTLY_COMMITTED.code())

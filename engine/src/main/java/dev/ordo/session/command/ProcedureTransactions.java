@@ -59,6 +59,7 @@ public final class ProcedureTransactions {
             if (progress.end != null && !progress.end.isCommit()) {
                 block.rollback();
             } else {
+                block.commitReport.beginProcedureCommit();
                 Suspension suspension = block.commit(mode);
                 if (suspension != null) {
                     return suspension;

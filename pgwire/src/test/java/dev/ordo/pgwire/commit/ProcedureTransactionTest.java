@@ -79,6 +79,16 @@ class ProcedureTransactionTest extends ServerFixture {
         assertThat(client.queryRows(LIST_NOTES)).containsExactly("1", "2", "4");
     }
 
+    /** After 40003, a client would take the resolution of the first transaction for that of the whole call. */
+    @Test
+    void unknownOutcomeOfACommitIsNotThatOfTheCall() throws IOException {
+        server.engine.cutOff();
+
+        assertThat(runBlock("INSERT INTO notes VALUES (1); COMMIT; INSERT INTO notes VALUES (2);")).isEqualTo("OD004");
+        assertThat(client.lastReport.get('M')).contains("40003");
+        assertThat(client.lastReport.get('D')).contains("transactionCount=0");
+    }
+
     @Test
     void competingProceduresCommitEachIterationOnce() throws IOException {
         String block = """
