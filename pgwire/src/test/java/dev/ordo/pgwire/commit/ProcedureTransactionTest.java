@@ -84,7 +84,8 @@ class ProcedureTransactionTest extends ServerFixture {
     void unknownOutcomeOfACommitIsNotThatOfTheCall() throws IOException {
         server.engine.cutOff();
 
-        assertThat(runBlock("INSERT INTO notes VALUES (1); COMMIT; INSERT INTO notes VALUES (2);")).isEqualTo("OD004");
+        assertThat(runBlock("INSERT INTO notes VALUES (1); COMMIT; INSERT INTO notes VALUES (2);"))
+                .isEqualTo("OD004");
         assertThat(client.lastReport.get('M')).contains("40003");
         assertThat(client.lastReport.get('D')).contains("transactionCount=0");
     }

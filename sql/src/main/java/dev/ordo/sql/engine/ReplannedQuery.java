@@ -34,8 +34,11 @@ final class ReplannedQuery implements StatementResult.Traced, RowMonitor {
     /** Bounds the rows that are read in vain, as a multiple of {@link Execution#getReplanningRowCount}. */
     private static final int MAX_DELAY_FACTOR = 6;
 
-    /** The same for a plan that stops at a LIMIT, whose end no estimate foresees. */
-    private static final int MAX_LIMITED_DELAY_FACTOR = 100;
+    /** The same if the shared plan stops at a LIMIT, whose end no estimate foresees, or if the other plan is itself expensive. */
+    private static final int MAX_CAUTIOUS_DELAY_FACTOR = 100;
+
+    /** A costlier plan reads its tables many times. */
+    private static final double MAX_LINEAR_COST_PER_TABLE_ROW = 16;
 
     /** A plan is abandoned once it has read this many times its estimate, its tables, or the rows of the previous attempt. */
     private static final double BUDGET_GROWTH = 4;
@@ -139,10 +142,12 @@ final class ReplannedQuery implements StatementResult.Traced, RowMonitor {
         boolean stopsEarly = shared.root() instanceof Operators.Limit limit
                 && !(limit.getInputs().getFirst() instanceof Sort);
         double firstRowCount = (double) execution.getReplanningRowCount();
-        return (long)
-                (stopsEarly
-                        ? Math.min(local.cost(), MAX_LIMITED_DELAY_FACTOR * firstRowCount)
-                        : Math.min(local.cost() / COST_PER_ROW, MAX_DELAY_FACTOR * firstRowCount));
+        if (stopsEarly) {
+            return (long) Math.min(local.cost(), MAX_CAUTIOUS_DELAY_FACTOR * firstRowCount);
+        }
+        boolean isLinear = local.cost() <= MAX_LINEAR_COST_PER_TABLE_ROW * tableRowCount;
+        return (long) Math.min(
+                local.cost() / COST_PER_ROW, (isLinear ? MAX_DELAY_FACTOR : MAX_CAUTIOUS_DELAY_FACTOR) * firstRowCount);
     }
 
     /** Returns the operators of plan, without the alternatives of adaptive ones. */

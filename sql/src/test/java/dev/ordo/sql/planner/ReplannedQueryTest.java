@@ -25,7 +25,7 @@ class ReplannedQueryTest {
                 CREATE TABLE customers (id int PRIMARY KEY, region_id int);
                 CREATE TABLE bookings (id int PRIMARY KEY, customer_id int, trip_id int);
                 INSERT INTO stations SELECT i, i % 3 FROM generate_series(0, 59) i;
-                INSERT INTO trips SELECT i, i % 60, i / 100 FROM generate_series(0, 2000) i;
+                INSERT INTO trips SELECT i, i % 60, i / 30 FROM generate_series(0, 2000) i;
                 INSERT INTO customers SELECT i, i % 3 FROM generate_series(0, 6000) i;
                 INSERT INTO bookings SELECT i, nullif(i * 7919 % 7000, 5), i / 5 FROM generate_series(1, 10000) i;
                 CREATE INDEX ON trips (day);
@@ -69,6 +69,28 @@ class ReplannedQueryTest {
         DATABASE.query(CYCLIC_JOIN);
 
         assertThat(DATABASE.getChargedRowCount()).isLessThan(sharedPlanRowCount / 4);
+    }
+
+    /** The adaptive shared plan is far better here than the one from statistics, which abandons a hash table of d for each row of e. */
+    @Test
+    void expensivePlanDoesNotReplaceOneThatEndsSoon() {
+        TestDatabase database = new TestDatabase();
+        database.executeScript("""
+                CREATE TABLE f (id int PRIMARY KEY, a int, v int);
+                CREATE TABLE d (id bigint UNIQUE DEFERRABLE, k int);
+                CREATE TABLE e (id int, k int, v int, PRIMARY KEY (id, k));
+                INSERT INTO f SELECT g, nullif(g % 3000, 7), g % 11 FROM generate_series(1, 25000) g;
+                INSERT INTO d SELECT g, g % 40 FROM generate_series(1, 4000) g;
+                INSERT INTO e SELECT g / 3, g % 3, g % 5 FROM generate_series(1, 12000) g;
+                CREATE INDEX ON f (v, a)""");
+        String query =
+                "SELECT count(*), sum(f.v) FROM f LEFT JOIN d ON d.id = f.a / 2.0 LEFT JOIN e ON e.id = d.id AND e.k = f.v WHERE e.v < 5";
+        List<String> expected = database.query(query);
+        long sharedPlanRowCount = database.getChargedRowCount();
+        database.setReplanningRowCount(10_000);
+
+        assertThat(database.query(query)).isEqualTo(expected);
+        assertThat(database.getChargedRowCount()).isLessThan(2 * sharedPlanRowCount);
     }
 
     /** No estimate covers the subquery, so each plan is abandoned at least once. */

@@ -5,6 +5,7 @@ import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.HashKey;
 import dev.ordo.sql.executor.MemoryAccount;
 import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.RowMonitor;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.Call;
 import dev.ordo.sql.type.SqlType;
@@ -90,6 +91,13 @@ public record HashLookup(
                             .add(table.memory.addRow(frame.saveSlots(slots)));
                 }
             }
+        } catch (RowMonitor.AbandonedException e) {
+            // The statement continues, and may begin this table again for each of its rows.
+            table.memory.release();
+            if (overflow != null) {
+                overflow.close();
+            }
+            throw e;
         }
         HashTable complete = new HashTable(table.outerValues, table.types, table.buckets, table.memory, overflow);
         frame.setState(stateIndex, complete);
