@@ -25,6 +25,7 @@
 - [Rejoins and restarts on nine machines](rejoin-runs.md)
 - [The peak at 40 GB on nine machines](full-size-runs.md)
 - [BenchBase: TPC-C and SEATS](benchbase.md)
+- [Checkouts of other shapes, their request ids, and the peers](checkouts-of-other-shapes.md)
 - [An independent check of locks and request ids](independent-check-of-locks-and-request-ids.md)
 - [The CPU cost of the restructuring](cost-of-the-restructuring.md)
 - [A baseline for `checkout` and `opening`](checkout-and-opening-baseline.md)
