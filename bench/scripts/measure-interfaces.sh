@@ -69,6 +69,7 @@ measure_case() {
   maximum_rate=$(run_pgbench -M "$2" -T 3)
   run_pgbench -M "$2" -T 4 -R "$3" >"$directory/rate" &
   samples=$(sleep 1 && sample_ticks && sleep 2.5 && sample_ticks)
+  kill -0 $! 2>/dev/null || { echo "$1: the load ended before the last sample; use a quieter machine" >&2 && false; }
   wait $!
   paste -s <<<"$samples" | awk -v label="$1" -v rate="$(<"$directory/rate")" -v maximum_rate="$maximum_rate" '{
     printf "%s: %.1f us at %d/s, steal %.2f; 64 clients %d/s\n", label, ($6 - $3) / ($4 - $1) * 1e6 / rate, rate, ($5 - $2) / ($4 - $1), maximum_rate }'

@@ -31,3 +31,4 @@
 - [A baseline for `checkout` and `opening`](checkout-and-opening-baseline.md)
 - [The first run of checkouts on nine machines](first-run-of-checkouts-on-nine-machines.md)
 - [Release 0.4.0 at 40 GB on nine machines](release-on-nine-machines.md)
+- [The CPU time of 0.4.0 on one machine](cpu-time-of-0.4.0.md)
