@@ -38,7 +38,13 @@ With `socketTimeout=1`, the driver gave up on answers that the site would have s
 | The cores' wait for the host, s | 104, 29, 2 | 8, 1, 1 |
 
 So the timeout prolonged the overload, and did not start it: 18 cold JVMs saturate these cores by themselves. The price is that a direct driver needs 8.5 s
-instead of 2.5 to leave a paused machine. It missed the 2 s before too, and HAProxy meets them.
+instead of 2.5 to leave a paused machine. It missed the 2 s before too.
+
+These are three runs in which site 1 of three was paused for 14 s, with the longest time without a commit in seconds. The direct driver needs twice its timeout, plus 0.5 s.
+
+| HikariCP, `socketTimeout=4` | `socketTimeout=1` | HikariCP through HAProxy | libpq | libpq through HAProxy |
+| --- | --- | --- | --- | --- |
+| 8.46, 8.47, 8.45 | 2.45, 2.50, 2.47 | 2.08, 1.73, 1.82 | The whole pause | 2.09, 1.73, 1.81 |
 
 ## A client that dies with an unacknowledged answer
 
