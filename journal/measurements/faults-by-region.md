@@ -1,7 +1,37 @@
 # What a fault costs its region and the others
 
-**One run** of `bench/scripts/measure-faults.sh` at 8e458b61: nine sites, a standby and nine generators on 32 cores, with a steal of 0.28 cores.
-It had `SCALE=0.2 RATE=4000 READ_RATE=9000 SLOW_SECONDS=12`, which is a fifth of the peak's updates. Each fault hit the sequencer. The rail checks passed.
+All runs are of `bench/scripts/measure-faults.sh` with `SCALE=0.2`: nine sites, a standby and nine generators on 32 cores. Each fault hit the sequencer. The rail checks passed.
+
+## A cut-off, at 0a15948c
+
+One run at each rate, with twice as many reads. The highest rate is half of the peak's updates. It was steady about 40 s after the generators had started.
+
+| Updates a second | Steal, cores | No fault: others' p99, ms | Others: slowest, ms | Their failures | Own region: slowest, ms | Its failures |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4,000 | 1.72 | 138 | 422 | 0 | 2,408 | 0 |
+| 7,000 | 0.05 | 134 | 412 | 0 | Worst second's p99: 2,458 | 1 |
+| 10,000 | 0.28 | 136 | 432 | 0 | 3,080 | 0 |
+
+**The target of 400 ms is missed by 12 to 32 ms.** The simulation, which has no CPU time, takes [372 to 381 ms](../decisions/designated-successor.md).
+The earlier 762 ms below was the whole failure timeout. Two changes lie between the runs, and were not timed apart: one follower's pause counts for 6 s,
+and [the URL](../decisions/readiness.md#the-documented-sockettimeout-is-4-s) no longer prolongs the overload at the start. That run also had other faults before the cut-off.
+
+**The own region's slowest update misses 2 s.** Its sessions end after 1.1 s, and the former site's lease after 1.5 s. The rest is probably the logins and the cold code of the standby,
+which was not confirmed. The report does not show when the region's first commit returned.
+
+The other faults, a replacement and a rolling restart were not measured at this build.
+
+## A client at nine sites, before 380ff49b
+
+Nine sites shared 8 cores, without the optimizing compiler. One client had three connections at each, and three followers were killed in turn, in each of two runs.
+Its slowest commit took 695, 667, 703, 701, 696 and 749 ms, against a target of 800. The steal was under 0.2 of the machine's 32 cores.
+
+`uniform --single-client` at 900 updates and 900 reads a second had an update p99 of 2,765, 545 and 278 ms in three consecutive runs of 15 s there, which shows the cold start of those
+cores. [170 ms is out of reach](../decisions/short-lease-and-read-holds.md#why-170-ms-is-out-of-reach) in any case.
+
+## All faults, at 8e458b61
+
+This one run had `RATE=4000 READ_RATE=9000 SLOW_SECONDS=12`, `socketTimeout=1` and a steal of 0.28 cores.
 
 | Updates, ms | Others: median second's p99 | Worst second's | Slowest | Own region: slowest | Its failures |
 | --- | --- | --- | --- | --- | --- |
@@ -15,7 +45,7 @@ It had `SCALE=0.2 RATE=4000 READ_RATE=9000 SLOW_SECONDS=12`, which is a fifth of
 
 No other region had a failure. The causes of the misses were not confirmed:
 
-- 733 and 762 ms match the whole failure timeout, which applies for 30 s after any site has paused.
+- 733 and 762 ms match the whole failure timeout, which then applied for 30 s after any site had paused.
 - The single failures are probably holds, which the generator counts as unknown when their row count is lost.
 - The own region's 643 ms at the cut-off is below the time to end sessions, so its clients were probably still at the standby.
 
