@@ -27,22 +27,23 @@ In a profile of one site, the kernel has about half of the loops' time, and the 
 
 ## Interfaces beside PostgreSQL 15
 
-`bench/scripts/measure-interfaces.sh`, with the server on 8 cores of a **heavily overloaded** Xeon machine, whose load average was 120 to 290. pgbench ran on the crowded cores.
-Steal was up to 1.9 cores in the first run of `380ff49b`, and under 0.2 in the others. The planned three runs of each were not completed, so these figures are only indicative.
+`bench/scripts/measure-interfaces.sh`, with the server on 8 cores of a **heavily overloaded** Xeon machine, whose load average was 120 to 290, and fell to 56 in the second run of `ad6e011f`. pgbench ran on the crowded cores.
+Steal was up to 1.9 cores in the first run of `380ff49b` and the second of `ad6e011f`, and under 0.2 in the others. The planned three runs of each were not completed, so these figures are only indicative.
 The script checks a value of each row in the first four cases.
 
 | Case | µs at a fixed rate: `380ff49b` | `ad6e011f` | Thousands a second, 64 clients: `380ff49b` | `ad6e011f` | PostgreSQL |
 | --- | --- | --- | --- | --- | --- |
-| One row, simple | 59, 53 | 82 | 96, 159 | 108 | 96 |
-| Extended | 62, 52 | 56 | 93, 114 | 157 | 86 |
-| Prepared | 55, 53 | 52 | 103, 165 | 125 | 143 |
-| Prepared, with TLS | 58, 58 | 59 | 60, 109 | 104 | 124 |
-| A pipeline of 20 | 305, 313 | 267 | 12, 17 | 21 | 24 |
-| 50 rows | 187, 196 | 256 | 17, 30 | 25 | 63 |
-| `pgbench -S` | 39, 42 | 48 | 144, 182 | 133 | 156 |
-| `pgbench -N` | 462, 439 | 532 | 9.8, 9.7 | 8.0 | 17 |
+| One row, simple | 59, 53 | 82, 54 | 96, 159 | 108, 176 | 96 |
+| Extended | 62, 52 | 56, 57 | 93, 114 | 157, 185 | 86 |
+| Prepared | 55, 53 | 52, 52 | 103, 165 | 125, 192 | 143 |
+| Prepared, with TLS | 58, 58 | 59, 67 | 60, 109 | 104, 130 | 124 |
+| A pipeline of 20 | 305, 313 | 267, 251 | 12, 17 | 21, 25 | 24 |
+| 50 rows | 187, 196 | 256, 206 | 17, 30 | 25, 31 | 63 |
+| `pgbench -S` | 39, 42 | 48, 45 | 144, 182 | 133, 195 | 156 |
+| `pgbench -N` | 462, 439 | 532, 519 | 9.8, 9.7 | 8.0, 15 | 17 |
 
 PostgreSQL's CPU times from that run are left out. One was an impossible 20 µs, probably because a delayed sample fell outside the load. An earlier run, at a load average of about 70
 and without steal, took 120, 147, 83, 97, 484, 238, 81 and 502 µs, in the table's order.
 
-The worst ratios are the saturated rates of 50 rows, of `pgbench -N` and of the pipeline. The pipeline may also be slower than in `ad6e011f`; its reads still run in a transaction.
+The worst ratios are the saturated rates of 50 rows, of `pgbench -N` and of the pipeline. **The pipeline took about a fifth more CPU time than in `ad6e011f`**, in both runs. We did not find why.
+The saturated rates follow the machine's load, and do not confirm the gain of [more loops](../decisions/client-event-loops.md#more-than-half-of-the-cores), which need spare cores.
