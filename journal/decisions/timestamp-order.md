@@ -106,7 +106,7 @@ Two stampers are as fast as nine, and depend on fewer machines. 619b78f has the 
 
 ## Under faults
 
-[performance.md](../../docs/performance.md#timestamp-order) compares both orderings under loss, a busy machine, a clock error, pauses
+[The runs at 40 GB](../measurements/earlier-releases-at-40-gb.md#timestamp-order) compare both orderings under loss, a busy machine, a clock error, pauses
 and crashes. In one of two runs, the pause of a site that stamps nothing still cost 340 ms; we did not find out why.
 
 With timestamps, 37 of the 38 scenarios of `fault-test --disk-images` passed, spread over nine machines of 8 cores.

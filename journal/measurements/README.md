@@ -30,5 +30,6 @@
 - [The CPU cost of the restructuring](cost-of-the-restructuring.md)
 - [A baseline for `checkout` and `opening`](checkout-and-opening-baseline.md)
 - [The first run of checkouts on nine machines](first-run-of-checkouts-on-nine-machines.md)
+- [Releases 0.2.0 and 0.3.0 at 40 GB](earlier-releases-at-40-gb.md)
 - [Release 0.4.0 at 40 GB on nine machines](release-on-nine-machines.md)
 - [The CPU time of 0.4.0 on one machine](cpu-time-of-0.4.0.md)

@@ -2,10 +2,10 @@
 
 Earlier headline figures came from data that fits in the cache. At 40 GB, 601185d did not carry the reads.
 [table-reader.md](../decisions/table-reader.md) has the change; this entry has the runs on nine machines that
-[performance.md](../../docs/performance.md) does not.
+[the summary](earlier-releases-at-40-gb.md) does not.
 
 We used three sets of nine machines, A, B and C, often at the same time. Time taken by the hosts appeared on one machine at
-first, and on three or four later. Our own sets may have shared hosts; we could not tell. These letters are not those of today's performance.md.
+first, and on three or four later. Our own sets may have shared hosts; we could not tell. These letters are not those of the summary.
 Latencies are in ms.
 
 | Set | Commit | Load | Update p50, p99, p99.9 | Reads | Cores of a site |
@@ -55,7 +55,7 @@ cd97c1d fixed it.
 
 ## From 175 to 140 ms
 
-The peak on set A of performance.md, one run of 25 to 30 s for each figure unless noted. The hosts' load drifted between the rows.
+The peak on set A of the summary, one run of 25 to 30 s for each figure unless noted. The hosts' load drifted between the rows.
 
 | Commit | What it adds | Update p99 | Read p99 | Cores of a site |
 | --- | --- | --- | --- | --- |

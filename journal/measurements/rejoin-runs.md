@@ -1,6 +1,6 @@
 # Rejoins and restarts on nine machines
 
-[The last section](#at-the-peak) has the runs behind [the current figures](../../docs/performance.md). All others predate 601185d, and so the
+[The last section](#at-the-peak) has the runs behind [the figures of 0.2.0](earlier-releases-at-40-gb.md). All others predate 601185d, and so the
 [table reader](../decisions/table-reader.md) and the [pacing of transfers](../decisions/state-transfer.md#pacing-by-the-donors-latency).
 
 ## Copying the full data set under load
