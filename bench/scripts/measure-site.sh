@@ -17,7 +17,7 @@
 #   LOG_DIRECTORY  receives the site's log at its next start, for a test of power loss on another file system
 #   PROFILER       libasyncProfiler.so, for a CPU profile of each run
 #   FAULTS         the faults of a run; see site/faults.sh
-#   FAILOVER=1     updates use the URL of docs/guides/failover.md; reads stay at their site
+#   FAILOVER_SITES ids of further sites, with which updates use the URL of docs/guides/failover.md; reads stay at their site
 #   HISTORY=1      a run also records a history for `check-history`
 # Set the delays between the machines before the sites start.
 # Machines exchange files, private keys included, over plain HTTP, so use it on a private test network only.

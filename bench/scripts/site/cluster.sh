@@ -5,7 +5,7 @@ fetch_page() { curl --silent --fail --noproxy '*' --max-time 1 "http://127.0.0.1
 
 get_site_pid() { cat "$work_directory/site.pid"; }
 
-format_address() { echo "${hosts[($1 - 1) % site_count]}:$((base_port + ($1 - 1) % site_count + 1))"; }
+format_address() { echo "${hosts[$1 - 1]}:$((base_port + $1))"; }
 
 import_backup() {
   "$script_directory/import-rail-data.sh" "$1" "$work_directory/backup"

@@ -45,7 +45,7 @@ inject_fault() {
     halt) kill -STOP "$(get_site_pid)" && sleep 1 && stop_site KILL && sleep "$2" ;;
     return)
       PGPASSWORD=$ORDO_PASSWORD psql -qAt -h 127.0.0.1 -p $((base_port + site)) -U ordo -o /dev/null -c "SELECT pg_terminate_backend(pid), pg_sleep(0.002)
-        FROM pg_stat_activity WHERE application_name LIKE 'bench-%' AND application_name <> 'bench-$site'" ordo || true
+        FROM pg_stat_activity WHERE application_name LIKE 'bench-%' AND application_name <> 'bench-$site'" ordo 2>/dev/null || true
       ;;
     *) echo "unknown fault=$1" >&2 && false ;;
   esac

@@ -1,9 +1,10 @@
 # shellcheck shell=bash
 # Part of measure-site.sh: loads, their reports and their checks.
 
-# Prints the documented URL, with this site and the next two.
+# Prints the documented URL, with this site and FAILOVER_SITES.
 format_failover_url() {
-  echo "jdbc:postgresql://$(format_address "$site"),$(format_address $((site + 1))),$(format_address $((site + 2)))/ordo?$(
+  local id
+  echo "jdbc:postgresql://$(for id in $site $FAILOVER_SITES; do format_address "$id"; done | paste -sd,)/ordo?$(
     sed -n 's/^jdbc:postgresql:.*?\(.*\)&ApplicationName.*/\1/p' "$script_directory/../../docs/guides/failover.md" |
       sed "s|ca.crt|$site_directory/tls/ca.crt|"
   )"
@@ -37,7 +38,7 @@ run_workload() {
   [[ ! -e $export_directory/$label.barrier ]] || { echo "label=$label is already in use" >&2 && return 1; }
   mkdir -p "$directory" "$summary_directory" "$work_directory/histories/$label"
   [[ -z ${HISTORY:-} ]] || ((site > 1)) || "$generator" history init --url "$url" --results "$work_directory/histories/$label" >/dev/null
-  [[ -z ${FAILOVER:-} ]] || url_options=(--url "$(format_failover_url)" --read-url "$url")
+  [[ -z ${FAILOVER_SITES:-} ]] || url_options=(--url "$(format_failover_url)" --read-url "$url")
   start_time=$(await_barrier "$label")
   start_time=$((start_time + ${CONNECT_SECONDS:-6}))
   "$generator" bench run "${url_options[@]}" --site-count "$site_count" --first-site "$site" --results "$directory" \
