@@ -14,7 +14,8 @@ download_file() {
 # Copies stdin to the file $1 of the export directory.
 export_file() { cat >"$export_directory/$1.part" && mv "$export_directory/$1.part" "$export_directory/$1"; }
 
-is_running() { [[ -f $1 ]] && grep -qs '^State:[^Z]*$' "/proc/$(<"$1")/status"; }
+# The main thread of a killed process is a zombie while other threads still hold its ports.
+is_running() { [[ -f $1 ]] && grep -qsE '^State:[^Z]*$|^Threads:\s*([2-9]|[0-9]{2,})$' "/proc/$(<"$1")/status"; }
 
 start_file_server() {
   ! is_running "$work_directory/file-server.pid" || return 0
