@@ -75,14 +75,15 @@ inject_faults() {
     name=$fault
     if is_sequencer; then name="*$fault"; fi
     [[ $target == "$site" || $target == all || $fault == kill-in-view-change || ($target == sequencer && $name == \**) ]] || continue
-    sleep_until $(($2 + second))
+    [[ $fault == kill-in-view-change ]] || sleep_until $(($2 + second))
     start_epoch_seconds=$EPOCHREALTIME
     case $fault:$target in
       return:*) inject_fault return && continue ;;
       restart:all) ((site == 1)) || download_file $((site - 1)) "$1-$second.restarted" "$work_directory/barrier" ;;
       kill-in-view-change:*)
-        "$script_directory/site/kill-in-view-change.py" $((base_port + 200 + site)) "$(get_site_pid)" "$target" \
+        "$script_directory/site/kill-in-view-change.py" $((base_port + 200 + site)) "$(get_site_pid)" "$target" $(($2 + second)) \
           >"$summary_directory/view-change-$site.txt" || continue
+        start_epoch_seconds=$EPOCHREALTIME
         ;;
     esac
     record_period "$name" inject_fault "$fault" "${duration:-5}"

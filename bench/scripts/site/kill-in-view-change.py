@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Kills a site if it is the sequencer, or is SECOND_SITE_ID and enters a new view: kill-in-view-change.py ADMIN_PORT PID SECOND_SITE_ID.
+"""Kills a site if it is the sequencer, or is SECOND_SITE_ID and enters a new view: kill-in-view-change.py ADMIN_PORT PID SECOND_SITE_ID EPOCH_SECONDS.
 
+It must start before EPOCH_SECONDS, the time of the sequencer's kill, to read the old view.
 Prints the most transactions that the site had in flight, and exits with 1 if the site was not killed.
 """
 import json
@@ -19,9 +20,10 @@ def fetch_status(port):
         return json.load(response)
 
 
-def watch_site(port, pid, second_site_id):
-    deadline = time.monotonic() + WATCH_SECONDS
+def watch_site(port, pid, second_site_id, kill_epoch_seconds):
     status = fetch_status(port)
+    time.sleep(max(0, kill_epoch_seconds - time.time()))
+    deadline = time.monotonic() + WATCH_SECONDS
     old_view, was_sequencer, in_flight_count = status["view"], status["is_sequencer"], 0
     while time.monotonic() < deadline:
         in_flight_count = max(in_flight_count, status["in_flight_count"])

@@ -24,6 +24,8 @@ def print_summary(directory):
     view_changes = [path.read_text().strip() for path in sorted(directory.glob("view-change-*.txt"))]
     if view_changes:
         print(f"  {sum(int(line.split()[0]) for line in view_changes)} in flight in all:", *(line for line in view_changes if "killed" in line), sep="\n    ")
+        if sum("killed" in line for line in view_changes) < 2:
+            print("  the crash during the view change did not arise")
     for line in re.findall(r"^.*(?: x |unknown outcomes: [1-9]|moves to).*$", report, re.M)[:6]:
         print("  " + " ".join(line.split())[:160])
     if "ANOMALY" in report or len(generator_cores) != len(usages):
