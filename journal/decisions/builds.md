@@ -55,3 +55,12 @@ On 20 million rows of two columns, one INSERT took 78 s, and one UPDATE 84 s. A 
 Meanwhile none of 11,739 updates of another table failed; their p99 was 36 ms, and the slowest took 0.2 s.
 
 The steps remain for expressions that read more than their row, for exclusion constraints, and for the indexes that an upgrade rebuilds.
+
+## Django on the full data set
+
+At e70879e2, on one idle site with 164 million bookings and 24 shared cores, one run each: `AddIndex` took 88 s and 501 s of CPU time, with 3.2 cores of steal. A check constraint took
+32 s, and a column with a default under 0.1 s. PostgreSQL took 4.8 s for the same index on 5 million such rows, with one worker, at a far higher load; it was not run at full size.
+
+A COPY of 2 million rows took 19.5 s against PostgreSQL's 5.3, and one of TPC-H's 1.8 million line items 29 s against 8.3.
+
+Past 100 violations, rows shared the first row's error, even after that row was repaired. So an internal error, whose outcome is unknown, could be reported as a definite abort.
