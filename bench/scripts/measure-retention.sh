@@ -7,7 +7,7 @@ minute_count=$1
 base_port=${2:-5440}
 ordo=$(cd "$(dirname "$0")/../.." && pwd)/ordo
 directory=$(mktemp -d)
-trap 'kill $(jobs -p) 2>/dev/null; "$ordo" cluster stop --data-dir "$directory/cluster" >/dev/null; rm -rf "$directory"' EXIT
+trap 'kill $(jobs -p) 2>/dev/null || true; "$ordo" cluster stop --data-dir "$directory/cluster" >/dev/null; rm -rf "$directory"' EXIT
 "$ordo" cluster start --data-dir "$directory/cluster" --sites 3 --base-port "$base_port" --set memory.budget=3GB >/dev/null
 PGPASSWORD=$(<"$directory/cluster/password")
 export PGPASSWORD PGHOST=127.0.0.1 PGUSER=ordo PGDATABASE=ordo PGAPPNAME=retention
