@@ -53,7 +53,7 @@ so the rail checks did not run. `ordo verify` matched all ten sites. **The histo
 
 | Check | Finding |
 | --- | --- |
-| P2 and escrow | 171 unknown elements and 27 wrong sums. The killed recorder lost its last attempts, and the examples that the checker printed are all from that period. No other check of P1 to P3 failed |
+| P2 and escrow | 171 unknown elements and 27 wrong sums. The killed recorder lost its last attempts, and all 171 elements are among the last 1,400 of its 4 million ids. The sums were not traced singly. No other check of P1 to P3 failed |
 | P4: response time and stalls | One answer of 3.4 s, and stalls of 5.1 and 3.7 s, all beside restarted sites |
 | P4: recovery | Four killed sites needed 90 to 99 s to commit again |
 | P4: availability | 19,159 refusals. The twelve that it printed are at the standby, which had no majority. Whether the checker wrongly counts it as connected was not examined |
