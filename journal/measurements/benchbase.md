@@ -54,3 +54,12 @@ Both `fail` and `wait` pay this: 11 grants and the commit are 12 latencies of 83
 | `off` by default | As at `ad6e011f` | Orders are charged twice again, with default settings |
 | Only a transaction's first locking statement waits, and the later grants overlap | About half of that, by estimate | A row is returned before it is excluded, so an order is charged twice whenever its lock is not the first |
 | Leases on key ranges | Unchanged unless each warehouse is used at one site | Two sites cannot both answer for one row without a message. Other sites' plain writes would wait for a revocation |
+
+## The release
+
+One run of 15 s each, with 20 terminals at site 1 of three. Both builds ran side by side on a shared machine, at a load average of 15 to 25 and a steal of at most 0.03 cores.
+
+| Transactions a second | `ad6e011f` | `2423af6b` | With `ordo.row_locks = off` |
+| --- | --- | --- | --- |
+| TPC-C | 305 | 50 | 304 |
+| SEATS | 602 | 603 | |
