@@ -6,6 +6,7 @@
 - [What a fault costs its region and the others](faults-by-region.md)
 - [Can the checks fail?](planted-bugs.md)
 - [Two generated tests, and whether they can fail](generated-tests.md)
+- [An independent check of release 0.4.0](independent-check-of-0.4.0.md)
 - [An independent check of row deltas, failover and the upgrade](independent-check-of-row-deltas.md)
 - [An independent check of partial replay, failover, storage and builds](independent-check-of-replay-failover-and-builds.md)
 - [PostgreSQL's regression suite](postgres-regression-suite.md)
