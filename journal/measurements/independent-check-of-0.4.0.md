@@ -45,12 +45,15 @@ rollback, crash and restore from ad6e011f. They had 234,546 attempts and 30 faul
 
 **Nothing was lost and no answer was wrong, but P4 failed in both fault runs.** The printed cases are answers of 3.1 to 3.3 s, and refusals at sites that had lost their lease.
 
+The same three runs were then repeated without the test suite, at a load average of up to 86. They had 366,022 attempts and 43 faults, and one violation:
+an answer of 3.7 s, 26 s into the run with five sites.
+
 ## Earlier runs
 
 Sixteen runs, from e323263d to 77ed3dd6, had 949,985 attempts and 116 faults, at load averages of 61 to 330. None violated a check of durability or isolation, and only two passed all checks.
 
-- Most broke P4. In eight, a node needed over 60 s to commit again after a fault, up to 216 s. Three of those were aborted for it, so their records were not checked.
-- Two more were aborted by errors of the harness.
+- Most broke P4. In eight, a node needed over 60 s to commit again after a fault. Three of those were aborted for it, so their records were not checked.
+- Two more were aborted by errors of the harness. Two further runs, not counted above, reached their time limits without a verdict.
 - Four had errors that the checker did not expect. Those that were printed are 0A000 for MERGE on a build without it, 42P17 for a table that was not partitioned, 58030 on a full disk, and
   55000 for a migration whose site had paused. That last message names an advisory lock although the client took none, and is unchanged.
 
@@ -65,8 +68,8 @@ Sixteen runs, from e323263d to 77ed3dd6, had 949,985 attempts and 116 faults, at
 
 ## The earlier reproductions
 
-At 380ff49b, 133 of 148 passed, at a high load. `many_truncates_stall_all_sites` had an answer of 5.4 s, and had passed at 6d43f43d. `request_id_taken_by_read_only_call` sets its id outside a
+At 380ff49b, 133 of 148 passed, at a high load. `many_truncates_stall_all_sites` had an answer of 5.4 s, and had passed at 6d43f43d, so a regression is not ruled out. `request_id_taken_by_read_only_call` sets its id outside a
 transaction, which now gets 25P01, and sells nothing. Thirteen failed in their set-up, and so checked nothing. Five of their logs were read: one set its id in the same way,
-one met a row lock, one took an advisory lock before the finalization, and two did not reach their precondition.
+one met a row lock, one took an advisory lock before the finalization, and two did not reach their precondition, among them `damaged_sector_loses_commit`.
 
 The demo passed from the package of the final code. Not run: the tests on 2 cores, and this checker at 40 GB.
