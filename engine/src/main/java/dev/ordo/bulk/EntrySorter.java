@@ -35,7 +35,7 @@ public final class EntrySorter implements AutoCloseable {
     private static final long MIN_PARTITION_BYTES = 2 << 20;
     private static final long MAX_PARTITION_BYTES = 48 << 20;
 
-    /** A part of a run. It is in the file at position, unless it has its content. */
+    /** A part of a run. It is in the file at position, unless it has its content. An entry of blockBytes or more is a block by itself. */
     private record Block(byte[] firstKey, long position, int byteCount, byte @Nullable [] content) {}
 
     private record Run(List<Block> blocks, byte[] lastKey) {}
@@ -81,6 +81,9 @@ public final class EntrySorter implements AutoCloseable {
 
         private void appendSorted(BuildEntry entry) {
             byte[] key = entry.key();
+            if (entry.value().length >= blockBytes) {
+                endBlock();
+            }
             int sharedCount = block.size() == 0 ? 0 : Math.max(0, Arrays.mismatch(lastKey, key));
             firstKey = block.size() == 0 ? key : firstKey;
             lastKey = key;
@@ -191,10 +194,14 @@ public final class EntrySorter implements AutoCloseable {
         }
     }
 
+    /** Holds a block only between two of its entries, so the memory of a merge does not depend on the size of the largest entries. */
     private final class RunReader {
         private final Iterator<Block> blocks;
         private ByteReader in = new ByteReader(new byte[0]);
         private byte[] key = {};
+
+        /** Null, or the block that starts with key and has not been read yet. */
+        private @Nullable Block unreadBlock;
 
         /** Reads the first key from start on, which run must have. */
         RunReader(Run run, byte[] start) {
@@ -210,20 +217,32 @@ public final class EntrySorter implements AutoCloseable {
         }
 
         boolean readKey() {
-            if (!in.hasRemaining()) {
-                if (!blocks.hasNext()) {
-                    return false;
-                }
-                in = new ByteReader(readBlock(blocks.next()));
+            if (in.hasRemaining()) {
+                decodeKey();
+                return true;
             }
+            in = new ByteReader(new byte[0]);
+            if (!blocks.hasNext()) {
+                return false;
+            }
+            unreadBlock = blocks.next();
+            key = unreadBlock.firstKey;
+            return true;
+        }
+
+        private void decodeKey() {
             key = Arrays.copyOf(key, in.readVarInt());
             int sharedCount = in.readVarInt();
             System.arraycopy(in.array(), in.skip(key.length - sharedCount), key, sharedCount, key.length - sharedCount);
-            return true;
         }
 
         /** Reads the rest of the entry whose key was read last. */
         BuildEntry readEntry() {
+            if (unreadBlock != null) {
+                in = new ByteReader(readBlock(unreadBlock));
+                unreadBlock = null;
+                decodeKey();
+            }
             return new BuildEntry(key, in.readSizedBytes(), in.readVarLong());
         }
     }

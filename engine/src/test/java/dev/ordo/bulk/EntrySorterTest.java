@@ -2,8 +2,10 @@ package dev.ordo.bulk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.ordo.storage.BulkLoad;
 import dev.ordo.storage.MemoryStore;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,5 +43,27 @@ class EntrySorterTest {
         expectedKeys.sort(Arrays::compareUnsigned);
         assertThat(Arrays.deepEquals(mergedKeys.toArray(), expectedKeys.toArray()))
                 .isTrue();
+    }
+
+    @Test
+    void mergeReadsALargeEntryOnlyWhenItIsNext() {
+        int valueBytes = 256 << 10;
+        int runCount = 64;
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        List<Long> allocatedBytes = new ArrayList<>();
+        try (BulkLoad load = new MemoryStore().createBulkLoad();
+                EntrySorter sorter = new EntrySorter(load, valueBytes)) {
+            EntrySorter.Input input = sorter.new Input();
+            for (int index = 0; index < runCount; index++) {
+                input.addEntry(new BuildEntry(new byte[] {0, (byte) index}, new byte[1], 1));
+                input.addEntry(new BuildEntry(new byte[] {1, (byte) index}, new byte[valueBytes], 1));
+            }
+            long initialBytes = threads.getCurrentThreadAllocatedBytes();
+            sorter.mergeRange(
+                    KeyRange.ALL, _ -> allocatedBytes.add(threads.getCurrentThreadAllocatedBytes() - initialBytes));
+        }
+
+        assertThat(allocatedBytes).hasSize(2 * runCount);
+        assertThat(allocatedBytes.get(runCount)).isLessThan(runCount * valueBytes / 4);
     }
 }
