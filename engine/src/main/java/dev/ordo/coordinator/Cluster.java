@@ -1,6 +1,8 @@
 package dev.ordo.coordinator;
 
+import dev.ordo.broadcast.entry.Configuration;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What an {@link Engine} needs from the other sites. All methods are thread-safe and return without blocking. */
@@ -28,6 +30,27 @@ public interface Cluster {
 
     /** Returns the sites of the configuration, this one included, in id order. */
     List<Site> getSites();
+
+    /** Returns the ids of the sites that vote. A standby does not, and an added site only once it has caught up. */
+    default List<Integer> listVoterIds() {
+        return getSites().stream()
+                .filter(site -> !site.isStandby())
+                .map(Site::id)
+                .toList();
+    }
+
+    static List<Integer> listVoterIds(Configuration configuration) {
+        return configuration.sites().stream()
+                .filter(Configuration.Site::isVoter)
+                .map(Configuration.Site::id)
+                .toList();
+    }
+
+    /** Returns whether a majority of the voters has an id that satisfies condition. */
+    default boolean isTrueForMajority(IntPredicate condition) {
+        List<Integer> voterIds = listVoterIds();
+        return 2 * voterIds.stream().filter(condition::test).count() > voterIds.size();
+    }
 
     /** Returns whether this site exchanges messages with a majority, even if the order is stalled. */
     boolean hasMajority();

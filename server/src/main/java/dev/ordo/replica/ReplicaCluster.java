@@ -1,6 +1,8 @@
 package dev.ordo.replica;
 
+import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.coordinator.Cluster;
+import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.statemachine.message.ReplicaHeader;
 import dev.ordo.storage.Snapshot;
@@ -73,6 +75,15 @@ public final class ReplicaCluster implements Cluster {
     @Override
     public List<Cluster.Site> getSites() {
         return link.getSites().sites();
+    }
+
+    /** The feed does not say who votes, so this reads the applied configuration. */
+    @Override
+    public List<Integer> listVoterIds() {
+        try (Snapshot snapshot = store.acquireSnapshot()) {
+            OrderState state = ClusterRecord.readOrderState(snapshot);
+            return state == null ? Cluster.super.listVoterIds() : Cluster.listVoterIds(state.getConfiguration());
+        }
     }
 
     @Override

@@ -208,10 +208,10 @@ final class Replica implements Node, Follower.Listener {
     }
 
     private ReadinessGate.Sample sampleReadiness() {
-        List<Cluster.Site> sites = cluster.getSites();
-        long activeCount = sites.stream()
+        List<Integer> activeIds = cluster.getSites().stream()
                 .filter(site -> site.state().equals(SiteState.ACTIVE.getLabel()))
-                .count();
+                .map(Cluster.Site::id)
+                .toList();
         // The search for another upstream ends within the lease, if any site can be reached.
         boolean hasLease = engine.isCurrent();
         return new ReadinessGate.Sample(
@@ -219,7 +219,7 @@ final class Replica implements Node, Follower.Listener {
                 hasLease || cluster.hasMajority(),
                 false,
                 false,
-                cluster.hasMajority() && 2 * activeCount > sites.size(),
+                cluster.hasMajority() && cluster.isTrueForMajority(activeIds::contains),
                 0,
                 0);
     }

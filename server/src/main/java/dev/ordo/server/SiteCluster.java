@@ -114,6 +114,11 @@ final class SiteCluster implements Cluster, RecoveryHost {
     }
 
     @Override
+    public List<Integer> listVoterIds() {
+        return Cluster.listVoterIds(protocolThread.getStatus().configuration());
+    }
+
+    @Override
     public boolean isRerouting() {
         return protocolThread.getStatus().isRerouting();
     }

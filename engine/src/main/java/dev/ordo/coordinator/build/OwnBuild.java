@@ -1,6 +1,5 @@
 package dev.ordo.coordinator.build;
 
-import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.admission.WorkerWaits;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
@@ -11,7 +10,6 @@ import dev.ordo.statemachine.build.LocalBuild;
 import dev.ordo.statemachine.message.BuildPhase;
 import dev.ordo.statemachine.message.Message;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -131,9 +129,7 @@ public final class OwnBuild {
         if (status.error() != null) {
             throw status.error();
         }
-        List<Cluster.Site> sites = site.cluster.getSites();
-        return status.phase() == phase
-                && sites.stream().filter(other -> isReady(other.id())).count() > sites.size() / 2;
+        return status.phase() == phase && site.cluster.isTrueForMajority(this::isReady);
     }
 
     private boolean isReady(int siteId) {

@@ -4,7 +4,6 @@ import dev.ordo.coordinator.Cluster;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
 import java.util.LinkedHashMap;
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,12 +68,6 @@ public final class DigestMonitor {
                     originSiteId);
         }
         differingSites |= originBit;
-        List<Cluster.Site> voters =
-                cluster.getSites().stream().filter(site -> !site.isStandby()).toList();
-        return 2
-                        * voters.stream()
-                                .filter(voter -> (differingSites & (1L << voter.id())) != 0)
-                                .count()
-                > voters.size();
+        return cluster.isTrueForMajority(voterId -> (differingSites & (1L << voterId)) != 0);
     }
 }
