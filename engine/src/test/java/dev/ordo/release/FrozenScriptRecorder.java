@@ -82,12 +82,12 @@ final class FrozenScriptRecorder {
         }
     }
 
-    private void commitOpenTransaction() {
+    private void commitOpenTransaction() throws Exception {
         tryRun(client::commit);
         client = cluster.connect(1, "recorder");
     }
 
-    private void searchLargestSize(String queryFormat) {
+    private void searchLargestSize(String queryFormat) throws Exception {
         int replayedSize = 0;
         int refusedSize = 1 << 14;
         while (refusedSize - replayedSize > 1) {
@@ -100,13 +100,13 @@ final class FrozenScriptRecorder {
         }
     }
 
-    private boolean tryReplayQuery(String query) {
+    private boolean tryReplayQuery(String query) throws Exception {
         return tryReplay(
                 "FOR probe_row IN %s LOOP probe_text := concat(probe_text, probe_row); END LOOP".formatted(query));
     }
 
     /** Returns whether command has committed in a replay. If its first execution fails, only the replay runs it. */
-    private boolean tryReplay(String command) {
+    private boolean tryReplay(String command) throws Exception {
         if (!tryExecute("is_replay IS NOT NULL", command) && !tryExecute("is_replay", command)) {
             return false;
         }
@@ -116,7 +116,7 @@ final class FrozenScriptRecorder {
         return isCommitted;
     }
 
-    private boolean tryExecute(String condition, String command) {
+    private boolean tryExecute(String condition, String command) throws Exception {
         boolean isExecuted = tryRun(() -> client.executeHeld("""
                 DO $probe$ DECLARE probe_row record; probe_text text; BEGIN
                 IF (SELECT %s FROM public.probe) THEN %s; END IF;
@@ -127,13 +127,16 @@ final class FrozenScriptRecorder {
         return isExecuted;
     }
 
-    private static boolean tryRun(Runnable action) {
-        try {
-            action.run();
-            return true;
-        } catch (SqlException e) {
-            System.err.println(e.code() + " " + e.getMessage());
-            return false;
-        }
+    /** Runs action on a worker, because a statement may wait for a reservation of sequence values. */
+    private boolean tryRun(Runnable action) throws Exception {
+        return client.runOnWorker(() -> {
+            try {
+                action.run();
+                return true;
+            } catch (SqlException e) {
+                System.err.println(e.code() + " " + e.getMessage());
+                return false;
+            }
+        });
     }
 }
