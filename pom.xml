@@ -5,7 +5,7 @@
 
   <groupId>dev.ordo</groupId>
   <artifactId>ordo</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Ordo</name>
   <description>A fully replicated, serializable SQL database for wide-area networks</description>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.ordo</groupId>
     <artifactId>ordo</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>ordo-simulation</artifactId>

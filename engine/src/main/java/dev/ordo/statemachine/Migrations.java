@@ -1,5 +1,6 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.Write;
@@ -16,7 +17,9 @@ final class Migrations {
 
     /** Returns all migrations, in the order in which they run. */
     private static List<Migration> listMigrations(SqlEngine sqlEngine) {
-        return List.of(new Migration(ClusterVersion.BOUND_DEFINITIONS, sqlEngine::migrateDefinitions));
+        return List.of(
+                new Migration(ClusterVersion.BOUND_DEFINITIONS, sqlEngine::migrateDefinitions),
+                new Migration(ClusterVersion.SECOND_CORRECTIONS, CatalogStore::endVersion5Semantics));
     }
 
     /** Converts the state of writer from previousVersion to the version of record, and adds the writes to the digest. */

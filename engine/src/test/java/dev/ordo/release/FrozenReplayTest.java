@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -87,9 +88,10 @@ class FrozenReplayTest {
     }
 
     static Stream<Path> listScriptLogs() throws IOException {
-        return Stream.concat(
+        return Streams.concat(
                 MoreFiles.listFiles(LOG_DIRECTORY.resolve("cluster-version-3")).stream(),
-                MoreFiles.listFiles(LOG_DIRECTORY.resolve("cluster-version-4")).stream());
+                MoreFiles.listFiles(LOG_DIRECTORY.resolve("cluster-version-4")).stream(),
+                MoreFiles.listFiles(LOG_DIRECTORY.resolve("cluster-version-5")).stream());
     }
 
     /** {@link FrozenScriptRecorder} wrote these logs with the code of their releases, wrong results included. */

@@ -11,6 +11,7 @@ import dev.ordo.coordinator.Timeouts;
 import dev.ordo.engine.Engine;
 import dev.ordo.engine.EngineConfig;
 import dev.ordo.release.FrozenLog;
+import dev.ordo.release.FrozenOrderRecorder;
 import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
@@ -97,6 +98,7 @@ public final class VirtualCluster {
             sites.add(new VirtualSite(id, createFoundingStore(configuration, clusterVersion)));
             order.add(new OrderedEntry(0, new Entry(id + 1L, 0, 0, new Rejoin(id, INCARNATION))));
         }
+        FrozenOrderRecorder.registerCluster(this);
         sites.forEach(VirtualSite::startEngine);
         runUntil(() -> sites.stream().allMatch(site -> site.engine.isCurrent()));
     }

@@ -8,7 +8,7 @@ package dev.ordo.statemachine.version;
  */
 public final class ClusterVersion {
     /** The version that this release implements. A new cluster starts at it. */
-    public static final int SUPPORTED = 5;
+    public static final int SUPPORTED = 6;
 
     // Release 0.1.0.
     public static final int LEASE_UPTIME = 2;
@@ -37,7 +37,7 @@ public final class ClusterVersion {
     public static final int CORRECTIONS = 4;
 
     // Release 0.4.0.
-    /** This release's SQL engine evaluates entries. Below it, that of the previous release does. */
+    /** This release's SQL engine evaluates entries. Below it, that of release 0.3.0 does. */
     public static final int CURRENT_SQL = 5;
 
     public static final int COMMIT_SECTIONS = 5;
@@ -75,6 +75,10 @@ public final class ClusterVersion {
     public static final int ROW_DELTAS = 5;
     /** Each site computes indexes, validations and rewrites from its own rows. */
     public static final int BUILDS = 5;
+
+    // Release 0.5.0.
+    /** Its corrections of outcomes. Package {@code sql} reads this gate as {@code Catalog.hasVersion5Semantics}. */
+    public static final int SECOND_CORRECTIONS = 6;
 
     private ClusterVersion() {}
 }

@@ -70,6 +70,14 @@ public final class Catalog {
         return version;
     }
 
+    /**
+     * Returns whether the cluster version is below 6. SQL must then give the results, errors, keys and costs of release 0.4.0, its bugs
+     * included, because sites of that release apply the same entries, and its logs and archives hold acknowledged outcomes.
+     */
+    public boolean hasVersion5Semantics() {
+        return version.hasVersion5Semantics();
+    }
+
     /** Returns all objects of {@code kind}. */
     public <T> List<T> getObjects(Class<T> kind) {
         return kind.isRecord()

@@ -61,7 +61,7 @@ public final class CatalogEditor {
     /** Returns the first of oidCount consecutive unused oids. */
     public int allocateOids(int oidCount) {
         int firstOid = ids.allocateIds(IdAllocator.Kind.OID, version.nextOid(), oidCount);
-        version = new CatalogVersion(version.digest(), Math.addExact(firstOid, oidCount), version.nextStorageId());
+        version = version.withNextIds(Math.addExact(firstOid, oidCount), version.nextStorageId());
         for (int oid = firstOid; oid < version.nextOid(); oid++) {
             catalog.objects.recordKey(CertificationKeys.ofObject(oid));
         }
@@ -71,7 +71,7 @@ public final class CatalogEditor {
     /** Returns an unused storage id. The next change stores the allocation. */
     public int allocateStorageId() {
         int storageId = ids.allocateIds(IdAllocator.Kind.STORAGE_ID, version.nextStorageId(), 1);
-        version = new CatalogVersion(version.digest(), version.nextOid(), Math.incrementExact(storageId));
+        version = version.withNextIds(version.nextOid(), Math.incrementExact(storageId));
         catalog.objects.recordKey(CertificationKeys.ofStorage(storageId));
         return storageId;
     }

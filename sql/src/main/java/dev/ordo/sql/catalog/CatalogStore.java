@@ -62,11 +62,20 @@ public final class CatalogStore {
     public static byte[] mergeVersions(byte[] currentValue, byte[] changeValue) {
         CatalogVersion current = VersionEntry.decode(currentValue).version();
         CatalogVersion change = VersionEntry.decode(changeValue).version();
-        CatalogVersion merged = new CatalogVersion(
-                current.withChange(CatalogKeys.VERSION, changeValue).digest(),
-                Math.max(current.nextOid(), change.nextOid()),
-                Math.max(current.nextStorageId(), change.nextStorageId()));
+        CatalogVersion merged = current.withChange(CatalogKeys.VERSION, changeValue)
+                .withNextIds(
+                        Math.max(current.nextOid(), change.nextOid()),
+                        Math.max(current.nextStorageId(), change.nextStorageId()));
         return new VersionEntry(merged, null, List.of()).encode();
+    }
+
+    /** Ends {@link Catalog#hasVersion5Semantics} in the catalog of transaction. Each cached plan then belongs to another version. */
+    public static void endVersion5Semantics(KeyValueTransaction transaction) {
+        CatalogVersion previous = VersionEntry.decode(Objects.requireNonNull(transaction.get(CatalogKeys.VERSION)))
+                .version();
+        CatalogVersion version =
+                new CatalogVersion(previous.digest(), previous.nextOid(), previous.nextStorageId(), false);
+        transaction.put(CatalogKeys.VERSION, new VersionEntry(version, null, List.of()).encode());
     }
 
     /**

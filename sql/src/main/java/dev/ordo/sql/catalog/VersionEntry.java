@@ -12,12 +12,15 @@ import org.jspecify.annotations.Nullable;
  *     so that a site that has it need not read the others; null if there is no such shortcut
  */
 record VersionEntry(CatalogVersion version, @Nullable CatalogVersion parent, List<Integer> changedOids) {
-    private static final byte FORMAT_VERSION = 1;
+    private static final byte FORMAT_VERSION = 2;
+
+    /** Has the same layout, and marks a catalog with {@link Catalog#hasVersion5Semantics}. */
+    private static final byte FIRST_FORMAT_VERSION = 1;
 
     byte[] encode() {
         int parentBytes = parent == null ? 0 : CatalogVersion.BYTES + Integer.BYTES * changedOids.size();
-        ByteBuffer buffer =
-                ByteBuffer.allocate(1 + CatalogVersion.BYTES + parentBytes).put(FORMAT_VERSION);
+        ByteBuffer buffer = ByteBuffer.allocate(1 + CatalogVersion.BYTES + parentBytes)
+                .put(version.hasVersion5Semantics() ? FIRST_FORMAT_VERSION : FORMAT_VERSION);
         version.write(buffer);
         if (parent != null) {
             parent.write(buffer);
@@ -29,12 +32,13 @@ record VersionEntry(CatalogVersion version, @Nullable CatalogVersion parent, Lis
     static VersionEntry decode(byte[] value) {
         ByteBuffer buffer = ByteBuffer.wrap(value);
         byte formatVersion = buffer.get();
-        if (formatVersion != FORMAT_VERSION) {
+        boolean hasVersion5Semantics = formatVersion == FIRST_FORMAT_VERSION;
+        if (formatVersion != FORMAT_VERSION && !hasVersion5Semantics) {
             throw new IllegalStateException("unknown catalog format: formatVersion=%d, supportedVersion=%d"
                     .formatted(formatVersion, FORMAT_VERSION));
         }
-        CatalogVersion version = CatalogVersion.read(buffer);
-        CatalogVersion parent = buffer.hasRemaining() ? CatalogVersion.read(buffer) : null;
+        CatalogVersion version = CatalogVersion.read(buffer, hasVersion5Semantics);
+        CatalogVersion parent = buffer.hasRemaining() ? CatalogVersion.read(buffer, hasVersion5Semantics) : null;
         List<Integer> changedOids = new ArrayList<>();
         while (buffer.hasRemaining()) {
             changedOids.add(buffer.getInt());
