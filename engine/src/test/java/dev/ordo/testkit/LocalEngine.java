@@ -6,9 +6,11 @@ import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.Timeouts;
 import dev.ordo.engine.Engine;
 import dev.ordo.engine.EngineConfig;
 import dev.ordo.memory.MemoryPool;
+import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
@@ -59,7 +61,7 @@ public final class LocalEngine implements AutoCloseable {
     /** Null, or the holder of the exception that reads of the next snapshots throw. */
     private volatile AtomicReference<RuntimeException> snapshotFailure;
 
-    private LocalEngine(String password) {
+    private LocalEngine(String password, SpillSpace spillSpace) {
         MemoryStore memoryStore = new MemoryStore();
         Store store = Reflection.newProxy(Store.class, (_, method, arguments) -> {
             try {
@@ -83,14 +85,27 @@ public final class LocalEngine implements AutoCloseable {
                 store,
                 new Configuration(1, List.of(new Configuration.Site(SITE_ID, true, "local"))),
                 ScramVerifier.create(password).format());
-        EngineConfig config = new EngineConfig(SITE_ID, 0, true, true);
+        EngineConfig config = new EngineConfig(
+                SITE_ID,
+                0,
+                true,
+                true,
+                EngineConfig.DEFAULT_INITIAL_WINDOW_BYTES,
+                EngineConfig.DEFAULT_HOLD_DELAY_NANOS,
+                Timeouts.DEFAULT,
+                spillSpace);
         engine = new Engine(
                 config, store, new LoopbackCluster(), new ExecutorScheduler(), new SplittableRandom(), List.of());
     }
 
     /** Starts a site in memory, with the oracle on, whose user {@code ordo} has password. */
     public static LocalEngine start(String password) {
-        LocalEngine local = new LocalEngine(password);
+        return start(password, null);
+    }
+
+    /** Unless spillSpace is null, large transactions spill. */
+    public static LocalEngine start(String password, SpillSpace spillSpace) {
+        LocalEngine local = new LocalEngine(password, spillSpace);
         local.engine.start();
         return local;
     }

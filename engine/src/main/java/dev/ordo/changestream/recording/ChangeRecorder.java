@@ -19,6 +19,7 @@ import dev.ordo.storage.VersionedValue;
 import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -78,6 +79,37 @@ public final class ChangeRecorder implements TransactionParticipant {
         return transaction.hasStructuralWrites() && transaction.database.stateMachine.getCapturedTables() != null;
     }
 
+    private static boolean hasPublications(RecordingTransaction transaction) {
+        return Stream.of(transaction.loadCommittedCatalog(), transaction.loadCurrentCatalog())
+                .anyMatch(catalog -> !catalog.getObjects(Publication.class).isEmpty());
+    }
+
+    /**
+     * Returns the storage ids of the resident writes whose tables were published at that time, if transaction has changed the catalog.
+     * Such storage need be neither in the snapshot's catalog nor in the current one.
+     */
+    public static Set<Integer> listIdsWrittenWhilePublished(RecordingTransaction transaction) {
+        if (!transaction.hasStructuralWrites() || !hasPublications(transaction)) {
+            return Set.of();
+        }
+        Set<Integer> storageIds = new HashSet<>();
+        new TransactionHistory(transaction, of(transaction).events).visitAll(new TransactionHistory.Visitor() {
+            @Override
+            public void visitSchemaChange(CapturedTables oldTables, CapturedTables newTables) {}
+
+            @Override
+            public void visitEvent(SchemaEvent event, CapturedTables tables) {}
+
+            @Override
+            public void visitWrite(Write write, int writeIndex, CapturedTables tables) {
+                if (tables.findEntry(write) != null) {
+                    storageIds.add(write.getStorageId());
+                }
+            }
+        });
+        return storageIds;
+    }
+
     public void addEvent(SchemaEvent event) {
         if (event instanceof SchemaEvent.StatementStart) {
             rollbackWrites(transaction.getWriteCount()); // The events of a statement without an effect.
@@ -108,12 +140,7 @@ public final class ChangeRecorder implements TransactionParticipant {
     /** Completes the writes of a transaction that has changed the catalog. Throws 0A000 if the stream cannot carry it yet. */
     public void addStreamWrites() {
         Catalog finalCatalog = transaction.loadCurrentCatalog();
-        if ((finalCatalog.getObjects(Publication.class).isEmpty()
-                        && transaction
-                                .loadCommittedCatalog()
-                                .getObjects(Publication.class)
-                                .isEmpty())
-                || !mayHaveSlot(transaction)) {
+        if (!hasPublications(transaction) || !mayHaveSlot(transaction)) {
             return;
         }
         if (transaction.initialClusterVersion >= ClusterVersion.RECORDED_COMMITS) {
@@ -154,10 +181,10 @@ public final class ChangeRecorder implements TransactionParticipant {
         return isRecorded;
     }
 
-    /** Returns the writes of its commit. */
+    /** Returns the writes that its commit carries itself. */
     public List<Write> listWrites() {
         if (orderedStorageIds.isEmpty()) {
-            return transaction.getNetWrites();
+            return transaction.getResidentNetWrites();
         }
         Predicate<Write> isOrdered = write -> orderedStorageIds.contains(write.getStorageId());
         return Stream.concat(

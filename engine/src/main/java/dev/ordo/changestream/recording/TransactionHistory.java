@@ -15,7 +15,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Traverses the writes and events of a transaction in execution order, with the catalog of each one's time. */
+/**
+ * Traverses the writes and events of a transaction in execution order, with the catalog of each one's time. It omits spilled
+ * writes, none of which the stream needs.
+ */
 final class TransactionHistory {
     /** Gets the elements of a transaction. */
     interface Visitor {
@@ -28,7 +31,7 @@ final class TransactionHistory {
         void visitWrite(Write write, int writeIndex, CapturedTables tables);
     }
 
-    private final List<Write> writes;
+    private final RecordingTransaction transaction;
     private final PeekingIterator<ChangeRecorder.PositionedEvent> events;
     private final CatalogStore catalogStore;
 
@@ -42,7 +45,7 @@ final class TransactionHistory {
     private boolean hasCatalogChanged;
 
     TransactionHistory(RecordingTransaction transaction, List<ChangeRecorder.PositionedEvent> events) {
-        this.writes = transaction.getWrites(0, transaction.getWriteCount());
+        this.transaction = transaction;
         this.events = Iterators.peekingIterator(events.iterator());
         this.catalogStore = transaction.database.sqlEngine.getCatalogStore();
         this.catalogState = new BufferedTransaction(transaction.getSnapshot(), BlockingMode.BLOCKING);
@@ -60,16 +63,9 @@ final class TransactionHistory {
     }
 
     void visitAll(Visitor visitor) {
-        for (int index = 0; index < writes.size(); index++) {
-            while (events.hasNext() && events.peek().writeIndex() == index) {
-                SchemaEvent event = events.next().event();
-                if (event instanceof SchemaEvent.Rewrite(int oldStorageId, int newStorageId)) {
-                    rewriteTargetIds.put(oldStorageId, newStorageId);
-                }
-                refreshTables(visitor);
-                visitor.visitEvent(event, tables);
-            }
-            Write write = writes.get(index);
+        int writeCount = transaction.getWriteCount();
+        transaction.visitResidentWrites((write, writeIndex) -> {
+            visitEventsThrough(writeIndex, visitor);
             int storageId = write.getStorageId();
             if (write.end() != null) {
                 rewriteTargetIds.remove(storageId);
@@ -78,10 +74,23 @@ final class TransactionHistory {
                 hasCatalogChanged |= CatalogKeys.isVersionKey(write.key());
             } else if (!rewriteTargetIds.containsValue(storageId)) {
                 refreshTables(visitor);
-                visitor.visitWrite(write, index, tables);
+                visitor.visitWrite(write, writeIndex, tables);
             }
-        }
+        });
+        visitEventsThrough(writeCount - 1, visitor);
         refreshTables(visitor);
+    }
+
+    /** Visits the remaining events that precede the write with writeIndex. */
+    private void visitEventsThrough(int writeIndex, Visitor visitor) {
+        while (events.hasNext() && events.peek().writeIndex() <= writeIndex) {
+            SchemaEvent event = events.next().event();
+            if (event instanceof SchemaEvent.Rewrite(int oldStorageId, int newStorageId)) {
+                rewriteTargetIds.put(oldStorageId, newStorageId);
+            }
+            refreshTables(visitor);
+            visitor.visitEvent(event, tables);
+        }
     }
 
     private void refreshTables(Visitor visitor) {

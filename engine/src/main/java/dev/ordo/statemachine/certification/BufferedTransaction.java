@@ -11,7 +11,9 @@ import dev.ordo.storage.VersionedValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,7 +213,7 @@ public class BufferedTransaction implements KeyValueTransaction {
         return buffer.getWriteCount();
     }
 
-    /** Moves the writes so far to a file of store, in each table or index whose id satisfies isSpilled. The lists of writes then omit them. */
+    /** Moves the writes so far to a file of store, in each table or index whose id satisfies isSpilled. */
     public final void spillWrites(Store store, IntPredicate isSpilled) {
         buffer.spill(store, isSpilled);
     }
@@ -231,13 +233,41 @@ public class BufferedTransaction implements KeyValueTransaction {
         return buffer.getByteCount();
     }
 
-    /** Returns the writes with an index in {@code [fromIndex, toIndex)}, in the order they were made. */
+    /** Returns the writes with an index in {@code [fromIndex, toIndex)}, in the order they were made. Throws if one of them is spilled. */
     public final List<Write> getWrites(int fromIndex, int toIndex) {
+        buffer.checkResident(fromIndex, toIndex);
         return buffer.getWrites(fromIndex, toIndex);
     }
 
-    /** Returns the range deletions, then the last write of each key in key order. */
+    /** Returns the range deletions, then the last write of each key in key order. Throws if any write is spilled. */
     public final List<Write> getNetWrites() {
+        buffer.checkResident(0, getWriteCount());
+        return buffer.getNetWrites();
+    }
+
+    /**
+     * Passes every write from fromIndex on to visitor, which must not write. The spilled ones come first, and reading them blocks.
+     * The writes of each single key are in the order they were made.
+     */
+    public final void visitWrites(int fromIndex, Consumer<Write> visitor) {
+        if (buffer.spilled != null) {
+            buffer.spilled.visitWrites(fromIndex, visitor);
+        }
+        buffer.getWrites(fromIndex, getWriteCount()).forEach(visitor);
+    }
+
+    /** Returns the writes that are not spilled, in the order they were made. An index into the result is no write index. */
+    public final List<Write> getResidentWrites() {
+        return buffer.getWrites(0, getWriteCount());
+    }
+
+    /** Passes each of {@link #getResidentWrites} to visitor, with its write index. It omits the writes that visitor adds. */
+    public final void visitResidentWrites(ObjIntConsumer<Write> visitor) {
+        buffer.visitResidentWrites(visitor);
+    }
+
+    /** As {@link #getNetWrites}, for the writes that are not spilled. */
+    public final List<Write> getResidentNetWrites() {
         return buffer.getNetWrites();
     }
 

@@ -1,6 +1,10 @@
 package dev.ordo.statemachine.certification;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.storage.BlockingMode;
@@ -26,8 +30,27 @@ import org.jspecify.annotations.Nullable;
  * with their indexes in the log, so savepoints work as in memory. Its reads block.
  */
 public final class SpilledWrites implements AutoCloseable {
+    /** A scan has a cursor in each segment, so larger values are stored apart from their keys, and read one at a time. */
+    private static final int MAX_INLINE_VALUE_BYTES = 8 << 10;
+
+    // The forms of a version's value.
+    private static final int DELETION = 0;
+    private static final int INLINE_VALUE = 1;
+    private static final int SEPARATE_VALUE = 2;
+
     /** A write with its index in the log. */
     record Version(Write write, int index) {}
+
+    /** A version in a file. content is its value, or the key of a separate value. */
+    private record StoredVersion(int index, int form, byte[] content) {
+        static StoredVersion decode(ByteReader in) {
+            return new StoredVersion(in.readVarInt(), in.readByte(), in.readSizedBytes());
+        }
+
+        void encode(ByteWriter out) {
+            out.writeVarInt(index).writeByte(form).writeSizedBytes(content);
+        }
+    }
 
     /** The writes that one spill has moved. Those from endIndex on have been rolled back. */
     private static final class Segment {
@@ -37,6 +60,29 @@ public final class SpilledWrites implements AutoCloseable {
         Segment(BulkLoad load, int endIndex) {
             this.load = load;
             this.endIndex = endIndex;
+        }
+
+        /** Returns the latest of the encoded versions of key among the first visibleCount writes, or null. */
+        @Nullable
+        Version decodeVersion(byte[] key, byte[] versions, int visibleCount) {
+            for (ByteReader in = new ByteReader(versions); in.hasRemaining(); ) {
+                StoredVersion stored = StoredVersion.decode(in);
+                if (stored.index < Math.min(visibleCount, endIndex)) {
+                    return new Version(readWrite(key, stored), stored.index);
+                }
+            }
+            return null;
+        }
+
+        Write readWrite(byte[] key, StoredVersion stored) {
+            byte[] value = switch (stored.form) {
+                case DELETION -> null;
+                case INLINE_VALUE -> stored.content;
+                default ->
+                    requireNonNull(load.get(stored.content, BlockingMode.BLOCKING))
+                            .value();
+            };
+            return new Write(key, value, null);
         }
     }
 
@@ -71,10 +117,10 @@ public final class SpilledWrites implements AutoCloseable {
                 return null;
             }
             if (cursor != null && Arrays.equals(key, currentKey)) {
-                return decodeVersion(key, cursor.getValue(), Math.min(visibleCount, segment.endIndex));
+                return segment.decodeVersion(key, cursor.getValue(), visibleCount);
             }
             VersionedValue row = segment.load.get(key, BlockingMode.BLOCKING);
-            return row == null ? null : decodeVersion(key, row.value(), Math.min(visibleCount, segment.endIndex));
+            return row == null ? null : segment.decodeVersion(key, row.value(), visibleCount);
         }
 
         /** Returns the first key after key in the given direction, or null. */
@@ -133,33 +179,27 @@ public final class SpilledWrites implements AutoCloseable {
         return Arrays.copyOf(key, key.length + 1);
     }
 
-    /** Returns the latest of the encoded versions whose index is below endIndex, or null. */
-    private static @Nullable Version decodeVersion(byte[] key, byte[] versions, int endIndex) {
-        for (ByteReader in = new ByteReader(versions); in.hasRemaining(); ) {
-            int index = in.readVarInt();
-            byte[] value = in.readBoolean() ? in.readSizedBytes() : null;
-            if (index < endIndex) {
-                return new Version(new Write(key, value, null), index);
-            }
-        }
-        return null;
-    }
-
     /** Adds the versions of each key, in key order and from the latest on. All have an index below endIndex. */
     void addSegment(Iterable<List<Version>> versionsByKey, int endIndex) {
         Segment segment = new Segment(store.createBulkLoad(), endIndex);
         segments.add(segment);
         Map<Integer, Part> parts = new HashMap<>();
         ByteWriter out = new ByteWriter();
+        List<byte[]> separateValues = new ArrayList<>();
         try (BulkLoad.RunWriter run = segment.load.openRun(1)) { // The lowest layer has no Bloom filter.
             for (List<Version> versions : versionsByKey) {
                 byte[] key = versions.getFirst().write.key();
                 out.truncate(0);
                 for (Version version : versions) {
                     byte[] value = version.write.value();
-                    out.writeVarInt(version.index).writeBoolean(value != null);
-                    if (value != null) {
-                        out.writeSizedBytes(value);
+                    if (value == null) {
+                        new StoredVersion(version.index, DELETION, new byte[0]).encode(out);
+                    } else if (value.length <= MAX_INLINE_VALUE_BYTES) {
+                        new StoredVersion(version.index, INLINE_VALUE, value).encode(out);
+                    } else {
+                        new StoredVersion(version.index, SEPARATE_VALUE, createValueKey(separateValues.size()))
+                                .encode(out);
+                        separateValues.add(value);
                     }
                     byteCount += version.write.getByteCount();
                 }
@@ -168,9 +208,22 @@ public final class SpilledWrites implements AutoCloseable {
             }
             run.finish();
         }
+        if (!separateValues.isEmpty()) {
+            try (BulkLoad.RunWriter run = segment.load.openRun(1)) {
+                for (int valueIndex = 0; valueIndex < separateValues.size(); valueIndex++) {
+                    run.append(createValueKey(valueIndex), separateValues.get(valueIndex), 1);
+                }
+                run.finish();
+            }
+        }
         parts.forEach((storageId, part) -> partsByStorageId
                 .computeIfAbsent(storageId, _ -> new ArrayList<>())
                 .add(part));
+    }
+
+    /** The result precedes the keys of all tables and indexes. */
+    private static byte[] createValueKey(int valueIndex) {
+        return Longs.toByteArray(valueIndex);
     }
 
     private List<Part> getParts(byte[] key) {
@@ -227,6 +280,28 @@ public final class SpilledWrites implements AutoCloseable {
                 .toList();
     }
 
+    /** Passes each write from fromIndex on to output. Those of one key are in the order they were made. */
+    void visitWrites(int fromIndex, Consumer<Write> output) {
+        for (Part part : Iterables.concat(partsByStorageId.values())) {
+            if (part.segment.endIndex <= fromIndex) {
+                continue;
+            }
+            try (Cursor rows = part.scan(part.firstKey, getSuccessor(part.lastKey), false)) {
+                while (rows.next()) {
+                    List<StoredVersion> versions = new ArrayList<>(1);
+                    for (ByteReader in = new ByteReader(rows.getValue()); in.hasRemaining(); ) {
+                        versions.add(StoredVersion.decode(in));
+                    }
+                    for (StoredVersion version : versions.reversed()) {
+                        if (version.index >= fromIndex && version.index < part.segment.endIndex) {
+                            output.accept(part.segment.readWrite(rows.getKey(), version));
+                        }
+                    }
+                }
+            }
+        }
+    }
+
     /** Passes the last write of each key in the table or index with storageId to output, in key order. */
     public void visitNetWrites(int storageId, Consumer<Write> output) {
         record Source(byte[] key, int age, Cursor cursor, Segment segment) {}
@@ -244,7 +319,7 @@ public final class SpilledWrites implements AutoCloseable {
             for (Source source; (source = sources.poll()) != null; ) {
                 Version version = Arrays.equals(source.key, lastKey)
                         ? null
-                        : decodeVersion(source.key, source.cursor.getValue(), source.segment.endIndex);
+                        : source.segment.decodeVersion(source.key, source.cursor.getValue(), Integer.MAX_VALUE);
                 if (version != null) {
                     lastKey = source.key;
                     output.accept(version.write);

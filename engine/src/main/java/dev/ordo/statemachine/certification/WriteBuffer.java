@@ -1,5 +1,6 @@
 package dev.ordo.statemachine.certification;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.ordo.storage.Store;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -77,11 +79,25 @@ final class WriteBuffer {
         }
     }
 
-    /** Returns the last write of a single key that the write with writeIndex replaces, or null. */
+    /** Returns the last write of a single key that the resident write with writeIndex replaces, or null. */
     @Nullable
     Write findPrevious(int writeIndex) {
-        Entry previous = log.get(getLogIndex(writeIndex)).previous;
-        return previous == null ? null : previous.write;
+        checkResident(writeIndex, writeIndex + 1);
+        Entry entry = log.get(getLogIndex(writeIndex));
+        if (entry.previous != null) {
+            return entry.previous.write;
+        }
+        SpilledWrites.Version version = spilled == null ? null : spilled.findVersion(entry.write.key(), writeIndex);
+        return version == null ? null : version.write();
+    }
+
+    /** Throws if a write with an index in {@code [fromIndex, toIndex)} is spilled. */
+    void checkResident(int fromIndex, int toIndex) {
+        Preconditions.checkState(
+                spilled == null || getLogIndex(toIndex) - getLogIndex(fromIndex) == toIndex - fromIndex,
+                "some writes are spilled: fromIndex=%s, toIndex=%s",
+                fromIndex,
+                toIndex);
     }
 
     /** Returns the number of entries of the log whose index is below writeIndex. */
@@ -198,6 +214,12 @@ final class WriteBuffer {
             writes[i] = log.get(start + i).write;
         }
         return Arrays.asList(writes);
+    }
+
+    void visitResidentWrites(ObjIntConsumer<Write> visitor) {
+        for (int logIndex = 0, logSize = log.size(); logIndex < logSize; logIndex++) {
+            visitor.accept(log.get(logIndex).write, log.get(logIndex).index);
+        }
     }
 
     /** Returns the net effect of the log: the range deletions, then the last write of each key, in key order. */

@@ -184,7 +184,7 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
 
     private BuildStage createStage(TableBuild definition, Set<Integer> parentStorageIds, ExecutionContext context) {
         int sourceStorageId = definition.source().storageId();
-        List<Write> ownWrites = transaction.getNetWrites().stream()
+        List<Write> ownWrites = transaction.getResidentNetWrites().stream()
                 .filter(write -> write.end() == null)
                 .filter(write -> CatalogKeys.isVersionKey(write.key())
                         || CatalogKeys.isObjectKey(write.key())

@@ -46,7 +46,7 @@ final class SpillUpload {
     /** Sends all writes, and the reads of the tables and indexes that satisfy isCertified. */
     void sendAll(SpilledReads reads, SpilledWrites writes, IntPredicate isCertified) {
         Set<Integer> droppedIds = new HashSet<>();
-        transaction.getNetWrites().stream()
+        transaction.getResidentNetWrites().stream()
                 .filter(write -> write.end() != null)
                 .forEach(write -> droppedIds.add(write.getStorageId()));
         List<Write> spans = writes.listSpans().stream()

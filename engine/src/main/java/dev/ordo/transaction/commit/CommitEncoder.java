@@ -161,13 +161,13 @@ public final class CommitEncoder {
         return new Step(
                 null,
                 dropRepeatedReads(reads),
-                keepsWriteOrder ? transaction.getWrites(0, transaction.getWriteCount()) : listNetWrites(transaction));
+                keepsWriteOrder ? transaction.getResidentWrites() : listNetWrites(transaction));
     }
 
     /** Omits the deletions of storage that the transaction itself has allocated, of which no site has a row. */
     private static List<Write> listNetWrites(RecordingTransaction transaction) {
         if (!transaction.hasStructuralWrites()) {
-            return transaction.getNetWrites();
+            return transaction.getResidentNetWrites();
         }
         List<Write> writes = new ArrayList<>(ChangeRecorder.of(transaction).listWrites());
         int firstNewStorageId = transaction.loadCommittedCatalog().getVersion().nextStorageId();

@@ -197,7 +197,7 @@ public final class HeapLimit {
         if (!newTables.isEmpty()
                 && !(transaction.hasStructuralWrites()
                         && ChangeRecorder.of(transaction).isRecorded())) {
-            for (Write write : transaction.getWrites(0, transaction.getWriteCount())) {
+            for (Write write : transaction.getResidentWrites()) {
                 byteCount += newTables.estimateBytes(write, transaction.getSnapshot());
             }
         }

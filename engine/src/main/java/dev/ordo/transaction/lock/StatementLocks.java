@@ -11,7 +11,6 @@ import dev.ordo.sql.executor.table.RowChanges;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.sql.lock.RowLockMode;
 import dev.ordo.sql.lock.RowLocker;
-import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.lock.LockKeys;
 import dev.ordo.statemachine.lock.RowLockCertifier;
 import dev.ordo.statemachine.message.Message;
@@ -176,13 +175,13 @@ final class StatementLocks implements RowLocker {
     private void lockRowsWrittenSince(int writeIndex) {
         RecordingTransaction recording = attempt.getRecording();
         RowChanges changes = RowChanges.of(recording.loadCommittedCatalog());
-        for (Write write : recording.getWrites(writeIndex, recording.getWriteCount())) {
+        recording.visitWrites(writeIndex, write -> {
             RowLock lock =
                     RowLockCertifier.findRequiredLock(write, recording.getSnapshot(), attempt.getMode(), changes);
             if (lock != null) {
                 addLock(lock, false);
             }
-        }
+        });
         lockedWriteCount = recording.getWriteCount();
     }
 

@@ -192,8 +192,7 @@ public final class CatalogUse {
     }
 
     private static Set<Integer> collectWrittenStorageIds(RecordingTransaction transaction) {
-        Set<Integer> storageIds =
-                collectStorageIds(Lists.transform(transaction.getWrites(0, transaction.getWriteCount()), Write::key));
+        Set<Integer> storageIds = collectStorageIds(Lists.transform(transaction.getResidentWrites(), Write::key));
         TransactionSpill spill = transaction.findSpill();
         return spill == null
                 ? storageIds

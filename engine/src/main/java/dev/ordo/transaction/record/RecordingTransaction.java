@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -218,6 +219,11 @@ public class RecordingTransaction extends SnapshotTransaction {
     /** Returns whether a slot may retain changes at its commit. If not, a new slot now conflicts with it. */
     protected boolean mayHaveSlot() {
         return true;
+    }
+
+    /** Returns the storage ids of the resident writes whose tables were published when they were made. */
+    protected Set<Integer> listIdsWrittenWhilePublished() {
+        return Set.of();
     }
 
     public boolean isLarge() {
@@ -532,7 +538,7 @@ public class RecordingTransaction extends SnapshotTransaction {
 
     @Override
     protected void handleRollback(int writeCount) {
-        footprint.handleRollback();
+        footprint.recountPadding();
         if (trace != null) {
             trace.recordRollback();
         }

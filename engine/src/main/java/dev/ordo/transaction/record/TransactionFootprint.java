@@ -55,9 +55,9 @@ public final class TransactionFootprint {
         }
     }
 
-    /** Returns the {@link HeapPadding} of the writes at a site with heapBytes. */
+    /** Returns the {@link HeapPadding} of the resident writes at a site with heapBytes. */
     public long estimatePaddingBytes(long heapBytes) {
-        return transaction.getWrites(0, transaction.getWriteCount()).stream()
+        return transaction.getResidentWrites().stream()
                 .mapToLong(write -> HeapPadding.estimateBytes(write.getByteCount(), heapBytes))
                 .sum();
     }
@@ -88,7 +88,8 @@ public final class TransactionFootprint {
         readSetBytes = byteCount;
     }
 
-    void handleRollback() {
+    /** Call it when resident writes have been rolled back or spilled. */
+    void recountPadding() {
         if (paddingBytes > 0) {
             paddingBytes = estimatePaddingBytes(Runtime.getRuntime().maxMemory());
         }

@@ -48,6 +48,9 @@ public final class TransactionSpill {
     /** The heap of the writes that the last attempt to spill has left in memory. */
     private long keptBytes;
 
+    /** The published tables whose writes may be spilled, because no slot existed. */
+    private final Set<Integer> idsWithoutSlot = new HashSet<>();
+
     private boolean isFinished;
 
     /** It spills writes from twice the threshold of space on, or sooner on a small heap. */
@@ -95,12 +98,24 @@ public final class TransactionSpill {
         }
         Set<Integer> writtenIds = new HashSet<>(listWrittenStorageIds());
         if (!publishedIds.isEmpty()) {
-            transaction
-                    .getWrites(0, transaction.getWriteCount())
-                    .forEach(write -> writtenIds.add(write.getStorageId()));
+            transaction.getResidentWrites().forEach(write -> writtenIds.add(write.getStorageId()));
         }
         publishedIds.retainAll(writtenIds);
-        return publishedIds.isEmpty() || !transaction.mayHaveSlot() ? Set.of() : publishedIds;
+        publishedIds.addAll(transaction.listIdsWrittenWhilePublished());
+        if (publishedIds.isEmpty() && idsWithoutSlot.isEmpty()) {
+            return Set.of();
+        }
+        if (!transaction.mayHaveSlot()) {
+            idsWithoutSlot.addAll(publishedIds);
+            return Set.of();
+        }
+        if (!Collections.disjoint(idsWithoutSlot, listWrittenStorageIds())) {
+            throw new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access: the first replication slot was created during this transaction")
+                    .withHint("Retry the transaction.");
+        }
+        return publishedIds;
     }
 
     private void spillWrites(Set<Integer> streamedIds) {
@@ -114,6 +129,7 @@ public final class TransactionSpill {
         } catch (StorageException e) {
             throw createDiskError(e);
         }
+        transaction.footprint.recountPadding();
     }
 
     public static SqlException createDiskError(StorageException cause) {

@@ -12,6 +12,7 @@ import dev.ordo.transaction.build.BuildParticipant;
 import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.readset.FilteredScans;
 import dev.ordo.transaction.record.RecordingTransaction;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the SQL engine's special reads to the participants that implement them. */
@@ -40,6 +41,11 @@ final class OriginTransaction extends RecordingTransaction {
     @Override
     protected boolean mayHaveSlot() {
         return ChangeRecorder.mayHaveSlot(this);
+    }
+
+    @Override
+    protected Set<Integer> listIdsWrittenWhilePublished() {
+        return ChangeRecorder.listIdsWrittenWhilePublished(this);
     }
 
     boolean mayCommitWrites() {

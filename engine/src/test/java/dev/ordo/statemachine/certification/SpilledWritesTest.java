@@ -1,65 +1,67 @@
 package dev.ordo.statemachine.certification;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import com.google.common.primitives.Ints;
-import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.MemoryStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+/** The views of a transaction's writes, some of which are spilled. Each write is identified by the length of its value. */
 class SpilledWritesTest {
-    private final Random random = new Random(1);
+    private static final int SPILLED_ID = 7;
+    private static final int RESIDENT_ID = 8;
+
     private final MemoryStore store = new MemoryStore();
+    private final BufferedTransaction transaction = new BufferedTransaction(store.getWriter(), BlockingMode.BLOCKING);
+
+    @BeforeEach
+    void spillWrites() {
+        putRow(SPILLED_ID, 10);
+        putRow(RESIDENT_ID, 11);
+        putRow(SPILLED_ID, 50_000);
+        putRow(SPILLED_ID, 99);
+        transaction.spillWrites(store, storageId -> storageId == SPILLED_ID);
+        transaction.rollbackToSavepoint(3);
+        putRow(SPILLED_ID, 13);
+    }
 
     @Test
-    void spillsChangeNoRead() {
-        store.getWriter().beginEntry(1);
-        IntStream.range(0, 30).forEach(_ -> store.getWriter().put(drawKey(), new byte[] {0}));
-        store.getWriter().publish();
-        BufferedTransaction expected = new BufferedTransaction(store.acquireSnapshot(), BlockingMode.BLOCKING);
-        BufferedTransaction actual = new BufferedTransaction(store.acquireSnapshot(), BlockingMode.BLOCKING);
-        for (int step = 0; step < 5000; step++) {
-            byte[] key = drawKey();
-            byte[] value = Ints.toByteArray(step);
-            int writeCount = Math.max(0, expected.getWriteCount() - random.nextInt(20));
-            Consumer<BufferedTransaction> action = switch (random.nextInt(25)) {
-                case 0 -> transaction -> transaction.rollbackToSavepoint(writeCount);
-                case 1 -> transaction -> transaction.setVisibleWriteCount(writeCount);
-                case 2, 3 -> transaction -> transaction.setVisibleWriteCount(Integer.MAX_VALUE);
-                case 4, 5, 6, 7, 8 -> transaction -> transaction.delete(key);
-                default -> transaction -> transaction.put(key, value);
-            };
-            List.of(expected, actual).forEach(action);
-            if (random.nextInt(30) == 0) {
-                actual.spillWrites(store, storageId -> storageId != 3);
-            }
-            byte[] start = drawKey();
-            byte[] end = {2, start[1], (byte) (start[2] + random.nextInt(20))};
-            boolean reverse = random.nextBoolean();
-            assertThat(listRows(actual.scan(start, end, reverse)))
-                    .isEqualTo(listRows(expected.scan(start, end, reverse)));
-            assertThat(actual.get(end)).isEqualTo(expected.get(end));
-        }
+    void listsRefuseToOmitSpilledWrites() {
+        assertThatIllegalStateException().isThrownBy(() -> transaction.getWrites(2, 4));
+        assertThatIllegalStateException().isThrownBy(transaction::getNetWrites);
+        assertThat(transaction.getWrites(3, 4)).hasSize(1);
     }
 
-    private byte[] drawKey() {
-        return new byte[] {2, (byte) random.nextInt(1, 4), (byte) random.nextInt(60)};
+    @Test
+    void visitorGetsSpilledAndResidentWrites() {
+        assertThat(listValueLengths(0)).containsExactly(10, 50_000, 11, 13);
+        assertThat(listValueLengths(2)).containsExactly(50_000, 13);
+        assertThat(listValueLengths(3)).containsExactly(13);
     }
 
-    private static List<String> listRows(KeyValueCursor cursor) {
-        List<String> rows = new ArrayList<>();
-        try (cursor) {
-            while (cursor.next()) {
-                rows.add(Arrays.toString(cursor.getKey()) + Arrays.toString(cursor.getValue()));
-            }
-        }
-        return rows;
+    @Test
+    void residentWritesKeepTheirIndexesAndPredecessors() {
+        List<Integer> writeIndexes = new ArrayList<>();
+        transaction.visitResidentWrites((_, writeIndex) -> writeIndexes.add(writeIndex));
+
+        assertThat(writeIndexes).containsExactly(1, 3);
+        assertThat(transaction.findPreviousWrite(1)).isNull();
+        assertThat(transaction.findPreviousWrite(3).value()).hasSize(50_000);
+    }
+
+    private void putRow(int storageId, int valueLength) {
+        byte[] prefix = Read.ofStorage(storageId).key();
+        transaction.put(Arrays.copyOf(prefix, prefix.length + 1), new byte[valueLength]);
+    }
+
+    private List<Integer> listValueLengths(int fromIndex) {
+        List<Integer> lengths = new ArrayList<>();
+        transaction.visitWrites(fromIndex, write -> lengths.add(write.value().length));
+        return lengths;
     }
 }

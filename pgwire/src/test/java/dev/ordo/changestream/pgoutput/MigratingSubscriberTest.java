@@ -84,10 +84,14 @@ class MigratingSubscriberTest extends ServerFixture {
         }
     }
 
+    /** Runs at the start of each generated transaction. */
+    void prepareTransaction() throws IOException {}
+
     /** Runs statements in one transaction, and returns those that have succeeded. */
     private List<String> runAtPublisher(List<String> statements) throws IOException {
         List<String> succeeded = new ArrayList<>();
         client.queryRows("BEGIN");
+        prepareTransaction();
         for (String statement : statements) {
             if (client.query("SAVEPOINT before_statement; " + statement).contains("Z:E")) {
                 client.queryRows("ROLLBACK TO before_statement");

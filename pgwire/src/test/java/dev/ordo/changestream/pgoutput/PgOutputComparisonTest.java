@@ -64,6 +64,7 @@ class PgOutputComparisonTest extends ServerFixture {
         MigrationGenerator generator = new MigrationGenerator(random, true);
         for (int round = 0; round < 100; round++) {
             runAtBoth("BEGIN");
+            prepareTransaction();
             for (String statement : generator.generateTransaction()) {
                 runAtBoth("SAVEPOINT before_statement");
                 if (!runAtBoth(statement) || random.nextInt(10) == 0) {
@@ -105,6 +106,9 @@ class PgOutputComparisonTest extends ServerFixture {
         assertThat(runAtBoth(migration)).isTrue();
         compareStreams();
     }
+
+    /** Runs at the start of each generated transaction. */
+    void prepareTransaction() throws IOException {}
 
     /** Returns whether text has succeeded, which it must do at both or at neither. */
     private boolean runAtBoth(String text) throws IOException {

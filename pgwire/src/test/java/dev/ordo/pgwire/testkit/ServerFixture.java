@@ -10,9 +10,13 @@ public abstract class ServerFixture {
     public WireClient client;
     public WireClient otherClient;
 
+    protected TestServer createServer() throws IOException {
+        return new TestServer();
+    }
+
     @BeforeEach
     final void startServer() throws IOException {
-        server = new TestServer();
+        server = createServer();
         client = server.connect();
         otherClient = server.connect();
         client.queryRows("CREATE TABLE seats (id int PRIMARY KEY, sold int NOT NULL); INSERT INTO seats VALUES (1, 0)");

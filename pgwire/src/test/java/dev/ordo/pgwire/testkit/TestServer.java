@@ -5,6 +5,8 @@ import dev.ordo.pgwire.PgServer;
 import dev.ordo.pgwire.PgServerConfig;
 import dev.ordo.session.ClientSessionFactory;
 import dev.ordo.session.tracking.OutcomeListener;
+import dev.ordo.sql.InMemorySpillSpace;
+import dev.ordo.sql.SpillSpace;
 import dev.ordo.testkit.LocalEngine;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -21,7 +23,7 @@ public final class TestServer implements AutoCloseable {
     public static final String PASSWORD = "test-password";
     public static final int MAX_MESSAGE_BYTES = 4 << 20;
 
-    public final LocalEngine engine = LocalEngine.start(PASSWORD);
+    public final LocalEngine engine;
     public final PgServer server;
 
     public TestServer() throws IOException {
@@ -38,8 +40,25 @@ public final class TestServer implements AutoCloseable {
     }
 
     private TestServer(PgServerConfig config) throws IOException {
+        this(config, null);
+    }
+
+    private TestServer(PgServerConfig config, SpillSpace spillSpace) throws IOException {
+        engine = LocalEngine.start(PASSWORD, spillSpace);
         server = PgServer.start(
                 config, new ClientSessionFactory(engine.getEngine(), new OutcomeListener() {}), () -> false);
+    }
+
+    /** Returns a server at which a transaction spills thresholdBytes at a time, once it has written 512 KiB. */
+    public static TestServer createWithSpills(long thresholdBytes) throws IOException {
+        return new TestServer(
+                createConfig(
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                        null,
+                        1000,
+                        Duration.ofMinutes(1),
+                        new byte[] {1}),
+                new InMemorySpillSpace(thresholdBytes / 2));
     }
 
     public static TestServer createWithUploadTimeout(Duration uploadTimeout) throws IOException {
