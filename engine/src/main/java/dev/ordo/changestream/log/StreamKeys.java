@@ -9,6 +9,7 @@ public final class StreamKeys {
     private static final int FRAGMENT = 0;
     private static final int FORMER_NAME = 1;
     private static final int PENDING_STATEMENT = 2;
+    private static final int FORMER_PUBLICATIONS = 3;
 
     private static final byte[] FRAGMENT_PREFIX = beginKey(FRAGMENT).toByteArray();
 
@@ -32,6 +33,10 @@ public final class StreamKeys {
 
     public static byte[] createPendingStatementKey(int changeOid) {
         return beginKey(PENDING_STATEMENT).writeInt(changeOid).toByteArray();
+    }
+
+    public static byte[] createFormerPublicationsKey(int tableOid) {
+        return beginKey(FORMER_PUBLICATIONS).writeInt(tableOid).toByteArray();
     }
 
     private static ByteWriter beginKey(int kind) {

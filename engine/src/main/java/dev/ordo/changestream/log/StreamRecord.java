@@ -51,7 +51,8 @@ public sealed interface StreamRecord {
     /**
      * A subscriber must change its schema here, so the stream ends until the slot is resumed. It precedes all changes of its transaction.
      *
-     * @param needsCopy whether the DDL lies between changes of the same tables in one transaction, where no subscriber can run it
+     * @param needsCopy whether the DDL lies between changes of the same tables in one transaction, where no subscriber can run it, or
+     *     the stream lacks changes of them
      */
     record Stop(List<Reason> reasons, boolean needsCopy) implements StreamRecord {
         /** It concerns the consumers of publicationNames. */

@@ -113,8 +113,16 @@ final class RelationCache {
             sendsWholeOldRows = true;
             transientOids.add(tableOid);
         }
-        return new RelationEncoder(
-                table, resolvePublicationNames(source), command.isBinary(), sendsWholeOldRows, valueContext);
+        // A recorded commit has the names of its snapshot, and a stored definition has those of the preceding commit.
+        List<String> publicationNames = publicationNamesByOid.isEmpty() || definitionPositions.containsKey(tableOid)
+                ? resolvePublicationNames(source)
+                : PublicationHistory.resolveNames(
+                        source.snapshot(),
+                        source.catalog(),
+                        command.publicationNames(),
+                        source.transactionStart() - 1,
+                        Map.of());
+        return new RelationEncoder(table, publicationNames, command.isBinary(), sendsWholeOldRows, valueContext);
     }
 
     /** Returns the table at the current record. For net changes, that is the table as their transaction has left it. */

@@ -29,9 +29,11 @@ final class StopErrors {
             detail += "\nFurther reasons are omitted: reasonCount=" + descriptions.size();
         }
         String remedy = stop.needsCopy()
-                ? "One transaction has changed these tables before and after that DDL, so copy them to the subscriber again."
-                : "Run that DDL at the subscriber now, and refresh its publications if it gets a new table."
-                        + " If the DDL has already run there, or gives other values, copy these tables again.";
+                ? "One transaction has changed these tables before and after that DDL, or their changes were not published meanwhile,"
+                        + " so copy them to the subscriber again."
+                : "Run that DDL at the subscriber now, unless its initial copy of these tables is unfinished (srsubstate <> 'r' in"
+                        + " pg_subscription_rel), and refresh its publications if it gets a new table."
+                        + " If that copy is unfinished, or the DDL has already run there or gives other values, copy these tables again.";
         throw new SqlException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "replication slot \"%s\" has stopped at %s, at DDL that its subscriber cannot follow by itself"

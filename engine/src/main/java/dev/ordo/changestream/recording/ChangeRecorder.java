@@ -139,19 +139,20 @@ public final class ChangeRecorder implements TransactionParticipant {
 
     /** Completes the writes of a transaction that has changed the catalog. Throws 0A000 if the stream cannot carry it yet. */
     public void addStreamWrites() {
-        Catalog finalCatalog = transaction.loadCurrentCatalog();
-        if (!hasPublications(transaction) || !mayHaveSlot(transaction)) {
+        boolean canRecord = transaction.initialClusterVersion >= ClusterVersion.RECORDED_COMMITS;
+        // A recorded commit also serves a publication that is created beside it.
+        if ((!canRecord && !hasPublications(transaction)) || !mayHaveSlot(transaction)) {
             return;
         }
-        if (transaction.initialClusterVersion >= ClusterVersion.RECORDED_COMMITS) {
+        if (canRecord) {
+            PublicationReads.addReads(transaction);
             TransactionHistory history = new TransactionHistory(transaction, events);
-            RecordEncoder encoder =
-                    new RecordEncoder(history, transaction, new SchemaHistory(transaction.getSnapshot(), transaction));
+            RecordEncoder encoder = new RecordEncoder(history, transaction, new SchemaHistory(transaction));
             history.visitAll(encoder);
             encoder.finishTransaction();
             isRecorded = true;
         } else if (transaction.database.getClusterVersion() < ClusterVersion.RECORDED_COMMITS) {
-            prepareNetChanges(finalCatalog);
+            prepareNetChanges(transaction.loadCurrentCatalog());
         } else {
             throw new SqlException(
                             SqlState.SERIALIZATION_FAILURE,
@@ -163,10 +164,9 @@ public final class ChangeRecorder implements TransactionParticipant {
     private void prepareNetChanges(Catalog finalCatalog) {
         TransactionHistory history = new TransactionHistory(
                 transaction, NetChangeCheck.deriveEvents(transaction.getWrites(0, transaction.getWriteCount())));
-        Snapshot snapshot = transaction.getSnapshot();
         // Sites of the earlier release would never delete its rows, so they stay out of the commit.
         SchemaHistory schemaHistory =
-                new SchemaHistory(snapshot, new BufferedTransaction(snapshot, BlockingMode.BLOCKING));
+                new SchemaHistory(new BufferedTransaction(transaction.getSnapshot(), BlockingMode.BLOCKING));
         NetChangeCheck check = new NetChangeCheck(history.getTables(), new CapturedTables(finalCatalog), schemaHistory);
         history.visitAll(check);
         check.checkNoRewrite();

@@ -2,17 +2,22 @@ package dev.ordo.changestream.recording;
 
 import com.google.common.collect.Maps;
 import dev.ordo.changestream.capture.CapturedTables;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.catalog.SchemaEvent;
+import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.parser.Lexer;
+import dev.ordo.sql.parser.Token;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +26,19 @@ import org.jspecify.annotations.Nullable;
  * or the identity changes for all rows.
  */
 final class HazardDetector {
+    private static final String IRREPRODUCIBLE_DEFAULT =
+            "is added with a default that gives other values at a subscriber";
+
+    /** A literal that is converted to a constant of the current time. */
+    private static final Pattern CLOCK_LITERAL = Pattern.compile("(?i)\\b(now|today|tomorrow|yesterday)\\b");
+
     private final SchemaHistory formerNames;
     private final Consumer<Hazard> listener;
 
     /** By table oid, the last column id at the transaction's first insertion. */
     private final Map<Integer, Integer> lastInsertedColumnIds = new HashMap<>();
+
+    private String statementText = "";
 
     HazardDetector(SchemaHistory formerNames, Consumer<Hazard> listener) {
         this.formerNames = formerNames;
@@ -37,43 +50,50 @@ final class HazardDetector {
     }
 
     void examineEvent(SchemaEvent event, CapturedTables tables) {
-        if (event instanceof SchemaEvent.ConvertedValues(int tableOid, String name)) {
+        if (event instanceof SchemaEvent.StatementStart statement) {
+            statementText = statement.text();
+        } else if (event instanceof SchemaEvent.ConvertedValues(int tableOid, String name)) {
             reportColumn(tables.findTable(tableOid), name, "is converted to other values");
         } else if (event instanceof SchemaEvent.IrreproducibleValues(int tableOid, String name)) {
-            reportColumn(
-                    tables.findTable(tableOid),
-                    name,
-                    "is added with a default that gives other values at a subscriber");
+            reportColumn(tables.findTable(tableOid), name, IRREPRODUCIBLE_DEFAULT);
         }
     }
 
     void examineSchemaChange(CapturedTables oldTables, CapturedTables newTables) {
-        for (PublishedTable old : oldTables.listTables()) {
-            if (!hasSameName(old, newTables.findTable(old.table().oid()))) {
-                formerNames.putFormerOwner(0, old.formatName(), old.table().oid());
-            }
-        }
+        TableNameHazards.examineSchemaChange(oldTables, newTables, formerNames, listener);
         for (PublishedTable table : newTables.listTables()) {
             PublishedTable old = oldTables.findTable(table.table().oid());
-            int formerOid = hasSameName(table, old) ? 0 : formerNames.findFormerOwner(0, table.formatName());
-            if (formerOid != 0 && formerOid != table.table().oid()) {
-                listener.accept(new Hazard(
-                        table,
-                        formerOid,
-                        "Table %s has the former name of another table".formatted(table.formatName())));
+            if (old == null) {
+                continue;
             }
-            if (old != null && !old.equals(table)) {
+            if (!old.equals(table)) {
                 examineColumnNames(old.table(), table);
                 examineSentColumns(old.table(), table);
                 examineLabels(old, table);
             }
+            examineGenerations(old.table(), table, oldTables.getCatalog(), newTables.getCatalog());
         }
     }
 
-    private static boolean hasSameName(PublishedTable table, @Nullable PublishedTable other) {
-        return other != null
-                && other.schemaName().equals(table.schemaName())
-                && other.table().name().equals(table.table().name());
+    /** A subscriber computes the columns that are not sent with its own definitions. */
+    private void examineGenerations(Table oldTable, PublishedTable published, Catalog oldCatalog, Catalog newCatalog) {
+        for (Column old : oldTable.columns()) {
+            StoredTree generation = old.generation();
+            // Before its migration a definition is text, which a rename alters too.
+            if (generation == null || generation.findSource() != null) {
+                continue;
+            }
+            for (Column column : published.table().columns()) {
+                if (column.id() == old.id()
+                        && !PublishedTable.isSent(oldTable, old)
+                        && !PublishedTable.isSent(published.table(), column)
+                        && (!generation.equals(column.generation())
+                                || !old.type().equals(column.type())
+                                || CalledRoutines.hasChangedRoutine(generation, oldCatalog, newCatalog))) {
+                    reportColumn(published, column.name(), "is generated by another expression, type or function");
+                }
+            }
+        }
     }
 
     private void examineColumnNames(Table oldTable, PublishedTable published) {
@@ -123,6 +143,8 @@ final class HazardDetector {
                         column.name(),
                         "gets the type %s, whose values its former type %s can alter"
                                 .formatted(column.type(), old.type()));
+            } else if (old == null && column.missingValue() != null && hasClockLiteral(column.missingValue())) {
+                reportColumn(published, column.name(), IRREPRODUCIBLE_DEFAULT);
             } else if (old == null && sendsWholeOldRows && column.missingValue() != null) {
                 reportColumn(published, column.name(), "is added to the replica identity with a default");
             } else if (old != null
@@ -137,6 +159,14 @@ final class HazardDetector {
                     .values()
                     .forEach(old -> reportColumn(published, old.name(), "is dropped from the replica identity"));
         }
+    }
+
+    /** Returns whether the current statement has a string such as 'now', which value does not hold as text. */
+    private boolean hasClockLiteral(String value) {
+        return !CLOCK_LITERAL.matcher(value).find()
+                && Lexer.tokenize(statementText).stream()
+                        .anyMatch(token -> token.kind() == Token.Kind.STRING
+                                && CLOCK_LITERAL.matcher(token.text()).find());
     }
 
     private void examineLabels(PublishedTable old, PublishedTable table) {

@@ -11,6 +11,7 @@ import dev.ordo.sql.catalog.SchemaChange;
 import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.record.TransactionSpill;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the history of a transaction into {@link StreamRecord}s, which it adds to the transaction's writes. */
@@ -31,6 +32,7 @@ final class RecordEncoder implements TransactionHistory.Visitor {
     private final RowChangeBuilder rowChanges = new RowChangeBuilder();
     private final StopPlanner stops;
     private final HazardDetector hazards;
+    private final RepublicationHazards republications;
 
     /** By table oid, the last definition that a record has used. A sender starts with those of {@link #initialTables}. */
     private final Map<Integer, PublishedTable> usedDefinitions = new HashMap<>();
@@ -38,7 +40,7 @@ final class RecordEncoder implements TransactionHistory.Visitor {
     /** The tables whose entries in {@link #usedDefinitions} are those of the current catalog. */
     private final Set<Integer> describedOids = new HashSet<>();
 
-    private @Nullable Map<Integer, String> usedPublicationNames;
+    private StreamRecord.@Nullable PublicationNames usedPublicationNames;
 
     /** The current statement, until it is known that it does not start an online change. */
     private StreamRecord.@Nullable Ddl unsentStatement;
@@ -50,15 +52,19 @@ final class RecordEncoder implements TransactionHistory.Visitor {
         this.initialTables = history.getTables();
         this.out = new RecordFragments.Writer(transaction, RecordFragments.Section.CHANGES);
         this.stops = new StopPlanner(initialTables);
-        this.hazards = new HazardDetector(
-                schemaHistory,
-                hazard -> stops.addHazard(hazard, history.getTables().getCatalog()));
+        Consumer<Hazard> listener =
+                hazard -> stops.addHazard(hazard, history.getTables().getCatalog());
+        this.hazards = new HazardDetector(schemaHistory, listener);
+        TransactionSpill spill = transaction.findSpill();
+        this.republications = new RepublicationHazards(
+                schemaHistory, spill == null ? Set.of() : spill.listWrittenStorageIds(), listener);
     }
 
     @Override
     public void visitSchemaChange(CapturedTables oldTables, CapturedTables newTables) {
         describedOids.clear();
         hazards.examineSchemaChange(oldTables, newTables);
+        republications.examineSchemaChange(oldTables, newTables);
     }
 
     @Override
@@ -68,6 +74,7 @@ final class RecordEncoder implements TransactionHistory.Visitor {
                 flushStatement();
                 unsentStatement = new StreamRecord.Ddl(statement);
                 stops.beginStatement(statement.text());
+                hazards.examineEvent(event, tables);
             }
             case SchemaEvent.OnlineChangeStart(int changeOid) -> {
                 schemaHistory.putPendingStatement(changeOid, Objects.requireNonNull(unsentStatement));
@@ -100,6 +107,7 @@ final class RecordEncoder implements TransactionHistory.Visitor {
 
     @Override
     public void visitWrite(Write write, int writeIndex, CapturedTables tables) {
+        republications.recordWrite(write.getStorageId());
         CapturedTables.Entry entry = tables.findEntry(write);
         if (entry == null) {
             return;
@@ -129,13 +137,10 @@ final class RecordEncoder implements TransactionHistory.Visitor {
         if (!describedOids.add(oid)) {
             return;
         }
-        Map<Integer, String> publicationNames = new TreeMap<>();
-        tables.getCatalog()
-                .getObjects(Publication.class)
-                .forEach(publication -> publicationNames.put(publication.oid(), publication.name()));
+        StreamRecord.PublicationNames publicationNames = Memberships.describePublications(tables.getCatalog());
         if (!publicationNames.equals(usedPublicationNames)) {
             usedPublicationNames = publicationNames;
-            out.addRecord(new StreamRecord.PublicationNames(publicationNames));
+            out.addRecord(publicationNames);
         }
         PublishedTable used = usedDefinitions.put(oid, table);
         if (!table.equals(used != null ? used : initialTables.findTable(oid))) {

@@ -28,6 +28,7 @@ final class StopPlanner {
     private String statementText = "";
     private boolean hasChangeBeforeHazard;
     private boolean hasChangeAfterHazard;
+    private boolean hasMissedChanges;
 
     StopPlanner(CapturedTables initialTables) {
         this.initialTables = initialTables;
@@ -52,8 +53,13 @@ final class StopPlanner {
             affectedOids.add(affectedOid);
             hasChangeBeforeHazard |= changedOids.contains(affectedOid);
         }
-        causes.add(
-                new Cause(hazard.description() + ", after: " + statementText, Publication.listByTable(catalog, oid)));
+        hasMissedChanges |= hazard.formerTableOid() == oid;
+        causes.add(new Cause(
+                hazard.description() + ", after: " + statementText,
+                hazard.publicationNames().stream()
+                        .sorted()
+                        .map(name -> Publication.getByName(catalog, name))
+                        .toList()));
     }
 
     /** Adds the stop to the writes of transaction, if it has a hazard. */
@@ -66,12 +72,13 @@ final class StopPlanner {
                 hasChangeBeforeHazard && !hasChangeAfterHazard
                         ? RecordFragments.Section.AFTER_COMMIT
                         : RecordFragments.Section.BEFORE_CHANGES);
+        out.addRecord(Memberships.describePublications(finalCatalog)); // A concurrent transaction may rename one.
         out.addRecord(new StreamRecord.Stop(
                 causes.stream()
                         .map(cause ->
                                 new StreamRecord.Stop.Reason(cause.description(), listFinalNames(cause, finalCatalog)))
                         .toList(),
-                hasChangeBeforeHazard && hasChangeAfterHazard));
+                hasMissedChanges || (hasChangeBeforeHazard && hasChangeAfterHazard)));
         out.finishSection();
     }
 
