@@ -18,6 +18,7 @@ import dev.ordo.sql.executor.operator.CommonTables;
 import dev.ordo.sql.planner.optimizer.FilterPushdown;
 import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.OrderDependence;
 import dev.ordo.sql.planner.optimizer.PhysicalPlan;
 import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
 import dev.ordo.sql.type.SqlType;
@@ -31,7 +32,8 @@ import java.util.function.Supplier;
 
 /**
  * Compiles one WITH clause. The first reference to a plain query is inlined, so that conditions reach its indexes; other
- * references share one result. A MATERIALIZED, volatile, recursive or modifying statement is always shared.
+ * references share one result. A MATERIALIZED, volatile, recursive or modifying statement is always shared. So is a
+ * query with several references whose result depends on its plan.
  */
 final class CommonTableCompiler {
     private static final double WORKING_TABLE_ROW_COUNT = 10;
@@ -42,6 +44,9 @@ final class CommonTableCompiler {
     private final BitSet dependencies = new BitSet();
     private final boolean hasMaterializedQuery;
     private final RangeScope scope;
+    private final boolean runsOnce;
+    private final Supplier<Multiset<Integer>> references;
+    private boolean hasPlanDependentDefinition;
 
     CommonTableCompiler(
             CompilerContext context, BoundStatement statement, RangeScope outerScope, QueryPosition position) {
@@ -49,6 +54,10 @@ final class CommonTableCompiler {
         this.context = context;
         this.scope = new RangeScope(outerScope, List.of());
         this.hasMaterializedQuery = with.tables().stream().anyMatch(BoundStatement.CommonTable::isMaterialized);
+        this.runsOnce = position.runsOnce();
+        this.references = Suppliers.memoize(() -> HashMultiset.create(Lists.transform(
+                BoundTrees.findAll(statement, BoundFromItem.CommonTableRange.class),
+                BoundFromItem.CommonTableRange::tableId)));
         BitSet singleRunIds =
                 context.isLockingCursor && position.runsOnce() ? findSingleRunIds(statement, with) : new BitSet();
         for (BoundStatement.CommonTable table : with.tables()) {
@@ -63,14 +72,11 @@ final class CommonTableCompiler {
     }
 
     /** Returns the ids of the tables of with whose only reference runs once for each run of statement. */
-    private static BitSet findSingleRunIds(BoundStatement statement, BoundStatement.With with) {
-        Multiset<Integer> references = HashMultiset.create(Lists.transform(
-                BoundTrees.findAll(statement, BoundFromItem.CommonTableRange.class),
-                BoundFromItem.CommonTableRange::tableId));
+    private BitSet findSingleRunIds(BoundStatement statement, BoundStatement.With with) {
         BitSet ids = new BitSet();
         addSingleRunReferences(statement, ids);
         for (BoundStatement.CommonTable table : with.tables().reversed()) {
-            if (ids.get(table.id()) && references.count(table.id()) == 1) {
+            if (ids.get(table.id()) && references.get().count(table.id()) == 1) {
                 addSingleRunReferences(table.statement(), ids);
             } else {
                 ids.clear(table.id());
@@ -100,20 +106,26 @@ final class CommonTableCompiler {
     private Supplier<CompiledQuery> compileTable(
             BoundStatement.CommonTable table, boolean isRecursive, QueryPosition position) {
         int volatileCount = context.volatileCount;
+        int planDependentCount = context.planDependentCount;
         boolean isModifying = table.statement() instanceof BoundStatement.Modification;
         context.needsSnapshot |= isModifying;
         CompiledQuery query = compileStatement(table, position);
         if (isModifying || isRecursive || context.volatileCount != volatileCount) {
             return share(table.name(), query, isModifying);
         }
-        if (table.isMaterialized()) {
+        boolean isPlanDependent =
+                context.isPlanDependent(query.source()) || context.planDependentCount != planDependentCount;
+        if (table.isMaterialized() || (isPlanDependent && references.get().count(table.id()) > 1)) {
             Supplier<CompiledQuery> shared = share(table.name(), query, false);
             return () -> restoreOrigins(shared.get(), query);
         }
         Iterator<CompiledQuery> inlined = List.of(query).iterator();
         Supplier<Supplier<CompiledQuery>> shared =
                 Suppliers.memoize(() -> share(table.name(), compileStatement(table, position), false));
-        return () -> inlined.hasNext() ? inlined.next() : shared.get().get();
+        return () -> {
+            context.planDependentCount += isPlanDependent ? 1 : 0;
+            return inlined.hasNext() ? inlined.next() : shared.get().get();
+        };
     }
 
     /** Gives the columns of reference the origins of those of query, by which a read of an escrow column is recognized. */
@@ -138,7 +150,11 @@ final class CommonTableCompiler {
 
     private Supplier<CompiledQuery> share(String name, CompiledQuery query, boolean isModifying) {
         CompiledQuery projected = query.project(context);
-        PhysicalPlan plan = context.planner.plan(projected.source());
+        boolean isPlanDependent = context.isPlanDependent(projected.source());
+        hasPlanDependentDefinition |= isPlanDependent;
+        PhysicalPlan plan = isPlanDependent && !runsOnce && !isModifying
+                ? context.planner.planRepeated(projected.source())
+                : context.planner.plan(projected.source());
         int tableSlot = context.budget.allocateSlots(1);
         int[] columnSlots = LogicalPlan.getIndexes(
                 projected.getValues().stream().map(Scalar.Slot.class::cast).toList());
@@ -196,7 +212,7 @@ final class CommonTableCompiler {
         LogicalPlan stepSource = step.projectInto(slots, context);
         Operator recursion = new CommonTables.Recursion(
                 context.planner.plan(initialSource).operator(),
-                context.planner.plan(stepSource).operator(),
+                context.planner.planUnordered(stepSource).operator(),
                 LogicalPlan.getIndexes(slots),
                 union.columnTypes().toArray(new SqlType[0]),
                 workingTableSlot,
@@ -206,9 +222,12 @@ final class CommonTableCompiler {
         recursionDependencies.clear(workingTableSlot);
         return CompiledQuery.ofSlots(
                 new LogicalPlan.Planned(
-                        PhysicalPlan.create(recursion, WORKING_TABLE_ROW_COUNT * 10),
-                        LogicalPlan.collectSlots(slots),
-                        recursionDependencies),
+                                PhysicalPlan.create(recursion, WORKING_TABLE_ROW_COUNT * 10),
+                                LogicalPlan.collectSlots(slots),
+                                recursionDependencies)
+                        .markOrderSensitiveIf(context.isPlanDependent(initialSource)
+                                || context.isPlanDependent(stepSource)
+                                || (!union.isAll() && OrderDependence.hasInexactKey(slots))),
                 slots);
     }
 
@@ -225,6 +244,7 @@ final class CommonTableCompiler {
                 plan.withOperator(new CommonTables.With(definitions, plan.operator())),
                 query.source().outputs,
                 LogicalPlan.subtract(LogicalPlan.unite(query.source().dependencies, dependencies), tableSlots));
+        source.markOrderSensitiveIf(hasPlanDependentDefinition || context.isPlanDependent(query.source()));
         if (hasMaterializedQuery || context.volatileSources.hasSideEffects(query.source())) {
             source.pushdown =
                     new FilterPushdown(query.source(), rows -> new CommonTables.With(definitions, rows), false);

@@ -81,6 +81,9 @@ final class CompilerContext extends PlanningContext {
     boolean isWriting;
     boolean callsRoutine;
     int stableCallCount;
+    /** Grows with each subquery, and each reference to an inlined WITH query, whose result depends on its plan. */
+    int planDependentCount;
+
     boolean callsVolatileRoutine;
     boolean needsSnapshot;
 

@@ -11,6 +11,7 @@ import dev.ordo.sql.executor.operator.Distinct;
 import dev.ordo.sql.executor.operator.Operators;
 import dev.ordo.sql.executor.sort.Ordering;
 import dev.ordo.sql.planner.optimizer.LogicalPlan;
+import dev.ordo.sql.planner.optimizer.OrderDependence;
 import dev.ordo.sql.planner.optimizer.PhysicalPlan;
 import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
 import dev.ordo.sql.replay.PlanningBudget;
@@ -130,9 +131,12 @@ final class QueryCompiler {
                 false);
         return CompiledQuery.ofSlots(
                 new LogicalPlan.Planned(
-                        plan,
-                        LogicalPlan.collectSlots(slots),
-                        LogicalPlan.unite(leftSource.dependencies, rightSource.dependencies)),
+                                plan,
+                                LogicalPlan.collectSlots(slots),
+                                LogicalPlan.unite(leftSource.dependencies, rightSource.dependencies))
+                        .markOrderSensitiveIf(OrderDependence.hasInexactKey(slots)
+                                || context.isPlanDependent(leftSource)
+                                || context.isPlanDependent(rightSource)),
                 slots);
     }
 

@@ -14,6 +14,7 @@ import dev.ordo.sql.planner.optimizer.FilterPushdown;
 import dev.ordo.sql.planner.optimizer.IndexPath;
 import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.OrderDependence;
 import dev.ordo.sql.planner.optimizer.PhysicalPlan;
 import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
 import dev.ordo.sql.planner.optimizer.RequiredProperties;
@@ -65,7 +66,7 @@ final class ResultClauses {
                                         .plan(source, new RequiredProperties(List.of(), order, true, 1))
                                         .isOrdered()));
         if (!distinctKeys.isEmpty() && !isDistinctLast) {
-            source = removeDuplicates(context, source, distinctKeys);
+            source = removeDuplicates(source, distinctKeys);
         }
         if (!order.isEmpty()) {
             BitSet keptSlots = LogicalPlan.collectSlots(LogicalPlan.concatenate(input.getValues(), distinctKeys));
@@ -87,7 +88,7 @@ final class ResultClauses {
                     query.limit() != null);
         }
         if (isDistinctLast) {
-            source = removeDuplicates(context, source, distinctKeys);
+            source = removeDuplicates(source, distinctKeys);
         }
         if (!lateSetCalls.isEmpty()) {
             source = SelectBlock.expandSets(context, source, lateSetCalls, context.budget.allocateSlots(1));
@@ -120,7 +121,8 @@ final class ResultClauses {
             double rowCount = query.limit() == null ? plan.rowCount() : Math.min(plan.rowCount(), IndexPath.LIST_SIZE);
             PhysicalPlan limited = new PhysicalPlan(
                     new Operators.Limit(plan.operator(), limit, offset), rowCount, plan.cost(), false, isSingleRow);
-            source = new LogicalPlan.Planned(limited, source, List.of(limit, offset), new BitSet());
+            source = new LogicalPlan.Planned(limited, source, List.of(limit, offset), new BitSet())
+                    .markOrderSensitiveIf(!plan.isSingleRow() && !OrderDependence.hasTotalOrder(source));
         }
         return new CompiledQuery(source, result.columns());
     }
@@ -136,14 +138,19 @@ final class ResultClauses {
         return locked;
     }
 
-    static LogicalPlan removeDuplicates(CompilerContext context, LogicalPlan source, List<Scalar> keys) {
+    private LogicalPlan removeDuplicates(LogicalPlan source, List<Scalar> keys) {
         PhysicalPlan plan = context.planner.plan(source);
         int[] slots = source.outputs.stream().toArray();
         Operator distinct = new Distinct(plan.operator(), PhysicalPlanner.toArray(keys), slots);
         return new LogicalPlan.Planned(
-                plan.withOperator(context.planner.completeModifications(distinct, source, slots)),
-                source,
-                keys,
-                new BitSet());
+                        plan.withOperator(context.planner.completeModifications(distinct, source, slots)),
+                        source,
+                        keys,
+                        new BitSet())
+                .markOrderSensitiveIf(
+                        query.body() instanceof BoundQuery.Select select
+                                        && !select.distinctOn().isEmpty()
+                                ? !OrderDependence.hasTotalOrder(source)
+                                : OrderDependence.hasInexactKey(keys));
     }
 }

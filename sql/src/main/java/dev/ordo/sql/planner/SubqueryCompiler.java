@@ -6,12 +6,14 @@ import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.Call;
 import dev.ordo.sql.executor.expression.Quantified;
+import dev.ordo.sql.executor.expression.SpecialFormExpression;
 import dev.ordo.sql.executor.expression.Subquery;
 import dev.ordo.sql.executor.operator.Sort;
 import dev.ordo.sql.planner.optimizer.Comparison;
 import dev.ordo.sql.planner.optimizer.EvaluationOrder;
 import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import dev.ordo.sql.planner.optimizer.NamedValue;
+import dev.ordo.sql.planner.optimizer.PhysicalPlan;
 import dev.ordo.sql.planner.optimizer.PhysicalPlanner;
 import dev.ordo.sql.planner.optimizer.ScalarFactory;
 import dev.ordo.sql.planner.optimizer.SemiJoin;
@@ -39,6 +41,7 @@ final class SubqueryCompiler {
         int volatileCount = context.volatileCount;
         this.query = context.queries.compile(bound, expressions.scope, QueryPosition.REPEATED);
         this.isVolatile = context.volatileCount != volatileCount;
+        context.planDependentCount += context.isPlanDependent(query.source()) ? 1 : 0;
     }
 
     static Scalar compileValue(ExpressionCompiler expressions, BoundExpression.Subquery subquery) {
@@ -111,7 +114,11 @@ final class SubqueryCompiler {
                 }
                 equalities.add(context.scalars.createOperator("=", comparison.subject(), comparison.value()));
             }
-            registerSemiJoin(exists, LogicalPlan.InnerJoin.create(join.inputs, local), equalities);
+            LogicalPlan source = LogicalPlan.InnerJoin.create(join.inputs, local);
+            if (context.isPlanDependent(source) && !equalities.isEmpty()) {
+                return createSinglePlanTest(source, equalities);
+            }
+            registerSemiJoin(exists, source, equalities);
         }
         return exists;
     }
@@ -139,10 +146,29 @@ final class SubqueryCompiler {
         if (!isSemiJoin) {
             return createQuantified(query.source(), comparisons, isAll);
         }
+        if (context.isPlanDependent(query.source())) {
+            return createSinglePlanTest(query.source(), comparisons);
+        }
         Scalar exists = create(
                 query.source().filter(List.copyOf(comparisons)), Subquery.Kind.EXISTS, Types.BOOL, Sort.UNBOUNDED);
         registerSemiJoin(exists, query.source(), comparisons);
         return exists;
+    }
+
+    /**
+     * Tests whether a row of source satisfies equalities, with one evaluation of source. A short result becomes a list, by which an
+     * index can find the outer rows. Any other becomes a hash table, which can spill.
+     */
+    private Scalar createSinglePlanTest(LogicalPlan source, List<Call> equalities) {
+        PhysicalPlan plan = context.planner.planUnordered(source);
+        if (!plan.isCheaperThanScan()) {
+            LogicalPlan rows = new LogicalPlan.Planned(plan, source, List.of(), new BitSet());
+            return create(rows.filter(List.copyOf(equalities)), Subquery.Kind.EXISTS, Types.BOOL, Sort.UNBOUNDED);
+        }
+        Scalar membership = createQuantified(source, equalities, false);
+        Scalar test = SpecialFormExpression.createBooleanTest(membership, true);
+        context.semiJoins.put(test, new SemiJoin(() -> membership, () -> plan));
+        return test;
     }
 
     private void registerSemiJoin(Scalar exists, LogicalPlan source, List<Call> equalities) {
@@ -151,7 +177,7 @@ final class SubqueryCompiler {
                     exists,
                     new SemiJoin(
                             Suppliers.memoize(() -> createQuantified(source, equalities, false)),
-                            () -> context.planner.plan(source)));
+                            () -> context.planner.planUnordered(source)));
         }
     }
 
@@ -189,11 +215,14 @@ final class SubqueryCompiler {
                 LogicalPlan.unite(source.dependencies, LogicalPlan.subtract(value.getSlots(), source.outputs));
         boolean isCorrelated =
                 !LogicalPlan.subtract(outerSlots, context.commonTableSlots).isEmpty();
+        boolean isArray = expression instanceof BoundExpression.Subquery bound
+                && bound.kind() == BoundExpression.SubqueryKind.ARRAY;
+        context.planDependentCount += isArray && !context.catalog.hasVersion5Semantics() ? 1 : 0;
         Subquery subquery = new Subquery(
                 kind,
                 type,
                 context.getSubqueryId(expressions.scope, expression),
-                context.planner.plan(source).operator(),
+                (isArray ? context.planner.plan(source) : context.planner.planUnordered(source)).operator(),
                 value,
                 outerSlots,
                 isVolatile && isCorrelated,

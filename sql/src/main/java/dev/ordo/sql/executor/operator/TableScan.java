@@ -115,6 +115,14 @@ public final class TableScan implements Operator {
                 && condition.conjuncts.stream().allMatch(TableScan::isRowLocal);
     }
 
+    /** Returns true only if the rows that both scans return come in the same order. */
+    public boolean hasSameOrder(TableScan other) {
+        return isSingleRange
+                && other.isSingleRange
+                && mode.isReverse == other.mode.isReverse
+                && Arrays.equals(ranges.prefix(), other.ranges.prefix());
+    }
+
     /** Returns the number of leading filters that depend on the row and the statement's inputs alone. */
     public static int countLocalFilters(List<Scalar> filters) {
         return (int) filters.stream().takeWhile(TableScan::isRowLocal).count();

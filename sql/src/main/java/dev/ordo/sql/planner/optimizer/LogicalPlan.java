@@ -23,12 +23,26 @@ public abstract sealed class LogicalPlan {
     /** The slots of other sources that it reads: those of an outer query or, if it is lateral, of an earlier item. */
     public final BitSet dependencies = new BitSet();
 
+    /** Whether its own operation depends on the order of its input; see {@link OrderDependence}. */
+    boolean isOrderSensitive;
+
+    /** Whether it or a source below it is order-sensitive, so that two of its plans can return different rows. */
+    boolean isPlanDependent;
+
     LogicalPlan(BitSet outputs, List<LogicalPlan> inputs, Collection<Scalar> expressions) {
         this.outputs = outputs;
+        this.isPlanDependent = inputs.stream().anyMatch(input -> input.isPlanDependent);
         expressions.forEach(expression -> expression.collectSlots(dependencies));
         inputs.forEach(input -> dependencies.or(input.dependencies));
         inputs.forEach(input -> dependencies.andNot(input.outputs));
         dependencies.andNot(outputs);
+    }
+
+    /** Marks this source as order-sensitive if condition is true, and returns it. */
+    public final LogicalPlan markOrderSensitiveIf(boolean condition) {
+        isOrderSensitive |= condition;
+        isPlanDependent |= condition;
+        return this;
     }
 
     public static BitSet collectSlots(Collection<? extends Scalar> expressions) {
@@ -213,6 +227,7 @@ public abstract sealed class LogicalPlan {
             this.right = right;
             this.slots = slots;
             this.isAll = isAll;
+            markOrderSensitiveIf(!isAll && OrderDependence.hasInexactKey(slots));
         }
     }
 
@@ -235,6 +250,8 @@ public abstract sealed class LogicalPlan {
             this.input = input;
             this.keys = keys;
             this.groupSlots = groupSlots;
+            markOrderSensitiveIf(
+                    OrderDependence.hasInexactKey(keys) || calls.stream().anyMatch(OrderDependence::isOrderSensitive));
             this.calls = calls;
             calls.forEach(call -> outputs.set(call.slot()));
         }
@@ -287,6 +304,7 @@ public abstract sealed class LogicalPlan {
             this.input = input;
             this.partition = partition;
             this.order = order;
+            markOrderSensitiveIf(OrderDependence.isOrderSensitive(input, concatenate(partition, order), calls));
             this.calls = calls;
             calls.forEach(call -> outputs.set(call.slot()));
         }

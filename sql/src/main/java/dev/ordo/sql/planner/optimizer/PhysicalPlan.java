@@ -40,6 +40,15 @@ public record PhysicalPlan(
         return new PhysicalPlan(operator, rowCount, rowCount, false, false);
     }
 
+    /** Returns whether the plan has a LIMIT, or is expected to cost less than a scan of a table. */
+    public boolean isCheaperThanScan() {
+        Operator rows = operator;
+        while (rows instanceof Operators.Project || rows instanceof Operators.Filter) {
+            rows = rows.getInputs().getFirst();
+        }
+        return rows instanceof Operators.Limit || cost < TABLE_ROW_COUNT;
+    }
+
     public PhysicalPlan withOperator(Operator newOperator) {
         return new PhysicalPlan(newOperator, rowCount, cost, isOrdered, isSingleRow, hasStatistics);
     }

@@ -15,6 +15,7 @@ import dev.ordo.sql.executor.operator.NestedLoop;
 import dev.ordo.sql.executor.operator.Operators;
 import dev.ordo.sql.executor.operator.Ranking;
 import dev.ordo.sql.executor.operator.Sort;
+import dev.ordo.sql.executor.operator.TableScan;
 import dev.ordo.sql.executor.operator.Window;
 import dev.ordo.sql.executor.sort.Ordering;
 import dev.ordo.sql.type.Types;
@@ -41,31 +42,67 @@ public final class PhysicalPlanner {
 
     private static final int MAX_SUBSTITUTION_GROWTH = 16;
 
-    private record PlanKey(LogicalPlan source, RequiredProperties required) {}
+    private record PlanKey(LogicalPlan source, RequiredProperties required, boolean isOrderFixed) {}
 
     private final PlanningContext context;
     private final Map<PlanKey, PhysicalPlan> plans = new HashMap<>();
+    private boolean isOrderFixed;
 
     public PhysicalPlanner(PlanningContext context) {
         this.context = context;
     }
 
-    /** Plans all rows of source. */
+    /**
+     * Returns whether the source being planned is opened repeatedly, for a consumer that may depend on the order of its rows. Equal
+     * outer values must then give the same order each time, so the plan cannot change its access path between openings.
+     */
+    boolean isOrderFixed() {
+        return isOrderFixed;
+    }
+
+    /** Plans all rows of source. Each opening with the same outer values returns them in the same order. */
     public PhysicalPlan plan(LogicalPlan source) {
+        return plan(source, requireAllRows(source), true);
+    }
+
+    /** Plans all rows of source for a consumer that ignores their order. */
+    public PhysicalPlan planUnordered(LogicalPlan source) {
+        return plan(source, requireAllRows(source), false);
+    }
+
+    /** As {@link #plan(LogicalPlan)}, for a source that may be opened repeatedly even if it is uncorrelated. */
+    public PhysicalPlan planRepeated(LogicalPlan source) {
+        return plan(source, requireAllRows(source).withRepeatedOpening(), true);
+    }
+
+    private RequiredProperties requireAllRows(LogicalPlan source) {
         boolean isCorrelated = !LogicalPlan.subtract(source.dependencies, context.commonTableSlots)
                 .isEmpty();
-        return plan(
-                source,
-                new RequiredProperties(
-                        List.of(), List.of(), false, isCorrelated ? RequiredProperties.REPEATED_OPEN_COUNT : 1));
+        return new RequiredProperties(
+                List.of(), List.of(), false, isCorrelated ? RequiredProperties.REPEATED_OPEN_COUNT : 1);
     }
 
     public PhysicalPlan plan(LogicalPlan source, RequiredProperties required) {
-        PlanKey key = new PlanKey(source, required);
+        return plan(source, required, isOrderFixed);
+    }
+
+    private PhysicalPlan plan(LogicalPlan source, RequiredProperties required, boolean isConsumerOrderSensitive) {
+        PlanKey key = new PlanKey(
+                source,
+                required,
+                (isConsumerOrderSensitive || source.isOrderSensitive)
+                        && required.openCount() > 1
+                        && !context.catalog.hasVersion5Semantics());
         PhysicalPlan plan = plans.get(key);
         if (plan == null) {
             context.budget.chargeSteps(STEPS_PER_PLAN + required.filters().size());
-            plan = context.budget.descend(1, () -> planWithGate(source, required));
+            boolean wasOrderFixed = isOrderFixed;
+            isOrderFixed = key.isOrderFixed;
+            try {
+                plan = context.budget.descend(1, () -> planWithGate(source, required));
+            } finally {
+                isOrderFixed = wasOrderFixed;
+            }
             plans.put(key, plan);
         }
         return plan;
@@ -92,12 +129,46 @@ public final class PhysicalPlanner {
             case LogicalPlan.Sorted sorted -> new SortPlanner(context, sorted, remaining).plan();
             case LogicalPlan.Windowed windowed -> planWindow(windowed, remaining);
             case LogicalPlan.Union union -> planUnion(union, remaining);
+            case LogicalPlan.Planned planned
+            when needsMaterialization(planned, required) -> planMaterialized(planned, remaining);
             case LogicalPlan.Planned planned ->
                 planned.pushdown == null
                         ? planned.plan.withOrder(false).filter(filters)
                         : planned.pushdown.applyFilters(planned.plan.withOrder(false), filters, context);
         };
         return gates.isEmpty() ? plan : plan.withOperator(new Operators.Gate(plan.operator(), toArray(gates)));
+    }
+
+    /** The operators of an uncorrelated source were chosen for one opening, so a second one could return other rows or another order. */
+    private boolean needsMaterialization(LogicalPlan.Planned source, RequiredProperties required) {
+        return context.isPlanDependent(source)
+                && required.openCount() > 1
+                && LogicalPlan.subtract(source.dependencies, context.commonTableSlots)
+                        .isEmpty()
+                && !context.volatileSources.isVolatile(source);
+    }
+
+    private PhysicalPlan planMaterialized(LogicalPlan source, RequiredProperties required) {
+        BitSet invariantSlots = LogicalPlan.unite(source.outputs, context.commonTableSlots);
+        List<Scalar> varying = new ArrayList<>(required.filters());
+        List<Scalar> local = extract(varying, filter -> !filter.isVolatile() && readsOnly(filter, invariantSlots));
+        return plan(context.volatileSources.materialize(source.filter(local)), required.withFilters(varying));
+    }
+
+    /**
+     * Returns whether filter, which reads only keys of source, may reach its input. An order-sensitive source must compute each
+     * group for only one value of the outer slots, since the access path may depend on them.
+     */
+    private boolean mayPushFilter(Scalar filter, LogicalPlan source) {
+        if (filter.isVolatile()) {
+            return false;
+        }
+        if (!isOrderFixed || !source.isOrderSensitive) {
+            return true;
+        }
+        BitSet invariantSlots = LogicalPlan.unite(source.outputs, context.commonTableSlots);
+        return readsOnly(filter, invariantSlots)
+                || addHashKey(filter, source, invariantSlots, new ArrayList<>(), new ArrayList<>());
     }
 
     private PhysicalPlan planWithPolicies(LogicalPlan.TableRows rows, RequiredProperties required) {
@@ -117,7 +188,13 @@ public final class PhysicalPlanner {
      *
      * @param isJoinInner false for the first source of a correlated subquery, which may be opened only once
      */
-    PhysicalPlan planLookup(LogicalPlan source, RequiredProperties required, boolean isJoinInner) {
+    PhysicalPlan planLookup(LogicalPlan source, RequiredProperties estimate, boolean isJoinInner) {
+        boolean isPlanDependent = context.isPlanDependent(source);
+        // Statistics may promise one outer row where there are several.
+        RequiredProperties required = isPlanDependent && isJoinInner && context.statisticsSource != null
+                ? estimate.withRepeatedOpening()
+                : estimate;
+        boolean needsSinglePlan = isPlanDependent || isOrderFixed;
         PhysicalPlan direct = plan(source, required);
         if (required.openCount() == 1
                 || !LogicalPlan.subtract(source.dependencies, context.commonTableSlots)
@@ -142,7 +219,8 @@ public final class PhysicalPlanner {
             return direct;
         }
         PhysicalPlan build = plan(source, RequiredProperties.ALL_ROWS.withFilters(local));
-        boolean isRegrouping = hasGrouping(source) && required.openCount() > MAX_REGROUPING_COUNT;
+        boolean isRegrouping =
+                hasGrouping(source) && required.openCount() > MAX_REGROUPING_COUNT && (isJoinInner || !needsSinglePlan);
         boolean isIndexed = direct.cost() < build.cost()
                 && (keys.isEmpty()
                         || direct.cost()
@@ -151,12 +229,14 @@ public final class PhysicalPlanner {
                                         : MAX_LOOKUP_COST));
         // If an index serves the local filters, they may leave fewer rows than there are lookups.
         boolean isAdaptive = !keys.isEmpty()
+                && !needsSinglePlan
                 && varying.isEmpty()
                 && required.order().isEmpty()
                 && !direct.isSingleRow()
                 && build.cost() < PhysicalPlan.TABLE_ROW_COUNT
                 && context.isRestartable(source, required.filters());
         boolean isByCost = isIndexed
+                && !needsSinglePlan
                 && !mustRunOnce
                 && !keys.isEmpty()
                 && context.volatileCount == 0
@@ -176,6 +256,10 @@ public final class PhysicalPlanner {
         }
         // The direct plan contains the varying filters, so its rows pass them twice.
         boolean isFirstUseDirect = !isJoinInner
+                && (!needsSinglePlan
+                        || (direct.operator() instanceof TableScan directScan
+                                && build.operator() instanceof TableScan buildScan
+                                && directScan.hasSameOrder(buildScan)))
                 && !context.volatileSources.isVolatile(source)
                 && varying.stream().noneMatch(Scalar::isVolatile);
         HashLookup lookup = new HashLookup(
@@ -270,7 +354,9 @@ public final class PhysicalPlanner {
     }
 
     private LogicalPlan prepareForTwoRuns(LogicalPlan source) {
-        return context.volatileSources.hasVolatileItem(source) ? context.volatileSources.materialize(source) : source;
+        return context.volatileSources.hasVolatileItem(source) || context.isPlanDependent(source)
+                ? context.volatileSources.materialize(source)
+                : source;
     }
 
     private PhysicalPlan planLoop(
@@ -384,7 +470,8 @@ public final class PhysicalPlanner {
         BitSet keySlots = getExactSlots(grouping.keys);
         BitSet otherSlots = LogicalPlan.subtract(grouping.outputs, keySlots);
         List<Scalar> remaining = new ArrayList<>(required.filters());
-        List<Scalar> pushed = extract(remaining, filter -> !filter.isVolatile() && !reads(filter, otherSlots));
+        List<Scalar> pushed =
+                extract(remaining, filter -> !reads(filter, otherSlots) && mayPushFilter(filter, grouping));
         PhysicalPlan extrema = grouping.keys.isEmpty() ? planExtrema(grouping, required) : null;
         if (extrema != null) {
             return extrema.filter(required.filters());
@@ -474,7 +561,7 @@ public final class PhysicalPlanner {
                 getExactSlots(
                         window.partition.stream().map(Ordering::expression).toList()));
         List<Scalar> remaining = new ArrayList<>(required.filters());
-        List<Scalar> pushed = extract(remaining, filter -> !filter.isVolatile() && !reads(filter, otherSlots));
+        List<Scalar> pushed = extract(remaining, filter -> !reads(filter, otherSlots) && mayPushFilter(filter, window));
         List<Ordering> keys = LogicalPlan.concatenate(window.partition, window.order);
         boolean isOrdered = !required.order().isEmpty() && Collections.indexOfSubList(keys, required.order()) == 0;
         PhysicalPlan input = plan(

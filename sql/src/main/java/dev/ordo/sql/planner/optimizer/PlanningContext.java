@@ -105,6 +105,11 @@ public abstract class PlanningContext {
         return LogicalPlan.intersect(source.outputs, referencedSlots).stream().toArray();
     }
 
+    /** Returns whether two plans of source can return different rows, so that a statement must run only one of them. */
+    public boolean isPlanDependent(LogicalPlan source) {
+        return source.isPlanDependent && !catalog.hasVersion5Semantics();
+    }
+
     /** Returns whether a plan of source with filters may be run as a cost probe, abandoned and run again. */
     boolean isRestartable(LogicalPlan source, List<Scalar> filters) {
         return !LogicalPlan.unite(source.dependencies, LogicalPlan.collectSlots(filters))
@@ -114,18 +119,22 @@ public abstract class PlanningContext {
                     case LogicalPlan.TableRows rows -> isRepeatable(rows.policyConditions);
                     case LogicalPlan.InnerJoin join ->
                         isRepeatable(join.conditions)
+                                && (join.inputs.size() == 1 || !planner.isOrderFixed())
                                 && join.inputs.stream().allMatch(input -> isRestartable(input, List.of()));
                     case LogicalPlan.OuterJoin join ->
-                        isRestartable(join.left, join.conditions) && isRestartable(join.right, List.of());
+                        !planner.isOrderFixed()
+                                && isRestartable(join.left, join.conditions)
+                                && isRestartable(join.right, List.of());
                     case LogicalPlan.Projection projection -> isRestartable(projection.input, projection.expressions);
                     default -> false;
                 };
     }
 
-    /** A subquery with a volatile part counts as stable if it is uncorrelated, because it runs once. */
+    /** A subquery with a volatile part counts as stable if it is uncorrelated, because it runs once. The rows that a
+     * subquery or a join reads differ between openings, and so would the choice of an adaptive operator above it. */
     private boolean isRepeatable(List<Scalar> expressions) {
         return expressions.stream()
-                .noneMatch(expression ->
-                        expression.isVolatile() || (volatileCount > 0 && JoinPlanner.hasSubquery(expression)));
+                .noneMatch(expression -> expression.isVolatile()
+                        || ((volatileCount > 0 || planner.isOrderFixed()) && JoinPlanner.hasSubquery(expression)));
     }
 }

@@ -40,6 +40,10 @@ public record RequiredProperties(List<Scalar> filters, List<Ordering> order, dou
         return new RequiredProperties(newFilters, order, sortCostFactor, openCount);
     }
 
+    RequiredProperties withRepeatedOpening() {
+        return new RequiredProperties(filters, order, sortCostFactor, Math.max(openCount, 2));
+    }
+
     RequiredProperties withoutOrder() {
         return new RequiredProperties(filters, List.of(), false, openCount);
     }
