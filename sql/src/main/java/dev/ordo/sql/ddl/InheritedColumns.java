@@ -145,12 +145,16 @@ record InheritedColumns(DdlContext context) {
                 .toList();
         for (Table child : Partitions.listChildren(context.getCatalog(), parent)) {
             Table oldChild = new SchemaChangeCommands(context).requireNoChange(child);
+            if (!repeatedActions.isEmpty() || !addedColumns.isEmpty()) {
+                context.access.checkOwnership(oldChild);
+            }
             repeatedActions.forEach(action -> checkAction(oldChild.withPartition(null), action, false));
             new TableCommands(context).applyActions(oldChild, repeatedActions);
             addedColumns.forEach(column -> addColumn(parent, column, context.getTable(child.oid())));
             for (Column column : parent.columns()) {
                 Table current = context.getTable(child.oid());
                 if (column.notNull() && !current.getColumn(column.name()).notNull()) {
+                    context.access.checkOwnership(current);
                     new ColumnCommands(context).setNotNull(current, current.getColumn(column.name()), true);
                 }
             }

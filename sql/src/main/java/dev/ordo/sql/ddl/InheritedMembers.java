@@ -1,6 +1,7 @@
 package dev.ordo.sql.ddl;
 
 import dev.ordo.sql.DdlSupport.ExpressionKind;
+import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Exclusion;
@@ -8,6 +9,7 @@ import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.PartitionKey;
 import dev.ordo.sql.catalog.Partitions;
+import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,7 @@ record InheritedMembers(DdlContext context) {
             if (context.getCatalog().findObject(oid) instanceof Table table
                     && table.isPartitioned()
                     && oldCatalog.findObject(oid) instanceof Table oldTable) {
+                checkPartitionPrivileges(oldTable, table);
                 if (isOnly
                         && !Partitions.listChildren(context.getCatalog(), table).isEmpty()) {
                     // Such an index is invalid until an index of each partition has been attached.
@@ -53,6 +57,31 @@ record InheritedMembers(DdlContext context) {
             if (context.getCatalog().findObject(oid) instanceof Table table
                     && (table.isPartitioned() || table.partition() != null)) {
                 checkTable(table);
+            }
+        }
+    }
+
+    /** As in PostgreSQL, a new constraint or row trigger of table needs the same privilege on each partition. An index does not. */
+    private void checkPartitionPrivileges(Table oldTable, Table table) {
+        IntPredicate isOwn = oid -> Partitions.findParentMemberOid(table, oid) == 0;
+        List<Trigger> changedTriggers = table.triggers().stream()
+                .filter(trigger -> trigger.isForEachRow()
+                        && isOwn.test(trigger.oid())
+                        && !oldTable.triggers().contains(trigger))
+                .toList();
+        boolean needsOwnership = changedTriggers.stream().anyMatch(trigger -> hasMember(oldTable, trigger.oid()))
+                || streamMembers(table)
+                        .anyMatch(member -> !(member instanceof Index)
+                                && isOwn.test(member.oid())
+                                && !hasMember(oldTable, member.oid()));
+        if (!needsOwnership && changedTriggers.isEmpty()) {
+            return;
+        }
+        for (Table partition : Partitions.listTree(context.getCatalog(), table)) {
+            if (needsOwnership) {
+                context.access.checkOwnership(partition);
+            } else if (!context.access.hasPrivilege(partition, Privilege.TRIGGER)) {
+                throw AccessControl.createPermissionError(partition);
             }
         }
     }

@@ -18,8 +18,10 @@ import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CodeAuthors;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableBuild;
@@ -258,15 +260,30 @@ final class DdlServices implements DdlSupport {
     @Override
     public Consumer<@Nullable Object[]> openRowWriter(Catalog catalog, Table table) {
         TableWriter writer = TableCompiler.compileWriter(getEnvironment(catalog), table.withPartition(null), false);
-        return row -> runAsTableOwner(
-                catalog, table, () -> writer.insertRow(writer.checkRow(Frame.forRow(execution, row.clone()))));
+        Role role = CodeAuthors.getExpressionRole(catalog, table);
+        return row -> runAsRole(
+                catalog, table, role, () -> writer.insertRow(writer.checkRow(Frame.forRow(execution, row.clone()))));
     }
 
     /** The functions in a table's definition are its owner's choice, so they get neither the privileges of another role nor a lasting effect on its settings. */
     <T extends @Nullable Object> T runAsTableOwner(Catalog catalog, Table table, Supplier<T> action) {
+        return runAsRole(catalog, table, CodeAuthors.getExpressionRole(catalog, table), action);
+    }
+
+    private <T extends @Nullable Object> T runAsRole(Catalog catalog, Table table, Role role, Supplier<T> action) {
+        AccessControl caller = execution.getAccessControl();
         Runnable settingsRestoration = execution.saveSettings();
         try {
-            return execution.runAs(catalog.getRole(table.header().ownerOid()).name(), null, true, action);
+            return execution.runAs(
+                    role.name(),
+                    CodeAuthors.restrictSearchPath(catalog, table, role, caller, execution.getSearchPath()),
+                    true,
+                    action);
+        } catch (SqlException e) {
+            // A renamed enum label rebuilds the indexes of any owner.
+            throw e.detail() == null || caller.canActAs(role.oid()) || caller.canReadAllRows(table)
+                    ? e
+                    : e.withDetail(null);
         } finally {
             settingsRestoration.run();
         }
@@ -278,7 +295,7 @@ final class DdlServices implements DdlSupport {
         TableWriter writer = compileIndexWriter(catalog, table, index);
         return this.<byte @Nullable []>runAsTableOwner(
                 catalog,
-                table,
+                TableBuild.ofMembers(table, List.of(index), List.of()).target().withPartition(table.partition()),
                 () -> scanEntries(
                         table,
                         startKey,
@@ -304,10 +321,12 @@ final class DdlServices implements DdlSupport {
     public void validatePartitionBounds(Catalog catalog, Table partition) {
         TableWriter writer = TableCompiler.compileWriter(
                 getEnvironment(catalog), TableBuild.ofPartitionBounds(partition).target(), false);
+        Role role = CodeAuthors.getExpressionRole(
+                catalog, TableBuild.ofPartitionBounds(partition).target());
         scanRows(
                 catalog,
                 partition,
-                row -> runAsTableOwner(catalog, partition, () -> writer.checkRow(Frame.forRow(execution, row))));
+                row -> runAsRole(catalog, partition, role, () -> writer.checkRow(Frame.forRow(execution, row))));
     }
 
     @Override

@@ -6,8 +6,11 @@ import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogContext;
 import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.CodeAuthors;
 import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.ObjectNames;
+import dev.ordo.sql.catalog.Partitions;
+import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.Table;
@@ -47,6 +50,8 @@ public final class Execution extends ForwardingContext implements CatalogContext
 
     private static final int WORK_UNITS_PER_ROW = 256;
 
+    private record Caller(String roleName, @Nullable Caller outer) {}
+
     private final StatementRunner runner;
     private final CatalogStore catalogStore;
     private final boolean isReplay;
@@ -59,6 +64,8 @@ public final class Execution extends ForwardingContext implements CatalogContext
     private @Nullable String roleOverride;
 
     private @Nullable List<String> searchPathOverride;
+    /** The roles that roleOverride has replaced. An error may reach each of them. */
+    private @Nullable Caller callers;
 
     private boolean isWriteAllowed = true;
     private int depth;
@@ -211,6 +218,8 @@ public final class Execution extends ForwardingContext implements CatalogContext
         String outerRoleName = roleOverride;
         List<String> outerSearchPath = searchPathOverride;
         boolean wasWriteAllowed = isWriteAllowed;
+        Caller outerCallers = callers;
+        callers = newRoleName != null ? new Caller(getRoleName(), outerCallers) : outerCallers;
         roleOverride = newRoleName != null ? newRoleName : outerRoleName;
         searchPathOverride = newSearchPath != null ? newSearchPath : outerSearchPath;
         isWriteAllowed &= allowWrites;
@@ -220,18 +229,39 @@ public final class Execution extends ForwardingContext implements CatalogContext
             return action.get();
         } finally {
             roleOverride = outerRoleName;
+            callers = outerCallers;
             searchPathOverride = outerSearchPath;
             isWriteAllowed = wasWriteAllowed;
             isMaintainingIndex = wasMaintainingIndex;
         }
     }
 
-    /** Runs action, which evaluates expressions of table, as its owner. It can neither write nor leave a changed setting. */
+    /** Returns whether this is a replay that must give the result of cluster version 5. A first execution is free to differ. */
+    public boolean isVersion5Replay() {
+        return isReplay && catalog.hasVersion5Semantics();
+    }
+
+    /** Returns whether an error may show values of table: the current role can read all rows, and no policy restricts its callers. */
+    public boolean mayShowRows(Table table) {
+        for (Caller caller = isVersion5Replay() ? null : callers; caller != null; caller = caller.outer) {
+            Role role = catalog.findRole(caller.roleName);
+            if (role == null
+                    || Partitions.listPathToRoot(
+                                    catalog, catalog.findObject(table.oid()) instanceof Table stored ? stored : table)
+                            .stream()
+                            .anyMatch(new AccessControl(catalog, role)::isSubjectToPolicies)) {
+                return false;
+            }
+        }
+        return getAccessControl().canReadAllRows(table);
+    }
+
+    /** Runs action, which evaluates expressions of table, as the role from {@link CodeAuthors}. It can neither write nor leave a changed setting. */
     public <T> T runAsTableOwner(Table table, Supplier<T> action) {
         Runnable restoration = saveSettings();
         try {
             return runAs(
-                    catalog.getRole(table.header().ownerOid()).name(),
+                    CodeAuthors.getExpressionRole(catalog, table).name(),
                     catalog.getDefinitionSearchPath(table.schemaOid()),
                     false,
                     action);

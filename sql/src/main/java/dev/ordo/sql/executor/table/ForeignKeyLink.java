@@ -3,10 +3,13 @@ package dev.ordo.sql.executor.table;
 import com.google.common.base.Suppliers;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
+import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CodeAuthors;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Partitions;
+import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.RowSecurity;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
@@ -15,6 +18,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.StatementEvents;
+import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.executor.expression.Call;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.trace.TracedValue;
@@ -25,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -87,11 +92,13 @@ public final class ForeignKeyLink {
     private final String childName;
     private final String childCondition;
     private final Supplier<Boolean> actionCallsRoutines;
+    private final Supplier<Optional<Role>> actionRole;
 
     public ForeignKeyLink(Catalog catalog, ForeignKey key, Table child, Table parent) {
         this.key = key;
         this.childLayout = new TableLayout(child);
         this.actionCallsRoutines = Suppliers.memoize(() -> ActionRoutines.mayCallRoutine(catalog, child));
+        this.actionRole = Suppliers.memoize(() -> Optional.ofNullable(CodeAuthors.findActionRole(catalog, child)));
         this.child = child;
         this.parent = parent;
         this.catalog = catalog;
@@ -402,28 +409,42 @@ public final class ForeignKeyLink {
         return runStatement("SELECT FROM " + childName + childCondition + " LIMIT 1", values, false, execution) > 0;
     }
 
-    /** Runs text as the child's owner and returns its row count. Its events join those being processed. */
+    /** Plans text as the child's owner, runs it as the role from {@link CodeAuthors}, and returns its row count. Its events join those being processed. */
     private long runStatement(String text, @Nullable Object[] parameters, boolean isAction, Execution execution) {
         List<SqlType> types = IntStream.range(0, parameters.length)
                 .mapToObj(i -> parentTypes.get(i % parentTypes.size()))
                 .toList();
-        String ownerName =
-                execution.getCatalog().getRole(child.header().ownerOid()).name();
+        Role owner = execution.getCatalog().getRole(child.header().ownerOid());
         // The names in a function's body resolve as in the statement that caused the action.
         boolean needsSearchPath =
                 child.isPartitioned() || !child.triggers().isEmpty() || (isAction && actionCallsRoutines.get());
+        Role role = owner;
+        List<String> searchPath = needsSearchPath ? null : List.of();
+        if (!execution.isVersion5Replay()) {
+            // Without a role that suits all authors, the code runs as it does in the caller's own statements.
+            AccessControl caller = execution.getAccessControl();
+            role = isAction || child.partition() != null ? actionRole.get().orElse(caller.getRole()) : owner;
+            searchPath = needsSearchPath
+                    ? CodeAuthors.restrictSearchPath(catalog, child, role, caller, execution.getSearchPath())
+                    : searchPath;
+            if (catalog.hasVersion5Semantics()
+                    && (role.oid() != owner.oid() || (needsSearchPath && searchPath != null))) {
+                execution.denyReplay("a referential action with the code of another role");
+            }
+        }
+        String roleName = role.oid() == owner.oid() ? null : role.name();
         execution.triggerDepth++; // In PostgreSQL, a referential action is a trigger itself.
         try {
             return execution.runAs(
-                    ownerName,
-                    needsSearchPath ? null : List.of(),
+                    owner.name(),
+                    searchPath,
                     true,
-                    () -> execution.runNested(
-                            ACTION_DEPTH,
-                            () -> (RowSecurity.of(child).isForced()
-                                            ? execution.getRunner().getPlanWithoutPolicies(text, types, execution)
-                                            : execution.getRunner().getPlan(text, types, execution))
-                                    .countRows(parameters, execution)));
+                    () -> execution.runNested(ACTION_DEPTH, () -> {
+                        StatementPlan plan = RowSecurity.of(child).isForced()
+                                ? execution.getRunner().getPlanWithoutPolicies(text, types, execution)
+                                : execution.getRunner().getPlan(text, types, execution);
+                        return execution.runAs(roleName, null, true, () -> plan.countRows(parameters, execution));
+                    }));
         } finally {
             execution.triggerDepth--;
         }

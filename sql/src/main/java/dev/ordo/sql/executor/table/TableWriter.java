@@ -399,11 +399,11 @@ public final class TableWriter {
         return createViolation(state, message, table, detail, row.execution);
     }
 
-    /** Creates a constraint error. It has detail only if the current role may read the values in it. */
+    /** Creates a constraint error. It has detail only if each role that it can reach may read the values in it. */
     static SqlException createViolation(
             SqlState state, String message, Table table, String detail, Execution execution) {
         return new SqlException(state, message)
-                .withDetail(execution.getAccessControl().canReadAllRows(table) ? detail : null)
+                .withDetail(execution.mayShowRows(table) ? detail : null)
                 .withSchema(execution.getCatalog().getSchema(table.schemaOid()).name())
                 .withTable(table.name());
     }

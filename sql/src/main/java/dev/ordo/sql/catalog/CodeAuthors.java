@@ -1,0 +1,170 @@
+package dev.ordo.sql.catalog;
+
+import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
+import dev.ordo.sql.bound.BoundExpression;
+import dev.ordo.sql.bound.BoundTrees;
+import dev.ordo.sql.bound.Dependency;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the role for work that runs a table's code on behalf of its owner. The owners of its ancestors and partitions, and the holders
+ * of TRIGGER, can have chosen some of that code. So the role is one whose privileges each of these authors has: the owner if possible.
+ */
+public final class CodeAuthors {
+    private final Catalog catalog;
+    private final boolean firesTriggers;
+    private final boolean countsBuiltinCalls;
+
+    private CodeAuthors(Catalog catalog, boolean firesTriggers, boolean countsBuiltinCalls) {
+        this.catalog = catalog;
+        this.firesTriggers = firesTriggers;
+        this.countsBuiltinCalls = countsBuiltinCalls;
+    }
+
+    /** Returns the role that evaluates the expressions of table, which may be a newer version than that of catalog. Raises 42501 if there is none. */
+    public static Role getExpressionRole(Catalog catalog, Table table) {
+        Role role = findRole(catalog, table, false);
+        if (role == null) {
+            throw SqlException.format(
+                            SqlState.INSUFFICIENT_PRIVILEGE,
+                            "no role may run the functions of \"%s\", because unrelated owners of its partition hierarchy have chosen them",
+                            table.name())
+                    .withHint("Give the partition the owner of its partitioned table.");
+        }
+        return role;
+    }
+
+    /** Returns the role that runs the expressions and BEFORE triggers of a referential action on table, or null if there is none. */
+    public static @Nullable Role findActionRole(Catalog catalog, Table table) {
+        return findRole(catalog, table, true);
+    }
+
+    /**
+     * Returns searchPath without the schemas of caller, in which it could replace what the code of table names. Returns null if nothing has
+     * to be removed, as when caller has the privileges of role anyway.
+     */
+    public static @Nullable List<String> restrictSearchPath(
+            Catalog catalog, Table table, Role role, AccessControl caller, List<String> searchPath) {
+        if (caller.canActAs(role.oid())) {
+            return null;
+        }
+        List<String> trusted = searchPath.stream()
+                .filter(name -> {
+                    Schema schema = catalog.findSchema(name);
+                    return schema == null || schema.oid() == table.schemaOid() || !caller.canActAs(schema.ownerOid());
+                })
+                .toList();
+        return trusted.size() == searchPath.size() ? null : trusted;
+    }
+
+    private static @Nullable Role findRole(Catalog catalog, Table table, boolean firesTriggers) {
+        List<Table> tables = Stream.concat(
+                        Partitions.listPathToRoot(catalog, table).stream().skip(1),
+                        firesTriggers ? Partitions.listTree(catalog, table).stream() : Stream.of(table))
+                .toList();
+        int ownerOid = table.header().ownerOid();
+        if (tables.stream()
+                .allMatch(member -> member.header().ownerOid() == ownerOid
+                        && (!firesTriggers || member.triggers().isEmpty()))) {
+            return catalog.getRole(ownerOid);
+        }
+        Role role = new CodeAuthors(catalog, firesTriggers, true).findCommonRole(ownerOid, tables);
+        // No author is an administrator then, so no built-in function can do much.
+        return role != null ? role : new CodeAuthors(catalog, firesTriggers, false).findCommonRole(ownerOid, tables);
+    }
+
+    private @Nullable Role findCommonRole(int ownerOid, List<Table> tables) {
+        Set<Integer> authorOids = new LinkedHashSet<>();
+        tables.forEach(table -> addAuthors(table, authorOids));
+        List<AccessControl> authors =
+                authorOids.stream().map(this::createAccess).toList();
+        return Stream.concat(Stream.of(ownerOid), authorOids.stream())
+                .filter(oid -> authors.stream().allMatch(author -> author.canActAs(oid)))
+                .findFirst()
+                .map(catalog::getRole)
+                .orElse(null);
+    }
+
+    private AccessControl createAccess(int roleOid) {
+        return new AccessControl(catalog, catalog.getRole(roleOid));
+    }
+
+    private void addAuthors(Table table, Set<Integer> authorOids) {
+        List<Table> path = Partitions.listPathToRoot(catalog, table);
+        if (hasCode(table, _ -> true, null)) {
+            path.stream()
+                    .skip(1)
+                    .forEach(ancestor -> authorOids.add(ancestor.header().ownerOid()));
+        }
+        if (hasCode(
+                table, oid -> Partitions.findParentMemberOid(table, oid) == 0, path.size() > 1 ? path.get(1) : null)) {
+            authorOids.add(table.header().ownerOid());
+        }
+        for (Trigger trigger : listTriggers(table, _ -> true)) {
+            Stream.concat(
+                            trigger.timing() == TriggerTiming.BEFORE ? Stream.of(trigger.routineOid()) : Stream.empty(),
+                            Stream.ofNullable(trigger.condition())
+                                    .flatMap(condition -> condition.getDependencies().stream())
+                                    .map(Dependency::oid))
+                    .forEach(oid -> {
+                        if (catalog.findObject(oid) instanceof Routine routine
+                                && createAccess(routine.header().ownerOid()).hasPrivilege(table, Privilege.TRIGGER)) {
+                            authorOids.add(routine.header().ownerOid());
+                        }
+                    });
+        }
+    }
+
+    /** Returns the triggers that run within a statement. An AFTER trigger runs later, as the role that has caused the action. */
+    private List<Trigger> listTriggers(Table table, IntPredicate isSelected) {
+        return table.triggers().stream()
+                .filter(trigger -> firesTriggers
+                        && trigger.isEnabled()
+                        && isSelected.test(trigger.oid())
+                        && (trigger.timing() == TriggerTiming.BEFORE || callsFunction(trigger.condition())))
+                .toList();
+    }
+
+    /** Returns whether table calls a function in its key, in a member whose oid isSelected, or in a column's expression that parent lacks. */
+    private boolean hasCode(Table table, IntPredicate isSelected, @Nullable Table parent) {
+        return !listTriggers(table, isSelected).isEmpty()
+                || Stream.<Stream<@Nullable StoredTree>>of(
+                                table.checks().stream()
+                                        .filter(check -> isSelected.test(check.oid()))
+                                        .map(CheckConstraint::condition),
+                                table.indexes().stream()
+                                        .filter(index -> isSelected.test(index.oid()))
+                                        .flatMap(index -> index.getExpressions().stream()),
+                                Stream.ofNullable(table.partitionKey()).flatMap(key -> key.listExpressions().stream()),
+                                table.columns().stream()
+                                        .filter(_ -> parent == null)
+                                        .map(Column::generation),
+                                table.columns().stream()
+                                        .filter(column -> firesTriggers && !hasDefaultOf(column, parent))
+                                        .map(Column::defaultValue))
+                        .flatMap(trees -> trees)
+                        .anyMatch(this::callsFunction);
+    }
+
+    private static boolean hasDefaultOf(Column column, @Nullable Table parent) {
+        Column inherited = parent == null ? null : parent.findColumn(column.name());
+        return inherited != null && Objects.equals(inherited.defaultValue(), column.defaultValue());
+    }
+
+    private boolean callsFunction(@Nullable StoredTree tree) {
+        return tree != null
+                && (tree.getDependencies().stream()
+                                .anyMatch(dependency -> catalog.findObject(dependency.oid()) instanceof Routine)
+                        || (countsBuiltinCalls
+                                && BoundTrees.findAll(tree.decode(catalog), BoundExpression.Call.class).stream()
+                                        .anyMatch(call -> !call.function().isOperator())));
+    }
+}

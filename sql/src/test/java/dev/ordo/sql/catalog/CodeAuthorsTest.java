@@ -1,0 +1,164 @@
+package dev.ordo.sql.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.ordo.sql.TestDatabase;
+import dev.ordo.sql.error.SqlException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The code of the role app must never run as the administrator, and no error may show app a hidden row. */
+class CodeAuthorsTest {
+    private static final String REPORTING_FUNCTION =
+            "CREATE OR REPLACE FUNCTION compute(x int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN RAISE 'role=%', current_user; END $$";
+    private static final String REPORTING_TRIGGER_FUNCTION =
+            "CREATE FUNCTION report_role() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'role=%', current_user; END $$";
+
+    private final TestDatabase database = new TestDatabase();
+
+    @BeforeEach
+    void createRoleAndTables() {
+        database.executeScript("""
+                CREATE ROLE app;
+                GRANT CREATE ON SCHEMA public TO app;
+                CREATE TABLE trips (id int PRIMARY KEY);
+                INSERT INTO trips VALUES (1);
+                GRANT ALL ON trips TO app;
+                SET role = app;
+                CREATE FUNCTION compute(x int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN RETURN x; END $$;
+                SET role = ordo;""");
+    }
+
+    private SqlException getError(String statement) {
+        return catchThrowableOfType(SqlException.class, () -> database.execute(statement));
+    }
+
+    private void createAdministratorsPartition(String key) {
+        database.executeScript("""
+                SET role = app;
+                CREATE TABLE bookings (id int, day int, trip int) PARTITION BY RANGE (%s);
+                SET role = ordo;
+                CREATE TABLE bookings_default PARTITION OF bookings DEFAULT;
+                SET role = app;
+                INSERT INTO bookings VALUES (1, 50, 1);""".formatted(key));
+    }
+
+    @Test
+    void partitionKeyRunsAsParentsOwner() {
+        createAdministratorsPartition("compute(day)");
+        database.execute(REPORTING_FUNCTION);
+        assertThat(getError("CREATE TABLE bookings_1 PARTITION OF bookings FOR VALUES FROM (0) TO (10)"))
+                .hasMessage("role=app");
+    }
+
+    @Test
+    void inheritedIndexRunsAsParentsOwner() {
+        createAdministratorsPartition("day");
+        database.execute("CREATE INDEX ON bookings (compute(id))");
+        database.execute(REPORTING_FUNCTION);
+        assertThat(getError("CREATE INDEX ON bookings (compute(trip))")).hasMessage("role=app");
+        assertThat(getError("ALTER TABLE bookings ADD PRIMARY KEY (id, day)").getMessage())
+                .isIn("role=app", "must be owner of table bookings_default");
+        database.execute("SET role = ordo");
+        assertThat(getError("ALTER TABLE bookings ALTER trip TYPE text")).hasMessage("role=app");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE bookings ALTER trip TYPE text",
+                "ALTER TABLE bookings ADD price int",
+                "ALTER TABLE bookings ALTER trip SET DEFAULT compute(1)",
+                "ALTER TABLE bookings ADD CHECK (day > 0)",
+                "ALTER TABLE bookings ADD FOREIGN KEY (trip) REFERENCES trips",
+                "CREATE TRIGGER report BEFORE INSERT ON bookings FOR EACH ROW EXECUTE FUNCTION report_role()"
+            })
+    void changeOfParentNeedsPrivilegeOnPartition(String statement) {
+        createAdministratorsPartition("day");
+        database.execute(REPORTING_TRIGGER_FUNCTION);
+        assertThat(getError(statement).code()).isEqualTo("42501");
+        database.executeScript("SET role = ordo; ALTER TABLE bookings_default OWNER TO app; SET role = app");
+        database.execute(statement);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                // The partition inherits the trigger of app.
+                """
+                ALTER TABLE bookings_default ADD FOREIGN KEY (trip) REFERENCES trips ON DELETE CASCADE;
+                ALTER TABLE bookings OWNER TO app;
+                CREATE TRIGGER report BEFORE DELETE ON bookings FOR EACH ROW EXECUTE FUNCTION report_role()""",
+                // The action on the administrator's table reaches the partition of app.
+                """
+                ALTER TABLE bookings ADD FOREIGN KEY (trip) REFERENCES trips ON DELETE CASCADE;
+                ALTER TABLE bookings_default OWNER TO app;
+                SET role = app;
+                CREATE TRIGGER report BEFORE DELETE ON bookings_default FOR EACH ROW EXECUTE FUNCTION report_role()""",
+                """
+                ALTER TABLE bookings ADD FOREIGN KEY (trip) REFERENCES trips ON DELETE CASCADE;
+                GRANT TRIGGER ON bookings, bookings_default TO app;
+                SET role = app;
+                CREATE TRIGGER report BEFORE DELETE ON bookings FOR EACH ROW EXECUTE FUNCTION report_role()"""
+            })
+    void referentialActionRunsTriggerAsItsAuthor(String script) {
+        database.executeScript("SET role = app; " + REPORTING_TRIGGER_FUNCTION + "; SET role = ordo");
+        database.executeScript("""
+                CREATE TABLE bookings (day int, trip int) PARTITION BY RANGE (day);
+                CREATE TABLE bookings_default PARTITION OF bookings DEFAULT;
+                INSERT INTO bookings VALUES (50, 1);""" + script + "; SET role = app");
+        assertThat(getError("DELETE FROM trips")).hasMessage("role=app");
+    }
+
+    @Test
+    void referentialActionIgnoresCallersSchema() {
+        database.executeScript("""
+                CREATE SCHEMA own AUTHORIZATION app;
+                CREATE TABLE bookings (trip int REFERENCES trips ON DELETE CASCADE);
+                INSERT INTO bookings VALUES (1);
+                CREATE FUNCTION describe_caller() RETURNS text RETURN 'original as ' || current_user;
+                CREATE FUNCTION report() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE '%', describe_caller(); END $$;
+                CREATE TRIGGER report BEFORE DELETE ON bookings FOR EACH ROW EXECUTE FUNCTION report();
+                SET role = app;
+                CREATE FUNCTION own.describe_caller() RETURNS text RETURN 'replacement as ' || current_user;
+                SET search_path = own, public;""");
+        assertThat(getError("DELETE FROM trips")).hasMessage("original as ordo");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE FROM trips", "SELECT clear_trips()"})
+    void errorShowsNoRowToCallerUnderPolicy(String statement) {
+        database.executeScript("""
+                CREATE TABLE bookings (tenant text, trip int REFERENCES trips ON DELETE SET NULL CHECK (trip IS NOT NULL)) PARTITION BY LIST (tenant);
+                CREATE TABLE bookings_default PARTITION OF bookings DEFAULT;
+                INSERT INTO bookings VALUES ('other', 1);
+                CREATE FUNCTION clear_trips() RETURNS void LANGUAGE sql SECURITY DEFINER AS 'UPDATE bookings SET trip = NULL';
+                ALTER TABLE bookings ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY own_rows ON bookings USING (tenant = current_user);
+                GRANT SELECT ON bookings TO app;""");
+        assertThat(getError(statement).detail()).isEqualTo("Failing row contains (other, null).");
+        database.execute("SET role = app");
+        SqlException error = getError(statement);
+        assertThat(error.code()).isEqualTo("23514");
+        assertThat(error.detail()).isNull();
+    }
+
+    @Test
+    void renamedLabelShowsNoKeyOfAnotherOwner() {
+        database.executeScript("""
+                SET role = app;
+                CREATE TYPE class AS ENUM ('a', 'b');
+                SET role = ordo;
+                CREATE FUNCTION fold(x text) RETURNS text IMMUTABLE RETURN lower(x);
+                CREATE TABLE secrets (secret text, class class);
+                CREATE UNIQUE INDEX ON secrets (secret, fold(class::text));
+                INSERT INTO secrets VALUES ('hidden', 'a'), ('hidden', 'b');
+                SET role = app;""");
+        SqlException error = getError("ALTER TYPE class RENAME VALUE 'b' TO 'A'");
+        assertThat(error.code()).isEqualTo("23505");
+        assertThat(error.detail()).isNull();
+    }
+}
