@@ -3,7 +3,6 @@ package dev.ordo.session.block;
 import dev.ordo.session.context.SessionContext;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.catalog.ObjectNames;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -109,7 +108,7 @@ public final class SessionValueContext implements ValueContext {
     public @Nullable String findObjectName(SqlType type, long oid) {
         Transaction transaction = block.findWritingTransaction();
         return transaction == null
-                ? getCommittedNames().findName(type, oid)
+                ? findCommittedName(type, oid)
                 : this.<@Nullable String>lookUp(transaction, names -> names.findObjectName(type, oid));
     }
 
@@ -126,9 +125,15 @@ public final class SessionValueContext implements ValueContext {
         return type.isArray() ? current.arrayType() : current;
     }
 
-    private ObjectNames getCommittedNames() {
-        Catalog catalog = block.isReadingSnapshot() ? block.getCatalog() : context.engine.getCatalog();
-        return new ObjectNames(catalog, Catalog.expandSearchPath(context.getSearchPath(), context.getRoleName()));
+    private @Nullable String findCommittedName(SqlType type, long oid) {
+        NameLookups.ObjectNameLookup lookup = new NameLookups.ObjectNameLookup(
+                type, oid, Catalog.expandSearchPath(context.getSearchPath(), context.getRoleName()));
+        if (!block.isReadingSnapshot()) {
+            return lookup.resolve(context.engine.getCatalog()).orElse(null);
+        }
+        Catalog catalog = block.getCatalog();
+        block.getTransaction().recordLookup(lookup, catalog); // The transaction may still write.
+        return lookup.resolve(catalog).orElse(null);
     }
 
     /** It does not block in practice, because the transaction's statements have already loaded its catalog. */

@@ -16,11 +16,12 @@ import dev.ordo.transaction.record.RecordedStep;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The names that a transaction has resolved outside its statements, as Bind does for a regclass parameter. Each is a repeatable read
+ * The names that a transaction has resolved outside its statements, as for a regclass parameter or result. Each is a repeatable read
  * of a name and its object: it holds in any catalog that gives the same result, so it survives a move of the snapshot and a
  * re-execution. A rollback to a savepoint keeps it, because the client has seen the result.
  */
@@ -43,6 +44,14 @@ public final class NameLookups implements TransactionParticipant {
         @Override
         public Long resolve(Catalog catalog) {
             return new ObjectNames(catalog.withoutPendingMembers(), searchPath).resolveOid(regType, name);
+        }
+    }
+
+    /** The output of a reg type. */
+    public record ObjectNameLookup(SqlType regType, long oid, List<String> searchPath) implements Lookup {
+        @Override
+        public Optional<String> resolve(Catalog catalog) {
+            return Optional.ofNullable(new ObjectNames(catalog, searchPath).findName(regType, oid));
         }
     }
 
@@ -112,7 +121,7 @@ public final class NameLookups implements TransactionParticipant {
                 && !results.stream().allMatch(result -> result.equals(Result.compute(result.lookup, catalog)))) {
             throw new SqlException(
                             SqlState.SERIALIZATION_FAILURE,
-                            "could not serialize access: a name in a parameter denotes another object after a schema change")
+                            "could not serialize access: a name in a parameter or a result denotes another object after a schema change")
                     .withHint("Retry the transaction.");
         }
         checkedVersion = catalog.getVersion();
