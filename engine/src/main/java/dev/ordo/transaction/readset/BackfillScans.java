@@ -3,6 +3,7 @@ package dev.ordo.transaction.readset;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogCodec;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.engine.NewMembers;
@@ -263,8 +264,9 @@ public final class BackfillScans implements TransactionParticipant {
                     && table.indexes().stream()
                             .allMatch(index -> table.isClustered(index) || !usedStorageIds.contains(index.storageId()))
                     && table.foreignKeys().stream()
-                            .noneMatch(key -> writtenStorageIds.contains(
-                                    before.getTable(key.referencedTableOid()).storageId()))) {
+                            .flatMap(key ->
+                                    Partitions.listLeaves(before, before.getTable(key.referencedTableOid())).stream())
+                            .noneMatch(parent -> writtenStorageIds.contains(parent.storageId()))) {
                 tables.add(table);
             }
         });

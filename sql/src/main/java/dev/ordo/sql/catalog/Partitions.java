@@ -43,6 +43,20 @@ public final class Partitions {
         return tables;
     }
 
+    /**
+     * Returns the ancestors of table, after looking up all that decides which rows belong in it. A default partition takes the rows
+     * that its siblings do not, so DDL that calls this conflicts with a concurrent change of those too.
+     */
+    public static List<Table> lookUpBounds(Catalog catalog, Table table) {
+        List<Table> path = listPathToRoot(catalog, table);
+        for (int index = 1; index < path.size(); index++) {
+            if (getBound(path.get(index - 1)).isDefault()) {
+                var _ = listChildren(catalog, path.get(index));
+            }
+        }
+        return path.subList(1, path.size());
+    }
+
     public static @Nullable Table findDefault(Catalog catalog, Table parent) {
         return listChildren(catalog, parent).stream()
                 .filter(child -> getBound(child).isDefault())

@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 public final class ReachableRoutines {
     private static final Pattern WORD = Pattern.compile("[\\w$\\P{ASCII}]++");
 
+    /** Matches after each quote, since one in a string or a comment may have no partner. */
+    private static final Pattern QUOTED_NAME = Pattern.compile("\"(?=([^\"]{1,63})\")");
+
     private ReachableRoutines() {}
 
     /** Returns the routines that the expressions of index can run. */
@@ -43,6 +46,16 @@ public final class ReachableRoutines {
                     .forEach(routines::add);
         }
         return routines;
+    }
+
+    /** Returns all names that the body of routine can have as identifiers. */
+    public static Set<String> listPossibleNames(Routine routine) {
+        return Stream.concat(
+                        WORD.matcher(routine.body())
+                                .results()
+                                .flatMap(word -> Stream.of(word.group(), Ascii.toLowerCase(word.group()))),
+                        QUOTED_NAME.matcher(routine.body()).results().map(name -> name.group(1)))
+                .collect(Collectors.toSet());
     }
 
     private static List<String> listWords(String name) {

@@ -15,14 +15,12 @@ import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogEditor;
-import dev.ordo.sql.catalog.EnumDefinition;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.ObjectHeader;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
-import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.StoredTree;
@@ -131,12 +129,7 @@ final class DdlContext {
         if (!canBuildFrom(build.source(), build.copiesRows() ? 0 : MAX_TRANSACTIONAL_ROW_COUNT)) {
             return false;
         }
-        if (build.listTrees().stream()
-                .flatMap(tree -> tree.getDependencies().stream())
-                .anyMatch(dependency -> getCatalog().findObject(dependency.oid()) instanceof Routine)) {
-            // A body may name any of these, so all count as looked up.
-            List.of(Routine.class, EnumDefinition.class, Schema.class).forEach(getCatalog()::getObjects);
-        }
+        BuildDependencies.recordLookups(this, build);
         boolean isBuilt = build.target().indexes().stream().allMatch(index -> index.exclusion() == null)
                 && Objects.requireNonNull(execution.findTableBuilds()).tryRunBuild(build, getCatalog(), execution);
         if (!isBuilt && requiresBuilds) {

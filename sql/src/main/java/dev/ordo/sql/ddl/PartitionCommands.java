@@ -133,6 +133,9 @@ record PartitionCommands(DdlContext context) {
     private void addPartition(Table parent, Table table, PartitionCommand.Bound bound) {
         Table defaultPartition = Partitions.findDefault(context.getCatalog(), parent);
         context.editor.put(new PartitionBounds(context, parent).assignBound(table, bound));
+        // A concurrent change of an ancestor's bounds checks neither the rows of table nor those that this transaction
+        // will add.
+        var _ = Partitions.lookUpBounds(context.getCatalog(), context.getTable(table.oid()));
         if (defaultPartition != null) {
             checkRows(defaultPartition, "updated partition constraint for default partition");
         }

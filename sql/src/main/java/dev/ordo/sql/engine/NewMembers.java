@@ -1,10 +1,12 @@
 package dev.ordo.sql.engine;
 
+import com.google.common.collect.Streams;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Table;
@@ -68,7 +70,9 @@ public final class NewMembers {
                 && selected.foreignKeys().stream()
                         .allMatch(key -> oldCatalog.findObject(key.referencedTableOid()) instanceof Table parent
                                 && parent.findMember(key.referencedIndexOid()) != null
-                                && hasSameStorage(parent, newCatalog.getTable(parent.oid())))
+                                && hasSameStorage(
+                                        Partitions.listTree(oldCatalog, parent),
+                                        Partitions.listTree(newCatalog, newCatalog.getTable(parent.oid()))))
                 && Stream.concat(
                                 selected.checks().stream().map(CheckConstraint::condition),
                                 selected.indexes().stream().flatMap(index -> index.getExpressions().stream()))
@@ -87,6 +91,17 @@ public final class NewMembers {
                                             .isImmutable();
                         });
         return isSupported ? selected : null;
+    }
+
+    /** Returns whether two versions of a table with its partitions store each row under the same keys. */
+    private static boolean hasSameStorage(List<Table> oldTree, List<Table> newTree) {
+        return oldTree.size() == newTree.size()
+                && Streams.zip(
+                                oldTree.stream(),
+                                newTree.stream(),
+                                (before, after) -> hasSameStorage(before, after)
+                                        && Objects.equals(before.partition(), after.partition()))
+                        .allMatch(isSame -> isSame);
     }
 
     private static boolean hasSameStorage(Table before, Table after) {

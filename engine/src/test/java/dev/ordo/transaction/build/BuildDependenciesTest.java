@@ -1,0 +1,116 @@
+package dev.ordo.transaction.build;
+
+import static dev.ordo.testkit.TestClient.catchError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.statemachine.version.ClusterVersion;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A migration conflicts with each concurrent change on which its checks and builds depend. */
+class BuildDependenciesTest {
+    private static final String TREE = """
+            CREATE TABLE bookings (day int, region int, class int) PARTITION BY RANGE (day);
+            CREATE TABLE bookings_other PARTITION OF bookings DEFAULT PARTITION BY LIST (region);
+            CREATE TABLE bookings_50 PARTITION OF bookings FOR VALUES FROM (50) TO (60) PARTITION BY LIST (region);
+            CREATE TABLE staged (day int, region int, class int) PARTITION BY LIST (region);
+            CREATE TABLE staged_2 PARTITION OF staged FOR VALUES IN (2) PARTITION BY LIST (class);
+            CREATE TABLE empty_import (day int, region int, class int);
+            CREATE TABLE imported AS SELECT 25 AS day, 2 AS region, 1 AS class FROM generate_series(1, 1100);
+            CREATE FUNCTION shift(n int) RETURNS int IMMUTABLE RETURN n;
+            CREATE TABLE shifted (day int, region int, class int) PARTITION BY LIST (shift(day))""";
+
+    private static final String ADD_TOP_PARTITION =
+            "CREATE TABLE bookings_20 PARTITION OF bookings FOR VALUES FROM (20) TO (30)";
+
+    private VirtualCluster cluster;
+    private TestClient client;
+    private TestClient other;
+
+    private void createSchema(int clusterVersion, String statements) {
+        cluster = new VirtualCluster(2, clusterVersion);
+        client = cluster.connect(1);
+        other = cluster.connect(2);
+        executeAll(statements);
+        client.commit();
+        cluster.settle();
+    }
+
+    private void executeAll(String statements) {
+        Arrays.stream(statements.split(";(?=\\s+(CREATE|INSERT|ALTER))")).forEach(client::execute);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE bookings_other ATTACH PARTITION imported FOR VALUES IN (2) |
+            CREATE TABLE bookings_2 PARTITION OF bookings_other FOR VALUES IN (2); INSERT INTO bookings VALUES (25, 2, 1) |
+            ALTER TABLE bookings_other ATTACH PARTITION empty_import DEFAULT; INSERT INTO empty_import VALUES (25, 2, 1) |
+            CREATE TABLE staged_1 PARTITION OF staged_2 FOR VALUES IN (1); INSERT INTO staged_2 VALUES (25, 2, 1) \
+                | ALTER TABLE bookings ATTACH PARTITION staged FOR VALUES FROM (0) TO (10)
+            ALTER TABLE shifted ATTACH PARTITION imported FOR VALUES IN (25) \
+                | CREATE OR REPLACE FUNCTION shift(n int) RETURNS int IMMUTABLE RETURN n + 1
+            """)
+    void changeOfBoundsConflictsWithOneThatCouldMoveItsRows(String block, String concurrentChange) {
+        for (int clusterVersion : new int[] {5, ClusterVersion.SUPPORTED}) {
+            createSchema(clusterVersion, TREE);
+            executeAll(block);
+            other.run(concurrentChange == null ? ADD_TOP_PARTITION : concurrentChange);
+
+            assertThat(catchError(client::commit).code()).isEqualTo("40001");
+        }
+    }
+
+    @Test
+    void partitionBelowFixedBoundsCommitsBesideANewSiblingOfItsParent() {
+        createSchema(ClusterVersion.SUPPORTED, TREE);
+        executeAll(
+                "CREATE TABLE bookings_2 PARTITION OF bookings_50 DEFAULT; INSERT INTO bookings_2 VALUES (55, 2, 1)");
+        other.run(ADD_TOP_PARTITION);
+        client.commit();
+
+        assertThat(client.run("SELECT count(*) FROM bookings WHERE day = 55")).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DECLARE v prices.amount%TYPE := n / 3.0; BEGIN RETURN v; END | ALTER TABLE prices ALTER amount TYPE numeric(9, 2)
+            BEGIN PERFORM FROM rates; RETURN 1; EXCEPTION WHEN undefined_table THEN RETURN 0; END | CREATE TABLE rates (id int)
+            """)
+    void buildConflictsWithAChangeOfARelationThatItsRoutineNames(String body, String concurrentChange) {
+        createSchema(ClusterVersion.SUPPORTED, TREE + "; CREATE TABLE prices (amount numeric(9, 1))");
+        client.run("CREATE FUNCTION compute_key(n int) RETURNS numeric IMMUTABLE LANGUAGE plpgsql AS $$" + body + "$$");
+        client.execute("CREATE INDEX ON imported (compute_key(day))");
+        other.run(concurrentChange);
+
+        assertThat(catchError(client::commit).code()).isEqualTo("40001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM trips WHERE id = 1",
+                "UPDATE trips SET id = 2 WHERE id = 1",
+                "DROP TABLE trips_old",
+                "TRUNCATE trips_old",
+                "ALTER TABLE trips DETACH PARTITION trips_old"
+            })
+    void foreignKeyToAChangedPartitionedTableConflictsWithANewChild(String removal) {
+        createSchema(ClusterVersion.SUPPORTED, """
+                CREATE TABLE trips (id int PRIMARY KEY) PARTITION BY RANGE (id);
+                CREATE TABLE trips_old PARTITION OF trips FOR VALUES FROM (0) TO (100);
+                CREATE TABLE trips_new PARTITION OF trips FOR VALUES FROM (100) TO (200);
+                INSERT INTO trips VALUES (1), (101);
+                CREATE TABLE tickets (id int PRIMARY KEY, trip_id int);
+                INSERT INTO tickets VALUES (1, 101)""");
+        client.execute(removal);
+        client.execute("ALTER TABLE tickets ADD FOREIGN KEY (trip_id) REFERENCES trips");
+        other.run("INSERT INTO tickets VALUES (2, 1)");
+
+        assertThat(catchError(client::commit).code()).isIn("40001", "23503");
+    }
+}
