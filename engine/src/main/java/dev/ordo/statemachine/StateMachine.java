@@ -314,6 +314,11 @@ public final class StateMachine {
                             locks.handleRemoval(entry.getSeqno(), site.id(), record.getOrderedTimeMillis());
                         });
         }
+        long lockHash = locks.takeChangeHash();
+        if (lockHash != 0 && record.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS) {
+            record.digest = Hashes.chain(record.digest, lockHash);
+        }
+
         parallelReplay.endEntry(entry.getSeqno());
         entry.setStateDigest(record.digest);
     }
@@ -436,7 +441,11 @@ public final class StateMachine {
                         : Outcome.Applied.INSTANCE;
             }
             case Message.AcquireRowLocks request -> {
-                return locks.acquireRows(getOrderState().getSeqno(), originSiteId, request);
+                return locks.acquireRows(
+                        getOrderState().getSeqno(),
+                        originSiteId,
+                        request,
+                        key -> catalog.isUncommittedKey(key, request.request().snapshotSeqno()));
             }
             case Message.ReleaseLocks release -> locks.release(getOrderState().getSeqno(), release.tickets());
             case Message.SetReplicaMembership change -> {

@@ -177,12 +177,16 @@ final class TransactionProcessor {
             return failure;
         }
         // After a change of its reads, the transaction might have repaired the violating row.
+        return Objects.requireNonNullElse(findReadConflict(originSiteId, commit), failure);
+    }
+
+    private @Nullable Outcome findReadConflict(int originSiteId, Message.Commit commit) {
         return streamSteps(originSiteId, commit)
                 .map(step -> certifier.findChangedRead(step.reads(), commit.snapshotSeqno()))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .map(TransactionProcessor::createUnreplayableConflict)
-                .orElse(failure);
+                .orElse(null);
     }
 
     private @Nullable Outcome findCatalogConflict(Message.Commit commit) {
@@ -302,6 +306,14 @@ final class TransactionProcessor {
                     "transaction aborted: only %d of its %d chunks were delivered; retry"
                             .formatted(chunkCount, commit.chunkCount())));
         }
+        // The check of row locks decodes the written rows, which another catalog may have encoded.
+        Outcome readConflict = locks.hasRowLocks() && findCatalogConflict(commit) != null
+                ? findReadConflict(originSiteId, commit)
+                : null;
+        if (readConflict != null) {
+            return readConflict;
+        }
+
         Outcome lockConflict = rowLocks.findUnreservedConflict(commit, 0);
         for (int index = 0; lockConflict == null && locks.hasRowLocks() && index < chunkCount; index++) {
             lockConflict = rowLocks.findForbiddenWrite(

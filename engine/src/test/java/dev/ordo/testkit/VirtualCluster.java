@@ -63,6 +63,7 @@ public final class VirtualCluster {
 
     private final PriorityBlockingQueue<Event> events = new PriorityBlockingQueue<>(
             64, Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::index));
+    public final SiteAgreement agreement = new SiteAgreement();
     private final List<VirtualSite> sites = new ArrayList<>();
     private final Map<Integer, VirtualSite> replicasById = new HashMap<>();
     private final List<OrderedEntry> order = new ArrayList<>();
@@ -342,6 +343,7 @@ public final class VirtualCluster {
 
         private void startEngine() {
             runId = eventCount;
+            SiteAgreement.configureHints(store, id);
             engine = new Engine(
                     new EngineConfig(
                             id,
@@ -400,6 +402,7 @@ public final class VirtualCluster {
                         + entry.getMessages().size() * applyNanosPerMessage;
                 engine.prefetch(entry);
                 engine.applyEntry(entry);
+                agreement.recordEntry(id, entry);
                 engine.publish(delayNanos);
             }
         }

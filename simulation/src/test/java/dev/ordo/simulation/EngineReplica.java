@@ -18,6 +18,7 @@ import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.testkit.SiteAgreement;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +68,7 @@ final class EngineReplica implements Application.Replica, Cluster, Scheduler {
         this.process = process;
         this.applyListener = applyListener;
         this.store = checkpoint.store().copyAt(checkpoint.store().getPublishedSeqno());
+        SiteAgreement.configureHints(store, process.site.id);
         this.wallClockSkewMicros = cluster.loop.random.nextLong(-60 * SECOND, 60 * SECOND) / 1000;
         this.engine = new Engine(config, store, this, this, cluster.loop.random.split(), List.of());
         engine.start();

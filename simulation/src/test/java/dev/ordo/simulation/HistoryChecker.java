@@ -9,6 +9,7 @@ import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.request.RequestTable;
+import dev.ordo.testkit.SiteAgreement;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,7 +50,8 @@ final class HistoryChecker {
     /** The highest seqno that some site had applied, by time. */
     private final TreeMap<Long, Long> seqnosByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
-    private final Map<Long, Long> digestsBySeqno = new HashMap<>();
+    private final SiteAgreement agreement = new SiteAgreement();
+    private final Set<Long> appliedSeqnos = new HashSet<>();
     private long acknowledgedSeqno;
 
     HistoryChecker(EventLoop loop) {
@@ -68,12 +70,9 @@ final class HistoryChecker {
 
     void recordApplied(int siteId, DecodedEntry entry) {
         loop.addToDigest(entry.getStateDigest());
-        Long digest = digestsBySeqno.putIfAbsent(entry.getSeqno(), entry.getStateDigest());
-        if (digest != null) {
-            check(
-                    digest == entry.getStateDigest(),
-                    "StateAgreement",
-                    "siteId=" + siteId + ", seqno=" + entry.getSeqno());
+        agreement.recordEntry(siteId, entry);
+        agreement.assertSitesAgree();
+        if (!appliedSeqnos.add(entry.getSeqno())) {
             return;
         }
         seqnosByTime.put(loop.getNowNanos(), entry.getSeqno());

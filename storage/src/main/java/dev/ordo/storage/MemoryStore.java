@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,13 @@ public final class MemoryStore implements Store {
     private volatile long durableLogSeqno;
     /** Deletions up to this seqno are unknown, because the store was copied there. */
     private long initialSeqno;
+
+    private volatile Predicate<byte[]> isFalsePositive = _ -> false;
+
+    /** Makes {@link StoreWriter#mayHaveChanged} also true for the keys, and the starts of ranges, that condition accepts. */
+    public void setFalsePositives(Predicate<byte[]> condition) {
+        isFalsePositive = condition;
+    }
 
     /** Returns an independent store with the state at {@code seqno}, as after a restart or a state transfer. */
     public MemoryStore copyAt(long seqno) {
@@ -197,12 +205,13 @@ public final class MemoryStore implements Store {
         @Override
         public boolean mayHaveChanged(byte[] key, long seqno) {
             Version newest = rows.get(key);
-            return seqno < initialSeqno || (newest != null && newest.seqno() > seqno);
+            return seqno < initialSeqno || isFalsePositive.test(key) || (newest != null && newest.seqno() > seqno);
         }
 
         @Override
         public boolean mayHaveChanged(byte[] from, byte @Nullable [] to, long seqno) {
             return seqno < initialSeqno
+                    || isFalsePositive.test(from)
                     || getRange(from, to).values().stream().anyMatch(newest -> newest.seqno() > seqno);
         }
     }

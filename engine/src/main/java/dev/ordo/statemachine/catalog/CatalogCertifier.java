@@ -12,6 +12,7 @@ import dev.ordo.sql.catalog.CertificationKeys;
 import dev.ordo.sql.catalog.IdAllocator;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.table.RowChanges;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.TableWatches;
@@ -105,6 +106,13 @@ public final class CatalogCertifier {
         return storageId >= 0
                 && (log.hasInvalidated(CertificationKeys.ofStorage(storageId), seqno)
                         || log.hasInvalidated(CertificationKeys.ofImpliedObjects(storageId), seqno));
+    }
+
+    /** Returns whether key belongs to no table of the current catalog, nor to one that has been dropped since snapshotSeqno. */
+    public boolean isUncommittedKey(byte[] key, long snapshotSeqno) {
+        return !RowChanges.of(loadCatalog()).isRowKey(key)
+                && !log.hasInvalidated(
+                        List.of(CertificationKeys.ofStorage(TableWatches.getStorageId(key))), snapshotSeqno);
     }
 
     /** Returns what the store gets in place of write, which belongs to a commit with snapshotSeqno. */

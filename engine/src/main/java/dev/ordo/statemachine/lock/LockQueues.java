@@ -24,7 +24,7 @@ final class LockQueues {
 
     final ShortBatches shortBatches = new ShortBatches();
 
-    private final StoredLocks storedLocks;
+    final StoredLocks storedLocks;
     private final Map<Long, LockRequest> requestsByTicket = new ConcurrentHashMap<>();
     private final LockQueueIndex queueIndex = new LockQueueIndex();
     private final ListMultimap<Long, LockRequest> requestsBySession = ArrayListMultimap.create();

@@ -125,6 +125,11 @@ public final class LockTable {
                 .count();
     }
 
+    /** Returns a hash of all changes of locks since the last call, or 0 if there were none. */
+    public long takeChangeHash() {
+        return queues.storedLocks.takeChangeHash();
+    }
+
     public boolean hasRowLocks() {
         return queues.getRowLockBytes() > 0;
     }
@@ -184,8 +189,11 @@ public final class LockTable {
     /**
      * Answers whether the request is granted at once. It is a {@link Outcome.Conflict} if a lock for which it does not wait is taken, and
      * {@link Outcome.Applied} if SKIP LOCKED has got no row, so that there is nothing to hold.
+     *
+     * @param isUncommittedKey accepts the keys of the tables that no commit has created yet
      */
-    public Outcome acquireRows(long seqno, int siteId, Message.AcquireRowLocks message) {
+    public Outcome acquireRows(
+            long seqno, int siteId, Message.AcquireRowLocks message, Predicate<byte[]> isUncommittedKey) {
         RowLockRequest rows = message.request();
         boolean mustWait = false;
         for (int index = 0; index < rows.locks().size(); index++) {
@@ -203,7 +211,8 @@ public final class LockTable {
         // After a wait, the statement has other candidates.
         boolean hasAllChoices = mustWait
                 || rows.choices().isEmpty()
-                || new CandidateChooser(queues, writer, message.sessionId(), rows).tryChooseAll(locks);
+                || new CandidateChooser(queues, writer, isUncommittedKey, message.sessionId(), rows)
+                        .tryChooseAll(locks);
         if (locks.isEmpty()) {
             queues.removeRequests(seqno, message.replacedTickets());
             return Outcome.Applied.INSTANCE;

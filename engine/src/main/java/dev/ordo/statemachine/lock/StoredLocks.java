@@ -2,6 +2,7 @@ package dev.ordo.statemachine.lock;
 
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.message.RowLockRequest;
 import dev.ordo.storage.BlockingMode;
@@ -23,6 +24,8 @@ final class StoredLocks {
     private static final int KEY_PREFIX_BYTES = 2;
 
     private final StoreWriter writer;
+    /** A sum, which does not depend on the order of the writes. */
+    private long changeHash;
 
     StoredLocks(StoreWriter writer) {
         this.writer = writer;
@@ -80,7 +83,7 @@ final class StoredLocks {
             if (request.shortBatch != null) {
                 request.shortBatch.encode(out);
             }
-            writer.put(encodeKey(SystemKeys.ROW_LOCKS, request), out.toByteArray());
+            putRow(encodeKey(SystemKeys.ROW_LOCKS, request), out.toByteArray());
         }
         if (request.advisoryLockId != null || !request.isGranted) {
             updateProgress(request);
@@ -95,24 +98,40 @@ final class StoredLocks {
                 out.writeLong(request.sessionId).writeBoolean(LockModes.isShared(request.entries.getFirst().mode));
                 out.writeVarLong(request.position).writeBoolean(request.isGranted);
             }
-            writer.put(encodeAdvisoryKey(request.advisoryLockId, request), out.toByteArray());
+            putRow(encodeAdvisoryKey(request.advisoryLockId, request), out.toByteArray());
         } else if (request.isGranted) {
-            writer.delete(encodeKey(SystemKeys.ROW_LOCK_WAIT, request));
+            deleteRow(encodeKey(SystemKeys.ROW_LOCK_WAIT, request));
         } else {
             out.writeVarInt(request.grantedCount).writeVarLong(request.position);
-            writer.put(encodeKey(SystemKeys.ROW_LOCK_WAIT, request), out.toByteArray());
+            putRow(encodeKey(SystemKeys.ROW_LOCK_WAIT, request), out.toByteArray());
         }
     }
 
     void deleteRequest(LockRequest request) {
         if (request.advisoryLockId != null) {
-            writer.delete(encodeAdvisoryKey(request.advisoryLockId, request));
+            deleteRow(encodeAdvisoryKey(request.advisoryLockId, request));
             return;
         }
-        writer.delete(encodeKey(SystemKeys.ROW_LOCKS, request));
+        deleteRow(encodeKey(SystemKeys.ROW_LOCKS, request));
         if (!request.isGranted) {
-            writer.delete(encodeKey(SystemKeys.ROW_LOCK_WAIT, request));
+            deleteRow(encodeKey(SystemKeys.ROW_LOCK_WAIT, request));
         }
+    }
+
+    private void putRow(byte[] key, byte[] value) {
+        writer.put(key, value);
+        changeHash += Hashes.chain(Hashes.hashBytes(key), Hashes.hashBytes(value));
+    }
+
+    private void deleteRow(byte[] key) {
+        writer.delete(key);
+        changeHash += Hashes.chain(Hashes.hashBytes(key), -1);
+    }
+
+    long takeChangeHash() {
+        long hash = changeHash;
+        changeHash = 0;
+        return hash;
     }
 
     private static byte[] encodeKey(char kind, LockRequest request) {

@@ -44,6 +44,7 @@ import dev.ordo.transaction.record.TransactionSpill;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -76,6 +77,9 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
     private final Set<Integer> observedStorageIds = new TreeSet<>();
 
     private final Set<Integer> tableOids = new HashSet<>();
+
+    /** The outputs of the builds that a rollback has undone. A scan of one may end later. */
+    private final Set<Integer> undoneStorageIds = new HashSet<>();
 
     public BuildParticipant(
             RecordingTransaction transaction,
@@ -281,8 +285,12 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
         if (spill != null) {
             spill.finishExecution(CpuPacer::paceCurrentTask);
         }
+        undoneStorageIds.removeIf(storageId -> findProducer(storageId) != null
+                || transaction.loadCommittedCatalog().getObjects(Table.class).stream()
+                        .anyMatch(table -> table.hasStorage(storageId)));
+        takeOutputReads(undoneStorageIds);
         for (TransactionBuild build : builds) {
-            List<Read> reads = takeOutputReads(build);
+            List<Read> reads = takeOutputReads(build.outputStorageIds);
             if (reads.stream().mapToLong(read -> 1 + read.rowCount()).sum() <= MAX_CERTIFIED_ROW_COUNT
                     && (spill == null || Collections.disjoint(spill.listReadStorageIds(), build.outputStorageIds))) {
                 build.certifiedReads = reads;
@@ -327,19 +335,20 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
         upload.handle.runBuild();
     }
 
-    /** Removes the reads of the output of build from the read set, since no site stores it. */
-    private List<Read> takeOutputReads(TransactionBuild build) {
+    /** Removes the reads of outputs from the read set. No site stores them, so the hints of each site would decide their certification. */
+    private List<Read> takeOutputReads(Collection<Integer> outputStorageIds) {
         return transaction.readSet.dropReads(
                 0,
                 read -> (read.isPointRead() || read.end() != null)
-                        && build.outputStorageIds.contains(TableWatches.getStorageId(read.key())));
+                        && outputStorageIds.contains(TableWatches.getStorageId(read.key())));
     }
 
     @Override
     public void rollbackWrites(int writeCount) {
         while (!builds.isEmpty() && builds.getLast().writeCount > writeCount) {
             TransactionBuild undone = builds.removeLast();
-            takeOutputReads(undone);
+            takeOutputReads(undone.outputStorageIds);
+            undoneStorageIds.addAll(undone.outputStorageIds);
             observedStorageIds.addAll(undone.inputStorageIds); // The client has seen that no row makes it fail.
             undone.handle.discard();
             undone.closeSnapshotOutput();

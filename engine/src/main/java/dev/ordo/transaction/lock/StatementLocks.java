@@ -185,10 +185,12 @@ final class StatementLocks implements RowLocker {
         lockedWriteCount = recording.getWriteCount();
     }
 
-    /** Returns whether an earlier statement has reserved lock, or the transaction has inserted its row. */
+    /** Returns whether an earlier statement has reserved lock, or the transaction has inserted its row or created its table. */
     boolean isHeldAlready(RowLock lock) {
         RecordingTransaction recording = attempt.getRecording();
         return held.covers(lock)
+                || (recording.hasStructuralWrites()
+                        && !RowChanges.of(recording.loadCommittedCatalog()).isRowKey(lock.key()))
                 || (recording.isWritten(lock.key())
                         && !LockKeys.isTableKey(lock.key())
                         && recording.getSnapshot().get(lock.key(), attempt.getMode()) == null);

@@ -39,7 +39,10 @@ final class LockTableBenchmark {
 
                 RowLockRequest request = new RowLockRequest(0, createLocks(ticket), new BitSet(), List.of());
                 table.acquireRows(
-                        seqno, 1, new Message.AcquireRowLocks(Hashes.mix(ticket), ticket + 1, List.of(), request));
+                        seqno,
+                        1,
+                        new Message.AcquireRowLocks(Hashes.mix(ticket), ticket + 1, List.of(), request),
+                        _ -> false);
                 table.release(seqno, List.of(Hashes.mix(ticket - HOLDER_COUNT)));
             }
             System.out.printf(

@@ -59,7 +59,12 @@ public final class RowChanges {
         }
         Columns columns = columnsByStorageId.computeIfAbsent(table.storageId(), _ -> classifyColumns(table));
         @Nullable Object[] oldRow = columns.layout.decodeRow(key, oldValue);
-        @Nullable Object[] newRow = columns.layout.decodeRow(key, newValue);
+        @Nullable Object[] newRow;
+        try {
+            newRow = columns.layout.decodeRow(key, newValue);
+        } catch (RuntimeException _) {
+            return RowLockMode.UPDATE; // Another definition of the table has encoded newValue.
+        }
         if (TableLayout.haveDifference(columns.keyIndexes, oldRow, newRow)) {
             return RowLockMode.UPDATE;
         }
