@@ -15,6 +15,7 @@ import dev.ordo.cli.site.InitCommand;
 import dev.ordo.cli.site.ServerCommand;
 import dev.ordo.cli.site.StatusCommand;
 import dev.ordo.server.status.Release;
+import dev.ordo.statemachine.evaluation.Replayer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -49,6 +50,18 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // A restore, an offline backup and a start may apply entries.
+        Thread.ofPlatform()
+                .name("ordo-main")
+                .stackSize(Replayer.STACK_BYTES)
+                .uncaughtExceptionHandler((thread, failure) -> {
+                    thread.getThreadGroup().uncaughtException(thread, failure);
+                    System.exit(1);
+                })
+                .start(() -> runCommand(arguments));
+    }
+
+    private static void runCommand(String[] arguments) {
         // Files, logs and SQL results must not depend on the host's digits, calendar or case rules.
         Locale.setDefault(Locale.ROOT);
         boolean isServer = arguments.length > 0 && arguments[0].equals("server");

@@ -136,7 +136,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                 new ArrayBlockingQueue<>(MAX_PREFETCH_TASKS),
                 threads.createFactory("prefetch"),
                 new ThreadPoolExecutor.DiscardPolicy());
-        applyThread = threads.createCommitPathThread("apply");
+        applyThread = threads.createApplyThread();
         applyThread.execute(this::applyEntries);
         stallMonitor = new SystemScheduler("apply-monitor", threads);
         recordStalls();

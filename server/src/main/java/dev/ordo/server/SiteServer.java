@@ -200,7 +200,7 @@ public final class SiteServer implements AutoCloseable {
 
     private void scheduleRestart(Runnable restart) {
         if (!isRestartRequested.getAndSet(true)) {
-            threads.createFactory("restart").newThread(restart).start();
+            threads.createApplyingFactory("restart").newThread(restart).start();
         }
     }
 

@@ -2,6 +2,7 @@ package dev.ordo.server;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.statemachine.evaluation.Replayer;
 import dev.ordo.storage.platform.ThreadPriority;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -21,7 +22,13 @@ final class SiteThreads {
     }
 
     ThreadFactory createFactory(String name) {
+        return createFactory(name, 0);
+    }
+
+    /** A stackBytes of 0 selects the default. */
+    private ThreadFactory createFactory(String name, long stackBytes) {
         return new ThreadFactoryBuilder()
+                .setThreadFactory(Thread.ofPlatform().stackSize(stackBytes).factory())
                 .setNameFormat("ordo-" + name)
                 .setDaemon(true)
                 .setUncaughtExceptionHandler((_, failure) -> reportFailure(failure))
@@ -30,7 +37,10 @@ final class SiteThreads {
 
     /** For a thread that all commits pass through. On a busy machine, its wait for a core limits the site's throughput. */
     ThreadFactory createCommitPathFactory(String name) {
-        ThreadFactory factory = createFactory(name);
+        return raisePriority(createFactory(name));
+    }
+
+    private static ThreadFactory raisePriority(ThreadFactory factory) {
         return task -> factory.newThread(() -> {
             ThreadPriority.raisePriority();
             task.run();
@@ -39,6 +49,15 @@ final class SiteThreads {
 
     ExecutorService createCommitPathThread(String name) {
         return Executors.newSingleThreadExecutor(createCommitPathFactory(name));
+    }
+
+    /** For a thread that may apply entries. */
+    ThreadFactory createApplyingFactory(String name) {
+        return createFactory(name, Replayer.STACK_BYTES);
+    }
+
+    ExecutorService createApplyThread() {
+        return Executors.newSingleThreadExecutor(raisePriority(createApplyingFactory("apply")));
     }
 
     ExecutorService createThread(String name) {

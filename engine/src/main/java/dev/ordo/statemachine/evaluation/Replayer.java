@@ -22,6 +22,12 @@ public final class Replayer {
     /** The budget of one transaction's replay, in rows read or written. */
     public static final int MAX_ROW_COUNT = 10_000;
 
+    /**
+     * The stack of a thread that applies entries, of which only the used part takes memory. Each of the nested calls of a replay can
+     * evaluate an expression as deep as a plan has steps, and an outcome must not depend on whether that overflows the stack.
+     */
+    public static final long STACK_BYTES = 512L << 20;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Replayer.class);
 
     private final SqlEngine sqlEngine;
@@ -55,6 +61,8 @@ public final class Replayer {
                     isOracleEnabled);
         } catch (RuntimeException e) {
             return new SqlEvaluator.ReplayResult(handleExecutorFailure(e), List.of());
+        } catch (StackOverflowError e) {
+            return new SqlEvaluator.ReplayResult(handleExecutorFailure(new IllegalStateException(e)), List.of());
         }
     }
 

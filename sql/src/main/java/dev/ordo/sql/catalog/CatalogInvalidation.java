@@ -69,7 +69,10 @@ public final class CatalogInvalidation {
                         "", schema.name())); // USAGE decides whether a search path includes it.
             }
             case SchemaObject object when oldObject != null -> addImpliedUsers(object);
-            case null, default -> {}
+            // The keys of the object and of its lookups suffice for these. A new kind must get a rule, so there is no
+            // default.
+            case SchemaObject _, Schema _, Role _, Comment _, SchemaChange _ -> {}
+            case null -> {}
         }
     }
 
@@ -162,12 +165,19 @@ public final class CatalogInvalidation {
     }
 
     private static boolean hasSamePrivileges(Role role, @Nullable CatalogObject newObject) {
+        // Only the attributes of a login are exempt.
         return newObject instanceof Role other
-                && role.name().equals(other.name())
-                && role.isSuperuser() == other.isSuperuser()
-                && role.canCreateSchemas() == other.canCreateSchemas()
-                && role.canReplicate() == other.canReplicate()
-                && role.bypassesRowSecurity() == other.bypassesRowSecurity()
-                && role.memberOf().equals(other.memberOf());
+                && other.equals(new Role(
+                        role.oid(),
+                        role.name(),
+                        role.isSuperuser(),
+                        other.canLogin(),
+                        role.canCreateSchemas(),
+                        other.passwordVerifier(),
+                        role.memberOf(),
+                        other.connectionLimit(),
+                        other.settings(),
+                        role.canReplicate(),
+                        role.bypassesRowSecurity()));
     }
 }

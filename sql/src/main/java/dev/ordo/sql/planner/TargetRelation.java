@@ -12,6 +12,7 @@ import dev.ordo.sql.catalog.UpdatableView;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.SpecialFormExpression;
 import dev.ordo.sql.executor.operator.RowCheck;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The relation that a modification names: a table, or an updatable view with the views and the table below it. */
@@ -138,8 +140,12 @@ final class TargetRelation {
                                     level.source().id(), range.columns(), range.columnIds(), range.table(), null))));
             range = context.compileDefinitionAs(accesses.get(i + 1), () -> {
                 conditions.add(expressions.compileConjuncts(select.where()));
-                CompiledQuery row =
-                        new CompiledQuery(LogicalPlan.Planned.SINGLE_ROW, expressions.compileColumns(select.columns()));
+                Supplier<List<NamedValue>> columnCompiler = () -> expressions.compileColumns(select.columns());
+                CompiledQuery row = new CompiledQuery(
+                        LogicalPlan.Planned.SINGLE_ROW,
+                        context.catalog.hasVersion5Semantics()
+                                ? columnCompiler.get()
+                                : context.budget.stackDepth(Execution.MAX_DEPTH, columnCompiler));
                 return CompiledRange.ofRelation(
                         tableRange.id(),
                         FromCompiler.withOrigin(row, level.view()).columns());

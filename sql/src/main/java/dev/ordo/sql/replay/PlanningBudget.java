@@ -76,6 +76,17 @@ public final class PlanningBudget {
         checkLimit(peakDepth, maxDepth, "maxDepth");
     }
 
+    /** Runs action, whose result will be a part of later expressions without a slot between them, and adds its depth to theirs. */
+    public <T> T stackDepth(int maxDepth, Supplier<T> action) {
+        int outerPeakDepth = peakDepth;
+        peakDepth = depth;
+        T result = action.get();
+        int levelCount = peakDepth - depth;
+        peakDepth = outerPeakDepth;
+        reserveDepth(levelCount, maxDepth);
+        return result;
+    }
+
     /** Returns an upper bound of the nesting of the result. */
     public int getPeakDepth() {
         return peakDepth;
