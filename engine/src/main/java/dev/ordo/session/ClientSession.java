@@ -3,6 +3,7 @@ package dev.ordo.session;
 import dev.ordo.changestream.pgoutput.ChangeSender;
 import dev.ordo.session.block.TransactionBlock;
 import dev.ordo.session.command.CopyCommands;
+import dev.ordo.session.command.ProcedureTransactions;
 import dev.ordo.session.command.SessionCommands;
 import dev.ordo.session.command.StatementPreparer;
 import dev.ordo.session.context.SessionContext;
@@ -179,7 +180,9 @@ public final class ClientSession implements AutoCloseable {
         PreparedStatement statement = objects.getPortal(portalName).statement;
         return block.canCommitInParts()
                 && (statement.command() instanceof SessionStatement.DeclareCursor
-                        || (statement.sql() != null && statement.sql().isDdl()));
+                        || (statement.sql() != null
+                                && (statement.sql().isDdl()
+                                        || ProcedureTransactions.mayEndTransaction(statement.sql()))));
     }
 
     /** Handles Close of a prepared statement. */

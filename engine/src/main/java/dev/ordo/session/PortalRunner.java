@@ -338,7 +338,9 @@ final class PortalRunner {
         }
         writer.writeCommandComplete(tag);
         block.heldResults.add(portal, maxRowCount, responseStart);
-        if (block.commitReport.recordCompletion()) {
+        // The result of a procedure stays held until its last transaction has committed, which may take a repetition.
+        boolean awaitsCommit = procedure != null && block.findWritingTransaction() != null;
+        if (!awaitsCommit && block.commitReport.recordCompletion()) {
             block.output.releaseOutput(); // A fatal error discards held output.
         }
     }

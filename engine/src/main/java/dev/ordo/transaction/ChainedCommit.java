@@ -13,6 +13,7 @@ import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.retry.StatementSuspension;
+import dev.ordo.transaction.sequence.SequenceParticipant;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,9 @@ public final class ChainedCommit {
             return null;
         }
         Runnable sequenceRestoration = state.context.session.getSequences().saveValues();
+        SequenceParticipant sequences = state.context.getSequences();
+        sequences.beginSpeculation();
+        boolean maySubmit = false;
         try {
             QueryResult result = transaction.execute(
                     new StatementCall(statement, parameters, false, true, false), BlockingMode.NON_BLOCKING);
@@ -86,13 +90,17 @@ public final class ChainedCommit {
                     || !transaction.prepareCommit(BlockingMode.NON_BLOCKING).isDone()) {
                 return null;
             }
-            state.context.getSequences().postponeDraws(recording);
+            sequences.postponeDraws(recording);
+            maySubmit = true;
             return new ChainedCommit(predecessor.getSuccessor(), transaction, result);
         } catch (SqlException | WouldBlockException | StatementSuspension _) {
             return null;
         } finally {
             transaction.rollback();
             sequenceRestoration.run();
+            if (!maySubmit) {
+                sequences.cancelSpeculation();
+            }
         }
     }
 

@@ -61,7 +61,7 @@ public final class CommitLoop {
                 if (turn != null) {
                     return turn;
                 }
-                if (!work.runAgain(attempt, this::beginSuccessor)) {
+                if (!work.runAgain(attempt, this::beginSuccessor) || CommitPreparation.isAtRollback(attempt.state)) {
                     break;
                 }
             } catch (SqlException e) {

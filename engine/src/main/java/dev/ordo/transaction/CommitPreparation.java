@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.RequestReceipt;
+import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.request.ChainLink;
@@ -51,6 +52,12 @@ final class CommitPreparation {
         return isReexecutable;
     }
 
+    /** Returns whether a procedure has reached ROLLBACK, as its repetition can where the first execution has reached COMMIT. */
+    static boolean isAtRollback(TransactionState state) {
+        ProcedureProgress progress = state.context.findProcedureProgress();
+        return progress != null && progress.endsWithRollback();
+    }
+
     /** Has the tables watched in which the transaction has read large ranges. The future never fails. */
     CompletableFuture<Void> requestWatches(BlockingMode mode) {
         finishExecution(mode);
@@ -95,6 +102,10 @@ final class CommitPreparation {
 
     private CompletableFuture<CommitResult> submitExecution(
             RecordingTransaction current, boolean mayReexecute, BlockingMode mode) {
+        if (isAtRollback(state)) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update");
+        }
         Committer committer = state.services.committer();
         OriginContext context = state.context;
         if (mode == BlockingMode.NON_BLOCKING && committer.mayBlock(current)) {

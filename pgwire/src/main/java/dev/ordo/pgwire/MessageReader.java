@@ -7,7 +7,9 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Utf8;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** A connection's input buffer. It frames frontend messages and decodes the fields of the current one. */
 final class MessageReader {
@@ -18,12 +20,16 @@ final class MessageReader {
 
     final PipelineLookahead lookahead = new PipelineLookahead();
 
-    private final Semaphore largeMessageBudget;
+    /** Null in a lookahead. */
+    private final @Nullable Semaphore largeMessageBudget;
 
     /** The part of the budget that is held, from a large message's header until the message has been handled. */
     private int reservedBytes;
 
     private boolean isReservedMessageComplete;
+
+    /** The length of the next message if the budget has refused it, or 0. */
+    private int refusedBytes;
 
     private byte[] buffer = new byte[INITIAL_CAPACITY];
     private int end;
@@ -36,7 +42,7 @@ final class MessageReader {
     private int messageEnd;
     private char messageType;
 
-    MessageReader(Semaphore largeMessageBudget) {
+    MessageReader(@Nullable Semaphore largeMessageBudget) {
         this.largeMessageBudget = largeMessageBudget;
     }
 
@@ -70,7 +76,7 @@ final class MessageReader {
 
     /** Returns the memory of the last large message to the site's budget. */
     void releaseBudget() {
-        largeMessageBudget.release(reservedBytes);
+        Objects.requireNonNull(largeMessageBudget).release(reservedBytes);
         reservedBytes = 0;
         isReservedMessageComplete = false;
     }
@@ -84,7 +90,17 @@ final class MessageReader {
         return reservedBytes > 0 && !isReservedMessageComplete;
     }
 
-    /** Returns the bytes of that message that have not arrived. */
+    /** Returns the length of that message. */
+    int getReservedLength() {
+        return reservedBytes;
+    }
+
+    /** Returns the length of the next message if {@link #nextMessage} has failed only for lack of budget, or else 0. */
+    int getRefusedLength() {
+        return refusedBytes;
+    }
+
+    /** Returns the bytes of the incomplete message that have not arrived. */
     int getMissingLength() {
         return 1 + reservedBytes - getBufferedLength();
     }
@@ -98,7 +114,7 @@ final class MessageReader {
         return end - messageEnd;
     }
 
-    /** Advances to the next message. Returns false if it is incomplete. */
+    /** Advances to the next message. Returns false if it is incomplete, or has no budget yet. */
     boolean nextMessage(int maxMessageBytes) {
         if (isReservedMessageComplete) {
             releaseBudget();
@@ -143,12 +159,14 @@ final class MessageReader {
                     "messageBytes=%d exceeds maxMessageBytes=%d".formatted(length, maxMessageBytes));
         }
         if (length > LARGE_MESSAGE_BYTES && reservedBytes == 0) {
-            if (!largeMessageBudget.tryAcquire(length)) {
-                throw new SqlException(
-                        SqlState.OUT_OF_MEMORY,
-                        "the site has no memory for messageBytes=%d while it handles other large messages; retry later"
-                                .formatted(length));
+            if (largeMessageBudget == null) {
+                throw new SqlException(SqlState.OUT_OF_MEMORY, "a lookahead has no memory for messageBytes=" + length);
             }
+            if (!largeMessageBudget.tryAcquire(length)) {
+                refusedBytes = length;
+                return false;
+            }
+            refusedBytes = 0;
             reservedBytes = length;
         }
         if (end - lengthIndex < length) {
@@ -183,7 +201,7 @@ final class MessageReader {
 
     /** Returns a reader of the later messages that have arrived. It is valid as long as the current message, and refuses large ones. */
     MessageReader openLookahead() {
-        MessageReader later = new MessageReader(new Semaphore(0));
+        MessageReader later = new MessageReader(null);
         later.buffer = buffer;
         later.end = end;
         later.receivedByteCount = receivedByteCount;

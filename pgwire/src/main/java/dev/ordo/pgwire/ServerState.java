@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ final class ServerState {
 
     /** The bytes that the large messages of all connections may have in all: a 32nd of the heap. */
     final Semaphore largeMessageBudget;
+
+    /** The number of sessions whose next message waits for that budget. */
+    final AtomicInteger budgetWaiterCount = new AtomicInteger();
 
     final PgServerConfig config;
     volatile @Nullable SslContext tlsContext;

@@ -33,6 +33,11 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     /** More messages than one statement of a transaction has, with BEGIN and a savepoint. */
     private static final int MIN_BATCH_MESSAGES = 16;
 
+    private static final long BUDGET_POLL_MILLIS = 10;
+
+    /** The holders of the budget may wait for this session's locks. */
+    private static final long MAX_BUDGET_WAIT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
     private enum State {
         /** Handling messages, or waiting for one. */
         READY,
@@ -55,6 +60,8 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
 
     private final UploadTimeout uploadTimeout =
             new UploadTimeout(reader, server.config.uploadTimeout(), this::submitTask, this::terminate);
+    private final UploadTimeout contendedUploadTimeout = UploadTimeout.createForContention(
+            reader, () -> server.budgetWaiterCount.get() > 0, this::submitTask, this::terminate);
     private final @Nullable Eviction evictionAtLogin = server.eviction;
 
     private final FairQueue.Task continuation = new FairQueue.Task(this::continueSession);
@@ -66,6 +73,9 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
 
     /** Whether the session waits among the event loop's deferred tasks. */
     private boolean isDeferred;
+
+    /** Null unless the next message waits for the budget of large messages. */
+    private @Nullable Long budgetWaitStartNanos;
 
     private long idleDeadlineNanos;
     private long idleTimerDeadlineNanos;
@@ -254,7 +264,16 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
                     continue;
                 }
             }
-            if (!reader.nextMessage(server.config.maxMessageBytes())) {
+            if (isDraining && session.isIdle()) {
+                throw createShutdownError(); // A pipelining client always has another request in the buffer.
+            }
+            boolean hasMessage = reader.nextMessage(server.config.maxMessageBytes());
+            if (reader.getRefusedLength() > 0) {
+                awaitBudget();
+                return;
+            }
+            endBudgetWait();
+            if (!hasMessage) {
                 awaitInput();
                 return;
             }
@@ -300,17 +319,40 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         return new SqlException(SqlState.ADMIN_SHUTDOWN, "terminating connection because the site is shutting down");
     }
 
+    /** Meanwhile, the full input buffer stops the reading, and the uploads that hold the budget must make progress. */
+    private void awaitBudget() {
+        long nowNanos = System.nanoTime();
+        if (budgetWaitStartNanos == null) {
+            budgetWaitStartNanos = nowNanos;
+            server.budgetWaiterCount.incrementAndGet();
+        } else if (nowNanos - budgetWaitStartNanos > MAX_BUDGET_WAIT_NANOS) {
+            throw new SqlException(
+                    SqlState.OUT_OF_MEMORY,
+                    "the site has no memory for messageBytes=%d while it handles other large messages; retry later"
+                            .formatted(reader.getRefusedLength()));
+        }
+        sendOutput();
+        reportMemory();
+        state = State.AWAITING_CALLBACK;
+        eventLoop.schedule(this::continueSession, BUDGET_POLL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void endBudgetWait() {
+        if (budgetWaitStartNanos != null) {
+            budgetWaitStartNanos = null;
+            server.budgetWaiterCount.decrementAndGet();
+        }
+    }
+
     private void awaitInput() {
         session.recordEndOfInput();
         uploadTimeout.startIfUploading();
+        contendedUploadTimeout.startIfUploading();
         sendOutput();
         if (isInputEnded) {
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
             startIdleTimeout();
             return;
-        }
-        if (isDraining && session.isIdle()) {
-            throw createShutdownError();
         }
         Eviction eviction = server.eviction;
         if (eviction != null && session.isEvictable(!eviction.equals(evictionAtLogin))) {
@@ -473,6 +515,8 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     private void closeSession() {
         state = State.CLOSED;
         uploadTimeout.cancel();
+        contendedUploadTimeout.cancel();
+        endBudgetWait();
         reader.releaseBudget();
         session.close();
         server.unregisterSession(processId);

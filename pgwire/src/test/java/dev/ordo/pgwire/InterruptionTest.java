@@ -143,6 +143,19 @@ class InterruptionTest extends ServerFixture {
     }
 
     @Test
+    void drainEndsASessionBetweenPipelinedRequests() throws IOException {
+        client.queryRows("BEGIN; DELETE FROM seats");
+        CompletableFuture<Void> drain = CompletableFuture.runAsync(() -> server.server.drain(Duration.ofMinutes(1)));
+        assertThat(otherClient.readUntilReady()).containsExactly("E:57P01", WireClient.END_OF_STREAM);
+        client.queryRows("SELECT pg_sleep(0.2)"); // The sessions are notified 15 ms apart.
+        client.add('Q', "COMMIT").add('Q', "INSERT INTO seats VALUES (2, 0)").send();
+
+        assertThat(client.readUntilReady()).containsExactly("C:COMMIT", "Z:I");
+        assertThat(client.readUntilReady()).containsExactly("E:57P01", WireClient.END_OF_STREAM);
+        drain.join();
+    }
+
+    @Test
     void drainRefusesALoginBeforeAuthenticationOk() throws IOException {
         try (WireClient lateClient = server.openSocket()) {
             // The answer proves that the connection has been accepted.

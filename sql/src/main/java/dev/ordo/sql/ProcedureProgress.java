@@ -18,4 +18,9 @@ public final class ProcedureProgress {
 
     /** Whether the session has reported the statement as complete, so that a repetition can no longer be continued. */
     public boolean isComplete;
+
+    /** Returns whether the last execution has stopped at ROLLBACK, so that its transaction must not commit. */
+    public boolean endsWithRollback() {
+        return end != null && !end.isCommit();
+    }
 }

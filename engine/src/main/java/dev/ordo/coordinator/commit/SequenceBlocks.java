@@ -70,6 +70,14 @@ public final class SequenceBlocks {
         }
     }
 
+    /** Makes value, which no client has seen, the next one again. Does nothing if a later value has been taken or skipped. */
+    public void restoreValue(Sequence sequence, long value) {
+        Supply supply = suppliesByOid.get(sequence.oid());
+        if (supply != null && supply.sequence.generation() == sequence.generation()) {
+            supply.restoreValue(value);
+        }
+    }
+
     /** Applies skip here at once, and submits it until it is ordered. The future is that of the first attempt. */
     public CompletableFuture<Submitter.Delivery> submitSkip(Message.SkipSequenceValues skip) {
         dropSkippedValues(skip);
@@ -135,6 +143,7 @@ public final class SequenceBlocks {
         final ArrayDeque<Outcome.Block> blocks = new ArrayDeque<>();
         long usedCountOfFirstBlock;
         long remainingCount;
+        long lastRemovedValue;
         int blockSize;
         long lastReservationNanos;
 
@@ -159,6 +168,21 @@ public final class SequenceBlocks {
                 reserveBlock(blockSizeLimit);
             }
             return value;
+        }
+
+        synchronized void restoreValue(long value) {
+            if (value != lastRemovedValue || (skippedValue != null && !sequence.isBefore(skippedValue, value))) {
+                return;
+            }
+            if (usedCountOfFirstBlock == 0) {
+                blocks.addFirst(new Outcome.Block(value, 1));
+            } else if (isNextValue(value + sequence.increment())) {
+                usedCountOfFirstBlock--;
+            } else {
+                return;
+            }
+            remainingCount++;
+            lastRemovedValue = value - sequence.increment();
         }
 
         synchronized void skipValues(long lastValue) {
@@ -219,6 +243,7 @@ public final class SequenceBlocks {
         }
 
         private void removeValue() {
+            lastRemovedValue = getValue(blocks.element(), usedCountOfFirstBlock);
             remainingCount--;
             if (++usedCountOfFirstBlock == blocks.element().valueCount()) {
                 blocks.remove();

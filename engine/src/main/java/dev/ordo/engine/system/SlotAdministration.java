@@ -148,6 +148,9 @@ public final class SlotAdministration {
         StatementAttempt attempt = call.context().getAttempt();
         if (attempt.findRecording() != null) {
             attempt.getRecording().tryMoveSnapshot(BlockingMode.BLOCKING);
+            if (!attempt.hasReadSlots) {
+                attempt.getRecording().pinSnapshot(); // No read set covers the position.
+            }
         }
         Snapshot snapshot = attempt.findSnapshot();
         // The slots' positions, with which a monitor compares this one, are those of the latest state.

@@ -2,7 +2,6 @@ package dev.ordo.session.command;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.session.block.RepeatableOperation;
 import dev.ordo.session.block.SessionValueContext;
@@ -241,8 +240,8 @@ public final class CopyLoad {
     }
 
     /** A restore creates its publications beside its loads. Any other load must survive the creation of a slot. */
-    private static boolean mayHaveSlot(boolean isRestore, KeyValueTransaction keyspace) {
-        return !isRestore || SlotTable.hasRetainingSlot(keyspace);
+    private static boolean mayHaveSlot(boolean isRestore, ExecutionContext sqlContext) {
+        return !isRestore || sqlContext.mayHaveReplicationSlot();
     }
 
     private static boolean hasRows(Table table, KeyValueTransaction keyspace) {
@@ -270,7 +269,7 @@ public final class CopyLoad {
         int loadOid = stagedLoadOid;
         boolean isRestore = followsTruncation;
         return (keyspace, sqlContext) -> {
-            sqlEngine.getStagedLoads(keyspace, sqlContext).finish(loadOid, () -> mayHaveSlot(isRestore, keyspace));
+            sqlEngine.getStagedLoads(keyspace, sqlContext).finish(loadOid, () -> mayHaveSlot(isRestore, sqlContext));
             return true;
         };
     }
@@ -387,7 +386,7 @@ public final class CopyLoad {
                 .tryBegin(
                         partInserter.getTableOid(),
                         Math.toIntExact(rowCount),
-                        () -> mayHaveSlot(followsTruncation, keyspace));
+                        () -> mayHaveSlot(followsTruncation, sqlContext));
         return stagedLoadOid != 0;
     }
 

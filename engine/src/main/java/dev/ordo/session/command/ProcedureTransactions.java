@@ -7,6 +7,8 @@ import dev.ordo.session.portal.Portal;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.sql.ast.Statement;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.record.QueryResult;
 import java.util.Objects;
@@ -19,12 +21,19 @@ public final class ProcedureTransactions {
     private final SessionContext context;
     private final TransactionBlock block;
 
+    /** Whether the caller has changed settings before the call, in its transaction, so that a COMMIT or a ROLLBACK would undo them. */
+    private final boolean hasLocalCallerSettings;
+
+    private final boolean hasUncommittedCallerSettings;
+
     /** The execution whose transaction is ending, or null. */
     private @Nullable QueryResult endingResult;
 
     public ProcedureTransactions(SessionContext context, TransactionBlock block) {
         this.block = block;
         this.context = context;
+        this.hasLocalCallerSettings = context.settings.hasLocalChanges();
+        this.hasUncommittedCallerSettings = context.settings.hasUncommittedChanges();
     }
 
     public static boolean mayEndTransaction(PreparedSql sql) {
@@ -56,14 +65,9 @@ public final class ProcedureTransactions {
                 return Suspension.WORKER;
             }
             QueryResult result = endingResult;
-            if (progress.end != null && !progress.end.isCommit()) {
-                block.rollback();
-            } else {
-                block.commitReport.beginProcedureCommit();
-                Suspension suspension = block.commit(mode);
-                if (suspension != null) {
-                    return suspension;
-                }
+            Suspension suspension = endTransaction();
+            if (suspension != null) {
+                return suspension;
             }
             endingResult = null;
             if (progress.end == null) {
@@ -77,6 +81,33 @@ public final class ProcedureTransactions {
             if (block.output.tryReleaseFullOutput()) {
                 return Suspension.OUTPUT;
             }
+        }
+    }
+
+    private @Nullable Suspension endTransaction() {
+        if (!progress.endsWithRollback()) {
+            checkCallerSettingsRemain(hasLocalCallerSettings);
+            block.commitReport.beginProcedureCommit();
+            try {
+                return block.commit(BlockingMode.BLOCKING);
+            } catch (SqlException e) {
+                // The repetition after a conflict may have reached ROLLBACK instead, and is then not submitted.
+                if (e.state() != SqlState.SERIALIZATION_FAILURE || !progress.endsWithRollback()) {
+                    throw e;
+                }
+            }
+        }
+        checkCallerSettingsRemain(hasUncommittedCallerSettings);
+        block.rollback();
+        return null;
+    }
+
+    /** Otherwise the rest of the procedure would run with another role, tenant or access mode than its caller has set. */
+    private void checkCallerSettingsRemain(boolean wouldUndoSettings) {
+        if (wouldUndoSettings && progress.start == null) {
+            throw new SqlException(SqlState.INVALID_TRANSACTION_TERMINATION, "invalid transaction termination")
+                    .withDetail("It would undo the settings that precede the call in its transaction.")
+                    .withHint("Change them for the session, in a separate request.");
         }
     }
 }

@@ -155,6 +155,11 @@ public final class SessionSettings {
         return !currentValues.equals(committedValues) || !sessionValues.equals(committedValues);
     }
 
+    /** Returns whether a value is in effect only until the end of the transaction. */
+    public boolean hasLocalChanges() {
+        return !currentValues.equals(sessionValues);
+    }
+
     public Checkpoint createCheckpoint() {
         return new Checkpoint(currentValues, sessionValues, customNames);
     }

@@ -22,6 +22,7 @@ import dev.ordo.transaction.retry.StatementAbort;
 import dev.ordo.transaction.retry.StatementRestart;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,8 @@ public final class SequenceParticipant implements TransactionParticipant {
     /** The session's {@code currval} and {@code lastval} before attempt changed them. */
     private record SavedValues(StatementAttempt attempt, Runnable restoration) {}
 
+    private record TakenValue(Sequence sequence, long value) {}
+
     private final SessionSequences session;
     private final RangeReservations reservations;
     private final LocalDatabase database;
@@ -44,6 +47,9 @@ public final class SequenceParticipant implements TransactionParticipant {
 
     /** By tag: the values that undone attempts have drawn, which the next attempt uses first. */
     private final Map<Long, ArrayDeque<Long>> unusedValuesByTag = new HashMap<>();
+
+    /** Null, or the values from the site's blocks since {@link #beginSpeculation}. */
+    private @Nullable List<TakenValue> speculativeValues;
 
     private @Nullable Catalog latestCatalog;
     private long latestCatalogSeqno;
@@ -74,6 +80,21 @@ public final class SequenceParticipant implements TransactionParticipant {
     /** Makes {@code currval} and {@code lastval} follow recording at its commit. The caller has taken its draws back until then. */
     public void postponeDraws(RecordingTransaction recording) {
         getDraws(recording).postponeDraws();
+    }
+
+    /** Call it before a statement that may be discarded, and run again in another transaction. */
+    public void beginSpeculation() {
+        speculativeValues = new ArrayList<>();
+    }
+
+    /** Gives the values of that statement back to the site, as far as no other session has drawn since. */
+    public void cancelSpeculation() {
+        if (speculativeValues != null) {
+            speculativeValues
+                    .reversed()
+                    .forEach(taken -> session.site.blocks.restoreValue(taken.sequence, taken.value));
+            speculativeValues = null;
+        }
     }
 
     /** Returns whether the last statement has reserved a range of values. */
@@ -142,7 +163,14 @@ public final class SequenceParticipant implements TransactionParticipant {
             return own;
         }
         ArrayDeque<Long> unused = unusedValuesByTag.get(tag);
-        return unused != null && !unused.isEmpty() ? unused.removeFirst() : session.site.blocks.nextValue(latest, mode);
+        if (unused != null && !unused.isEmpty()) {
+            return unused.removeFirst();
+        }
+        long value = session.site.blocks.nextValue(latest, mode);
+        if (speculativeValues != null) {
+            speculativeValues.add(new TakenValue(latest, value));
+        }
+        return value;
     }
 
     /** The blocks of an earlier version may hold values that a later setval has made available again. */

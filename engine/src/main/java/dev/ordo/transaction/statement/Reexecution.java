@@ -3,6 +3,7 @@ package dev.ordo.transaction.statement;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.certification.Read;
@@ -74,6 +75,8 @@ public final class Reexecution {
         Snapshot latest = original.database.store.acquireSnapshot();
         RecordingTransaction replacement = context.beginExecution(latest, latest, false);
         RecordingTransaction unused = replacement;
+        ProcedureProgress progress = context.findProcedureProgress();
+        ProcedureProgress.Boundary originalEnd = progress == null ? null : progress.end;
         try {
             for (int index = 0; index < original.getStepCount(); index++) {
                 if (index <= original.getReceivedStepCount()) {
@@ -98,6 +101,9 @@ public final class Reexecution {
                             e)
                     .withHint("Retry the transaction.");
         } finally {
+            if (progress != null && unused.equals(replacement)) {
+                progress.end = originalEnd;
+            }
             unused.releaseSnapshot();
             unused.releaseResources();
             unused.complete(CommitResult.Discarded.SUPERSEDED);

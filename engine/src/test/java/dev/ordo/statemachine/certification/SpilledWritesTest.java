@@ -3,8 +3,15 @@ package dev.ordo.statemachine.certification;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.common.reflect.Reflection;
+import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.BulkLoad;
+import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;
+import dev.ordo.storage.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,6 +59,43 @@ class SpilledWritesTest {
         assertThat(writeIndexes).containsExactly(1, 3);
         assertThat(transaction.findPreviousWrite(1)).isNull();
         assertThat(transaction.findPreviousWrite(3).value()).hasSize(50_000);
+    }
+
+    @Test
+    void scanReadsOneLargeValueAtATime() {
+        int fileCount = 10;
+        int valueLength = 100_000;
+        List<Cursor> cursors = new ArrayList<>();
+        Store observedStore = Reflection.newProxy(Store.class, (_, _, _) -> {
+            BulkLoad load = store.createBulkLoad();
+            return Reflection.newProxy(BulkLoad.class, (_, method, arguments) -> {
+                Object result = method.invoke(load, arguments);
+                if (result instanceof Cursor cursor) {
+                    cursors.add(cursor);
+                }
+                return result;
+            });
+        });
+        BufferedTransaction wide = new BufferedTransaction(store.getWriter(), BlockingMode.BLOCKING);
+        Read table = Read.ofStorage(SPILLED_ID);
+        for (int fileIndex = 0; fileIndex < fileCount; fileIndex++) {
+            for (int rowId : List.of(fileIndex, fileCount + fileIndex)) {
+                wide.put(Bytes.concat(table.key(), Ints.toByteArray(rowId)), new byte[valueLength]);
+            }
+            wide.spillWrites(observedStore, _ -> true);
+        }
+
+        try (KeyValueCursor rows = wide.scan(table.key(), table.end(), false)) {
+            for (int rowId = 0; rowId <= fileCount; rowId++) {
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getValue()).hasSize(valueLength);
+            }
+            assertThat(cursors).hasSize(fileCount);
+            assertThat(cursors.stream()
+                            .mapToInt(cursor -> cursor.getValue().length)
+                            .sum())
+                    .isLessThan(valueLength);
+        }
     }
 
     private void putRow(int storageId, int valueLength) {

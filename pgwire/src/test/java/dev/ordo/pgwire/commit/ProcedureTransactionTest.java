@@ -107,6 +107,73 @@ class ProcedureTransactionTest extends ServerFixture {
         assertThat(client.queryRows("SELECT sold FROM seats")).containsExactly(Integer.toString(expectedCount));
     }
 
+    @Test
+    void repetitionThatReachesRollbackCommitsNothing() throws IOException {
+        lockSeat();
+        client.queryRows("""
+                DO $$ DECLARE attempt int := nextval('attempts'); BEGIN
+                    INSERT INTO notes VALUES (attempt);
+                    IF attempt = 1 THEN UPDATE seats SET sold = 1; COMMIT; ELSE ROLLBACK; END IF;
+                    INSERT INTO notes VALUES (100 + attempt);
+                END $$""");
+
+        assertThat(client.queryRows(LIST_NOTES)).containsExactly("102");
+    }
+
+    @Test
+    void lastTransactionIsRepeatedAfterAConflict() throws IOException {
+        lockSeat();
+        client.queryRows("""
+                DO $$ BEGIN
+                    INSERT INTO notes VALUES (0);
+                    COMMIT;
+                    INSERT INTO notes VALUES (nextval('attempts'));
+                    UPDATE seats SET sold = 1 WHERE EXISTS (SELECT FROM notes WHERE id = 1);
+                END $$""");
+
+        assertThat(client.queryRows(LIST_NOTES)).containsExactly("0", "2");
+    }
+
+    /** Makes the commit of each sale conflict. The sequence {@code attempts} tells the executions apart. */
+    private void lockSeat() throws IOException {
+        otherClient.queryRows("CREATE SEQUENCE attempts");
+        otherClient.queryRows("BEGIN; SELECT FROM seats FOR UPDATE");
+    }
+
+    @Test
+    void calledProcedureCannotCommitInALoopOverALockingQuery() throws IOException {
+        client.queryRows("INSERT INTO seats VALUES (11, 0)");
+
+        assertThat(runBlock("DECLARE seat record; total int; BEGIN FOR seat IN SELECT id FROM seats FOR UPDATE LOOP"
+                        + " CALL add_notes(seat.id, total); END LOOP; END;"))
+                .isEqualTo("0A000");
+        assertThat(client.queryRows(LIST_NOTES)).isEmpty();
+    }
+
+    @Test
+    void transactionEndMustNotUndoTheSettingsOfTheCaller() throws IOException {
+        assertThat(client.query("SET LOCAL app.tenant = 'north'; CALL add_notes(1, 0)"))
+                .contains("E:2D000");
+        assertThat(client.query("SET app.tenant = 'north'; CALL add_notes(2, 0)"))
+                .contains("E:2D000");
+        assertThat(client.query("SET TRANSACTION READ ONLY; DO $$ BEGIN COMMIT; INSERT INTO notes VALUES (1); END $$"))
+                .contains("E:2D000");
+        assertThat(client.queryRows(LIST_NOTES)).isEmpty();
+
+        client.queryRows("SET app.tenant = 'north'; CALL add_notes(1, 0)");
+        assertThat(client.queryRows("SHOW app.tenant")).containsExactly("north");
+    }
+
+    @Test
+    void callCommitsIfItsSyncArrivesLater() throws IOException {
+        client.pipeline("CALL add_notes($1, 0)", "1").send();
+        for (int index = 0; index < 20; index++) {
+            otherClient.queryRows("UPDATE seats SET sold = sold + 1"); // The only event loop reads the call meanwhile.
+        }
+
+        assertThat(client.sync()).endsWith("D:3", "C:CALL", "Z:I");
+    }
+
     /** Returns the number of transactions that the response of caller reports as committed. */
     private static int readCommitCount(WireClient caller, int iterationCount) throws IOException {
         return switch (caller.readUntilReady().getFirst()) {

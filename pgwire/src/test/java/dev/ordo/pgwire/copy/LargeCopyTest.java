@@ -101,6 +101,18 @@ class LargeCopyTest extends ServerFixture {
     }
 
     @Test
+    void loadAfterTruncateSurvivesAChangeOfASlot() throws IOException {
+        client.queryRows("CREATE PUBLICATION changes FOR TABLE notes WITH (publish = 'insert')");
+        client.queryRows("SELECT pg_create_logical_replication_slot('changes', 'pgoutput')");
+        client.queryRows("BEGIN; TRUNCATE TABLE ONLY notes");
+        sendRows();
+        assertThat(completeCopy("")).containsExactly("C:COPY " + ROW_COUNT, "Z:T");
+        otherClient.queryRows("SELECT pg_replication_slot_advance('changes', pg_current_wal_lsn())");
+
+        assertThat(client.query("COMMIT")).startsWith("C:COMMIT");
+    }
+
+    @Test
     void stagedLoadSurvivesANewEnumLabel() throws IOException {
         client.queryRows("CREATE TYPE state AS ENUM ('open'); CREATE TABLE orders (status state, body text)");
         client.add('Q', "COPY orders FROM STDIN").readUntil("G");

@@ -143,6 +143,9 @@ final class Activation {
     Step.@Nullable Jump runBody(Step body) {
         try {
             return body.run(this);
+        } catch (TransactionEnd end) {
+            checkNoOpenQuery(); // The transaction may end in a procedure that a loop has called.
+            throw end;
         } finally {
             heldRows.forEach(held -> held.rows.closeQuery());
             cursors.forEach(cursor -> cursor.rows.closeQuery());
