@@ -32,11 +32,12 @@ public interface RowLocker {
     record KeyRange(byte[] start, byte[] end) {
         /** Null stands for all keys. */
         public KeyRange intersect(@Nullable KeyRange other) {
-            return other == null
-                    ? this
-                    : new KeyRange(
-                            Comparators.max(start, other.start, Arrays::compareUnsigned),
-                            Comparators.min(end, other.end, Arrays::compareUnsigned));
+            if (other == null) {
+                return this;
+            }
+            byte[] commonStart = Comparators.max(start, other.start, Arrays::compareUnsigned);
+            byte[] commonEnd = Comparators.min(end, other.end, Arrays::compareUnsigned);
+            return new KeyRange(commonStart, Comparators.max(commonStart, commonEnd, Arrays::compareUnsigned));
         }
     }
 

@@ -1,0 +1,30 @@
+package dev.ordo.transaction.lock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
+import org.junit.jupiter.api.Test;
+
+/** The attempt after a grant scans the granted keys alone, of which a partition may have none. */
+class PartitionedClaimTest {
+    @Test
+    void routineClaimsTheRowsOfOnePartition() {
+        TestClient client = new VirtualCluster(1).connect(1);
+        client.run("CREATE TABLE jobs (id int PRIMARY KEY) PARTITION BY HASH (id)");
+        for (int remainder = 0; remainder < 3; remainder++) {
+            client.run("CREATE TABLE jobs_%d PARTITION OF jobs FOR VALUES WITH (MODULUS 3, REMAINDER %<d)"
+                    .formatted(remainder));
+        }
+        client.run("CREATE TABLE claims (id int)");
+        client.run("INSERT INTO jobs SELECT generate_series(1, 20)");
+        client.execute("""
+                DO $$ DECLARE job record; BEGIN
+                  FOR job IN SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED LOOP
+                    INSERT INTO claims VALUES (job.id);
+                  END LOOP;
+                END $$""");
+        client.commit();
+        assertThat(client.run("TABLE claims")).containsExactly("1");
+    }
+}
