@@ -1,10 +1,16 @@
 package dev.ordo.statemachine;
 
 import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.IdAllocator;
 import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.legacy.DefinitionMigration;
+import dev.ordo.statemachine.catalog.CatalogCertifier;
 import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.cluster.ClusterRecord;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.statemachine.version.Migration;
 import dev.ordo.storage.BlockingMode;
@@ -16,15 +22,26 @@ final class Migrations {
     private Migrations() {}
 
     /** Returns all migrations, in the order in which they run. */
-    private static List<Migration> listMigrations(SqlEngine sqlEngine) {
+    private static List<Migration> listMigrations(SqlEngine sqlEngine, StoreWriter writer) {
         return List.of(
                 new Migration(ClusterVersion.BOUND_DEFINITIONS, sqlEngine::migrateDefinitions),
-                new Migration(ClusterVersion.SECOND_CORRECTIONS, CatalogStore::endVersion5Semantics));
+                new Migration(ClusterVersion.SECOND_CORRECTIONS, CatalogStore::endVersion5Semantics),
+                new Migration(
+                        ClusterVersion.SECOND_CORRECTIONS,
+                        transaction -> resetIndexesOfHiddenRoutines(transaction, sqlEngine.getCatalogStore(), writer)));
+    }
+
+    private static void resetIndexesOfHiddenRoutines(
+            KeyValueTransaction transaction, CatalogStore catalogStore, StoreWriter writer) {
+        CatalogCertifier certifier = new CatalogCertifier(writer, catalogStore);
+        IdAllocator ids = (kind, _, idCount) -> Math.toIntExact(
+                ((Outcome.Block) certifier.reserveIds(new Message.ReserveCatalogIds(kind, idCount))).firstValue());
+        new DefinitionMigration(transaction, catalogStore.load(transaction), ids).resetIndexesOfHiddenRoutines();
     }
 
     /** Converts the state of writer from previousVersion to the version of record, and adds the writes to the digest. */
     static void runMigrations(StoreWriter writer, ClusterRecord record, int previousVersion, SqlEngine sqlEngine) {
-        for (Migration migration : listMigrations(sqlEngine)) {
+        for (Migration migration : listMigrations(sqlEngine, writer)) {
             if (previousVersion < migration.clusterVersion()
                     && migration.clusterVersion() <= record.getClusterVersion()) {
                 BufferedTransaction transaction = new BufferedTransaction(writer, BlockingMode.BLOCKING);

@@ -7,6 +7,7 @@ import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.FunctionId;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.error.PostgresNames;
@@ -65,7 +66,48 @@ final class CallResolver {
         this.functions = analyzer.context.functions();
         this.call = call;
         this.name = call.name().name();
-        this.routines = analyzer.catalog.getRoutines(call.name(), analyzer.context.searchPath());
+        List<Routine> visibleRoutines = analyzer.catalog.getRoutines(call.name(), analyzer.context.searchPath());
+        this.routines = visibleRoutines.isEmpty()
+                        && call.name().schema() == null
+                        && !call.isWithinGroup()
+                        && takesPrecedenceOverBuiltin(name)
+                ? listRoutinesBesideCaller()
+                : visibleRoutines;
+    }
+
+    /** Applications define these names for servers without the extension or the syntax, and must keep their routines. */
+    private static boolean takesPrecedenceOverBuiltin(String name) {
+        return ExtensionFunctions.NAMES.contains(name) || FunctionId.ORDERED_SET_NAMES.contains(name);
+    }
+
+    /**
+     * Returns the routines that a call in a quoted body denotes with a usual search path. Without them, a restore's empty path would
+     * select the built-in function, and an index would get other keys. Only code that the body's owner trusts is chosen.
+     */
+    private List<Routine> listRoutinesBesideCaller() {
+        Catalog catalog = analyzer.catalog;
+        Routine caller = analyzer.variables == null ? null : analyzer.variables.findCalledRoutine();
+        if (caller == null || caller.searchPath() != null || catalog.hasVersion5Semantics()) {
+            return List.of();
+        }
+        List<Routine> namesakes = catalog.getRoutines(
+                call.name(),
+                catalog.getDefinitionSearchPath(caller.schemaOid()).stream()
+                        .distinct()
+                        .toList());
+        for (Routine routine : namesakes) {
+            int ownerOid = routine.header().ownerOid();
+            if (ownerOid != caller.header().ownerOid()
+                    && !catalog.getRole(ownerOid).isSuperuser()) {
+                throw SqlException.format(
+                                SqlState.AMBIGUOUS_FUNCTION,
+                                "function %s in the body of %s is not unique",
+                                name,
+                                caller.name())
+                        .withHint("Write pg_catalog.%s or %s.".formatted(name, catalog.getQualifiedName(routine)));
+            }
+        }
+        return namesakes;
     }
 
     /** Returns whether a user-defined routine has the name. */
@@ -232,12 +274,7 @@ final class CallResolver {
         }
         // A qualified name, or one with named arguments, matches no built-in function.
         boolean isUserOnly = hasRoutines() && (call.name().schema() != null || !argumentNames.isEmpty());
-        if (hasRoutines()
-                && !isUserOnly
-                && !call.isWithinGroup()
-                && (ExtensionFunctions.NAMES.contains(name) || FunctionId.ORDERED_SET_NAMES.contains(name))) {
-            // Applications define these names for servers without the extension or the syntax, and must keep their
-            // routines.
+        if (hasRoutines() && !isUserOnly && !call.isWithinGroup() && takesPrecedenceOverBuiltin(name)) {
             try {
                 return resolveOverload(true);
             } catch (SqlException e) {

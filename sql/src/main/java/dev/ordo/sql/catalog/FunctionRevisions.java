@@ -26,6 +26,12 @@ public final class FunctionRevisions {
     private static final String FIRST_ARGUMENT =
             "\\s*+\\((?:[^(),]++|\\((?:[^()]++|\\([^()]*+\\)){0,20}+\\)){1,20}+,\\s*+";
 
+    /** The functions that release 0.4.0 has added, except for those over which a user's routine takes precedence. */
+    private static final Pattern HIDING_FUNCTION_NAME = Pattern.compile(
+            "bit_xor|broadcast|corr|covar_(pop|samp)|(date|int4|int8|num|ts|tstz)(multi)?range|family|get_bit|host|hostmask"
+                    + "|inet_same_family|isempty|(lower|upper)_(inc|inf)|masklen|multirange|netmask|network"
+                    + "|range_(agg|intersect_agg|merge)|regr_(avgx|avgy|count|intercept|r2|slope|sxx|sxy|syy)|set_masklen|sha224");
+
     private static final Pattern CORRECTED_TEMPLATE = Pattern.compile("(?i:y,yyy)|SP");
 
     /** The historical offsets of MSK. In a text: the zone's name, or a conversion whose zone is not a literal. */
@@ -84,6 +90,22 @@ public final class FunctionRevisions {
     public static boolean hasChangedFunction(Index index, Catalog catalog) {
         int revision = index.hasZoneHistory() ? ZONE_HISTORY.revision : index.functionRevision();
         return CHANGES.stream().anyMatch(change -> change.revision > revision && change.affectsIndex(index, catalog));
+    }
+
+    /**
+     * Returns whether index may call a routine that a built-in function has hidden since its entries were computed. Release 0.4.0 added
+     * functions without rebuilding such indexes, so the finalization of cluster version 6 does that.
+     */
+    public static boolean mayCallHiddenRoutine(Index index, Catalog catalog) {
+        List<Routine> routines = ReachableRoutines.listForIndex(index, catalog);
+        // A bound tree names its routine by oid. Only a quoted body resolves the name again.
+        return routines.stream()
+                .anyMatch(routine -> routine.findStandardBody(catalog) == null
+                        && ReachableRoutines.listFrom(List.of(routine), catalog).stream()
+                                .skip(1)
+                                .anyMatch(callee -> HIDING_FUNCTION_NAME
+                                        .matcher(callee.name())
+                                        .matches()));
     }
 
     /** Returns whether index may have the entries of release 0.1.0, in which the time zone MSK was always UTC+3. */

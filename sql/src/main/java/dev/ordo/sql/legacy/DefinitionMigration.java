@@ -5,6 +5,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogEditor;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.FunctionRevisions;
+import dev.ordo.sql.catalog.IdAllocator;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
@@ -27,9 +28,14 @@ public final class DefinitionMigration {
 
     /** catalog is that of transaction, with the trees of a {@link TextDefinitionReader}. */
     public DefinitionMigration(KeyValueTransaction transaction, Catalog catalog) {
+        this(transaction, catalog, IdAllocator.SEQUENTIAL);
+    }
+
+    /** @param ids must avoid the blocks that sites have reserved, which they do from cluster version 5 on */
+    public DefinitionMigration(KeyValueTransaction transaction, Catalog catalog, IdAllocator ids) {
         this.transaction = transaction;
         this.catalog = catalog;
-        this.editor = new CatalogEditor(transaction, catalog);
+        this.editor = new CatalogEditor(transaction, catalog, ids);
     }
 
     /** Stores each text as a bound tree, and empties each index whose functions have changed, so that it is rebuilt. */
@@ -49,6 +55,19 @@ public final class DefinitionMigration {
                     });
         }
         editor.getCatalog().getObjects(Table.class).forEach(this::resetOutdatedIndexes);
+    }
+
+    /** Empties each index whose routine may be hidden by a built-in function, so that it is rebuilt. */
+    public void resetIndexesOfHiddenRoutines() {
+        for (Table table : catalog.getObjects(Table.class)) {
+            if (!table.isPartitioned()) {
+                resetIndexes(
+                        table,
+                        table.indexes().stream()
+                                .filter(index -> FunctionRevisions.mayCallHiddenRoutine(index, catalog))
+                                .toList());
+            }
+        }
     }
 
     /** A standard body that does not bind, as after the drop of its table, becomes a quoted one. Its names have their schemas. */
@@ -73,6 +92,10 @@ public final class DefinitionMigration {
                         editor.getCatalog().getTable(table.oid()).withMember(index.withNewEntries(index.storageId())));
             }
         }
+        resetIndexes(table, outdatedIndexes);
+    }
+
+    private void resetIndexes(Table table, List<Index> outdatedIndexes) {
         for (Index index : outdatedIndexes) {
             deleteStorage(index.storageId());
             editor.put(editor.getCatalog()

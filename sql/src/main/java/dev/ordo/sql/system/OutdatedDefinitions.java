@@ -34,7 +34,10 @@ final class OutdatedDefinitions {
     private static List<Entry> listEntries(Catalog catalog) {
         List<Entry> entries = new ArrayList<>();
         for (TableIndex entry : CatalogEntries.listIndexes(catalog)) {
-            if (entry.index().isOutdated() || FunctionRevisions.hasChangedFunction(entry.index(), catalog)) {
+            if (entry.index().isOutdated()
+                    || FunctionRevisions.hasChangedFunction(entry.index(), catalog)
+                    || (catalog.hasVersion5Semantics()
+                            && FunctionRevisions.mayCallHiddenRoutine(entry.index(), catalog))) {
                 entries.add(new Entry(
                         Types.REGCLASS,
                         entry.index().oid(),

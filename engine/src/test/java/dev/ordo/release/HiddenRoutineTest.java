@@ -1,0 +1,101 @@
+package dev.ordo.release;
+
+import static dev.ordo.testkit.TestClient.catchError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.statemachine.catalog.CatalogCertifier;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A built-in function with the name of a user's routine gives no index wrong keys. */
+class HiddenRoutineTest {
+    private static final String INSERT_STATION = "INSERT INTO public.stations VALUES ('Zürich')";
+
+    private static TestClient createStations(int clusterVersion) {
+        TestClient client = new VirtualCluster(1, clusterVersion).connect(1);
+        client.run(
+                "CREATE FUNCTION unaccent(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT replace($1, 'ü', 'ue'); $$");
+        client.run(
+                "CREATE FUNCTION search_key(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT unaccent($1); $$");
+        client.run("CREATE TABLE stations (name text)");
+        client.run("CREATE UNIQUE INDEX ON stations (search_key(name))");
+        return client;
+    }
+
+    @Test
+    void bodyKeepsTheUsersRoutineUnderAnEmptySearchPath() {
+        TestClient client = createStations(6);
+        client.run(INSERT_STATION);
+        client.searchPath = List.of();
+        assertThat(catchError(() -> client.run(INSERT_STATION)).code()).isEqualTo("23505");
+        assertThat(client.run("SELECT public.search_key('ü'), unaccent('ü')")).containsExactly("ue,u");
+    }
+
+    @Test
+    void bodyCallsTheBuiltinFunctionAtVersion5() {
+        TestClient client = createStations(5);
+        client.searchPath = List.of();
+        assertThat(client.run("SELECT public.search_key('ü')")).containsExactly("u");
+    }
+
+    @Test
+    void routineOfAnotherRoleOutsideTheSearchPathDoesNotRun() {
+        TestClient client = createStations(6);
+        client.run("CREATE ROLE tenant");
+        client.run("ALTER FUNCTION unaccent OWNER TO tenant");
+        client.searchPath = List.of();
+        assertThat(catchError(() -> client.run(INSERT_STATION)).code()).isEqualTo("42725");
+    }
+
+    @Test
+    void finalizationOutdatesAnIndexWhoseRoutineANewFunctionHides() {
+        VirtualCluster cluster = new VirtualCluster(1, 4);
+        TestClient client = cluster.connect(1);
+        client.run("""
+                CREATE FUNCTION daterange(first_day date, end_day date) RETURNS SETOF date IMMUTABLE LANGUAGE sql
+                AS $$ SELECT first_day + n FROM generate_series(0, end_day - first_day - 1) n; $$""");
+        client.run("""
+                CREATE FUNCTION count_nights(arrival date, departure date) RETURNS bigint IMMUTABLE LANGUAGE sql
+                AS $$ SELECT count(*) FROM daterange(arrival, departure); $$""");
+        client.run("CREATE TABLE stays (arrival date, departure date)");
+        client.run("CREATE UNIQUE INDEX stay_key ON stays (arrival, count_nights(arrival, departure))");
+        String insertion = "INSERT INTO stays VALUES ('2027-03-01', '2027-03-04')";
+        client.run(insertion);
+        assertThat(client.run("SELECT object_name FROM ordo_outdated_definitions"))
+                .containsExactly("stay_key");
+
+        cluster.finalizeUpgrade();
+        assertThat(catchError(() -> client.run(insertion)).code()).isEqualTo("23505");
+        assertThat(
+                        client.run(
+                                "SELECT count(*) FROM stays WHERE arrival = '2027-03-01' AND count_nights(arrival, departure) = 1"))
+                .containsExactly("1");
+        assertThat(client.run("SELECT object_name FROM ordo_outdated_definitions"))
+                .containsExactly("stay_key");
+    }
+
+    @Test
+    void emptiedIndexTakesNoStorageIdThatASiteHasReserved() {
+        VirtualCluster cluster = new VirtualCluster(1, 5);
+        TestClient client = cluster.connect(1);
+        client.run("CREATE FUNCTION host(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1;'");
+        client.run("CREATE FUNCTION host_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT host($1);'");
+        client.run("CREATE TABLE stays (id int)");
+        client.run("CREATE INDEX ON stays (host_key(id))");
+        cluster.finalizeUpgrade();
+
+        Index index = cluster.getSite(1)
+                .engine
+                .getCatalog()
+                .getObjects(Table.class)
+                .getFirst()
+                .indexes()
+                .getFirst();
+        assertThat(index.isOutdated()).isTrue();
+        assertThat(index.storageId()).isGreaterThanOrEqualTo(CatalogCertifier.INITIAL_STORAGE_ID_LIMIT);
+    }
+}
