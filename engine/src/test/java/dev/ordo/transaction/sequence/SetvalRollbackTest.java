@@ -28,6 +28,20 @@ class SetvalRollbackTest {
     }
 
     @Test
+    void crashOfTheSiteRepeatsAValueThatWasDrawnAfterSetval() {
+        client.run("CREATE SEQUENCE tickets");
+        client.execute("SELECT setval('tickets', 10)");
+        assertThat(readRows(client.execute(NEXTVAL_QUERY))).containsExactly("11");
+        cluster.getSite(1).setCutOff(true);
+
+        ExpectedFailure.assertStillFails(
+                "repeated value",
+                () -> assertThat(remoteClient.run(NEXTVAL_QUERY + " FROM generate_series(1, 20)"))
+                        .as("repeated value")
+                        .doesNotContain("11"));
+    }
+
+    @Test
     void otherSitesDropTheDrawnValuesFromTheirBlocks() {
         client.run("CREATE SEQUENCE tickets INCREMENT -1");
         assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly("-1");
