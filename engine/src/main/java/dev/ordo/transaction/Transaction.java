@@ -23,7 +23,6 @@ import dev.ordo.transaction.participant.RollbackCause;
 import dev.ordo.transaction.readset.NameLookups;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.record.RecordingTransaction;
-import dev.ordo.transaction.request.RequestIdParticipant;
 import dev.ordo.transaction.retry.StatementAbort;
 import dev.ordo.transaction.sequence.SequenceParticipant;
 import dev.ordo.transaction.snapshot.LocalDatabase;
@@ -67,6 +66,11 @@ public final class Transaction {
     Transaction(TransactionServices services, SessionState session, TransactionOptions options) {
         this.state = new TransactionState(services, session, options);
         this.statements = new StatementLoop(state);
+    }
+
+    /** Notes, before the first statement, that the client's attempt began at seqno. A later fence of its request id refuses it. */
+    public void beginAttemptAt(long seqno) {
+        state.beginSeqno = Math.min(state.beginSeqno, seqno);
     }
 
     public TransactionOptions getOptions() {
@@ -581,10 +585,7 @@ public final class Transaction {
         if (lookups != null) {
             successor.state.context.participants.add(lookups); // It reuses the parameters.
         }
-        RequestIdParticipant requestId = state.context.participants.find(RequestIdParticipant.class);
-        if (requestId != null) {
-            successor.state.getRequestIdParticipant().continueAttempt(requestId);
-        }
+        successor.beginAttemptAt(state.beginSeqno);
         return successor;
     }
 

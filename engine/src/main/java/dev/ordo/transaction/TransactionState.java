@@ -21,6 +21,7 @@ import dev.ordo.transaction.request.RequestIdParticipant;
 import dev.ordo.transaction.sequence.SequenceParticipant;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import dev.ordo.transaction.snapshot.ReadGate;
+import dev.ordo.transaction.snapshot.SharedSnapshot;
 import dev.ordo.transaction.snapshot.UnconfirmedSnapshot;
 import dev.ordo.transaction.statement.OriginContext;
 import dev.ordo.transaction.statement.Reexecution;
@@ -68,6 +69,9 @@ final class TransactionState {
     /** Whether a statement has begun that may write. */
     boolean hasAdmittedUpdate;
 
+    /** The seqno that the site had published when the client's attempt began. */
+    long beginSeqno;
+
     /** The time of the first statement. */
     long snapshotNanos;
 
@@ -81,6 +85,7 @@ final class TransactionState {
     TransactionState(TransactionServices services, SessionState session, TransactionOptions options) {
         this.services = services;
         this.options = options;
+        this.beginSeqno = services.getDatabase().store.getPublishedSeqno();
         this.gate = new ReadGate(session.visibility);
         this.context = new OriginContext(services.environment(), session);
         this.executor = new StatementExecutor(context, services.confirmation());
@@ -138,8 +143,8 @@ final class TransactionState {
         RequestIdParticipant known = context.participants.find(RequestIdParticipant.class);
         return known != null
                 ? known
-                : context.participants.add(
-                        new RequestIdParticipant(services.getDatabase(), services.orphanedRequests(), context.client));
+                : context.participants.add(new RequestIdParticipant(
+                        services.getDatabase(), services.orphanedRequests(), context.client, beginSeqno));
     }
 
     private void checkRequestUnused(RecordingTransaction current, BlockingMode mode) {
@@ -222,6 +227,7 @@ final class TransactionState {
             advanceSnapshot(current, mode);
             if (current.getSnapshotSeqno() < requiredSeqno) {
                 gate.refuseLateClientId(current.hasReadRows());
+                current = showCommitsOfNewIdentity(current, mode);
             }
         }
         gate.recordIdentity();
@@ -242,6 +248,18 @@ final class TransactionState {
             executor.setStaleWarning(services.lease().createStaleWarning(current.getSnapshotSeqno()));
         }
         return current;
+    }
+
+    /** A later read of a row that has changed since the snapshot then moves the snapshot, or fails. An imported snapshot stays. */
+    private RecordingTransaction showCommitsOfNewIdentity(RecordingTransaction current, BlockingMode mode) {
+        if (current.getSnapshot() instanceof SharedSnapshot) {
+            return current;
+        }
+        if (mode == BlockingMode.NON_BLOCKING) {
+            throw WouldBlockException.INSTANCE;
+        }
+        context.getLocks().visibility.showLatestState(current);
+        return catchUpWithLocks(mode);
     }
 
     private void takeSnapshot(boolean isStale, long nowNanos) {

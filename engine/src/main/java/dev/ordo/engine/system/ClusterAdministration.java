@@ -9,11 +9,14 @@ import dev.ordo.statemachine.message.GeneratedRequestId;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.version.ClusterVersion;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.request.AdministrativeChanges;
 import dev.ordo.transaction.request.OrphanedRequests;
 import dev.ordo.transaction.request.RequestResolver;
 import dev.ordo.transaction.snapshot.LocalDatabase;
+import dev.ordo.transaction.statement.OriginContext;
 import dev.ordo.transaction.statement.SessionState;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -54,16 +57,25 @@ public record ClusterAdministration(
         applyMessage(new Message.SetRequestRetention(seconds));
     }
 
-    /** Returns whether requestId has committed. Otherwise it never will. */
-    boolean resolveRequest(String requestId, long maxAgeSeconds, SessionState session) {
+    /** Returns whether requestId has committed, so that the later reads of the caller's transaction show it. Otherwise it never will. */
+    boolean resolveRequest(String requestId, long maxAgeSeconds, OriginContext context) {
+        SessionState session = context.session;
         RequestResolver resolver =
                 new RequestResolver(database, orphanedRequests, session.client, session.visibility.startWait());
         Futures.getResult(resolver.awaitLease());
-        if (GeneratedRequestId.hasPrefix(requestId)) {
-            return resolver.resolveGenerated(GeneratedRequestId.parse(requestId));
+        boolean isGenerated = GeneratedRequestId.hasPrefix(requestId);
+        if (!(isGenerated
+                ? resolver.resolveGenerated(GeneratedRequestId.parse(requestId))
+                : Futures.getResult(resolver.resolve(requestId, maxAgeSeconds)))) {
+            return !isGenerated && resolver.haveRolesChanged() && resolveRequest(requestId, maxAgeSeconds, context);
         }
-        return Futures.getResult(resolver.resolve(requestId, maxAgeSeconds))
-                || (resolver.haveRolesChanged() && resolveRequest(requestId, maxAgeSeconds, session));
+        RecordingTransaction recording = context.getAttempt().findRecording();
+        if (recording != null
+                && !resolver.isCommittedIn(recording.getSnapshot(), requestId)
+                && !recording.tryMoveSnapshot(BlockingMode.BLOCKING)) {
+            context.getLocks().visibility.showLatestState(recording);
+        }
+        return true;
     }
 
     Outcome applyMessage(Message message) {

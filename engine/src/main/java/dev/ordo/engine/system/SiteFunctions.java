@@ -231,7 +231,7 @@ public final class SiteFunctions {
 
     private static Object resolveRequest(Object[] arguments, SiteCall call) {
         long maxAgeSeconds = arguments.length == 1 ? Long.MAX_VALUE : (Long) arguments[1];
-        return call.handlers().cluster().resolveRequest((String) arguments[0], maxAgeSeconds, call.context().session)
+        return call.handlers().cluster().resolveRequest((String) arguments[0], maxAgeSeconds, call.context())
                 ? "committed"
                 : "aborted";
     }

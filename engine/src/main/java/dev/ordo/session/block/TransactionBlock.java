@@ -225,6 +225,7 @@ public final class TransactionBlock {
         if (current == null) {
             context.refreshIdentity();
             current = connection.beginTransaction(createOptions());
+            context.requestIdScope.enlistTransaction(current);
             transaction = current;
         } else if (!context.settings.getValues().equals(appliedValues)) {
             current.setOptions(createOptions());

@@ -22,7 +22,8 @@ public final class RequestIdScope {
     /** Null unless the running transaction has set an id that ends with it. */
     private @Nullable Assignment assignment;
 
-    private record Assignment(boolean isLocal, boolean precedesStatement) {}
+    /** @param seqno that which the site had applied at the time */
+    private record Assignment(boolean isLocal, boolean precedesStatement, long seqno) {}
 
     RequestIdScope(SessionContext context) {
         this.context = context;
@@ -37,13 +38,20 @@ public final class RequestIdScope {
         boolean isScoped = context.engine.getClusterVersion() >= ClusterVersion.TRANSACTION_REQUEST_IDS
                 && !Strings.isNullOrEmpty(value);
         context.settings.set(Setting.REQUEST_ID.getDisplayName(), value, isLocal || isScoped);
-        assignment = isScoped ? new Assignment(isLocal, false) : null;
+        assignment = isScoped ? new Assignment(isLocal, false, context.engine.getAppliedSeqno()) : null;
     }
 
     /** Notes that a statement other than a session command begins. */
     public void beginStatement() {
         if (assignment != null) {
-            assignment = new Assignment(assignment.isLocal(), true);
+            assignment = new Assignment(assignment.isLocal(), true, assignment.seqno());
+        }
+    }
+
+    /** Lets the attempt of transaction, which is new, begin where its id was set, if that was earlier. */
+    public void enlistTransaction(Transaction transaction) {
+        if (assignment != null) {
+            transaction.beginAttemptAt(assignment.seqno());
         }
     }
 

@@ -2,6 +2,7 @@ package dev.ordo.session.context;
 
 import dev.ordo.coordinator.consistency.ClientIdentities;
 import dev.ordo.engine.Engine;
+import dev.ordo.release.PreviousRelease;
 import dev.ordo.session.output.ResponseWriter;
 import dev.ordo.session.portal.SessionMemory;
 import dev.ordo.session.portal.SessionObjects;
@@ -29,6 +30,7 @@ import dev.ordo.transaction.client.RowLockPolicy;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -133,7 +135,13 @@ public final class SessionContext implements ClientContext {
         }
     }
 
-    private String getSessionRoleName() {
+    @Override
+    public SortedMap<String, String> listCustomSettings() {
+        return settings.getValues().listCustomValues();
+    }
+
+    @Override
+    public String getSessionRoleName() {
         String roleName = settings.getValues().get(Setting.ROLE);
         return roleName.equals(NO_ROLE) ? userName : roleName;
     }
@@ -332,8 +340,19 @@ public final class SessionContext implements ClientContext {
         switch (Setting.find(name)) {
             case REQUEST_ID, MIN_SEQNO, ROLE, SESSION_AUTHORIZATION, TRANSACTION_READ_ONLY ->
                 throw SqlException.unsupported("a role's default for " + name);
-            case null, default -> new SessionSettings(userName).set(name, value, false);
+            case ROW_LOCKS,
+                    ROW_LOCK_IDLE_TIMEOUT,
+                    TCP_KEEPALIVES_COUNT,
+                    TCP_KEEPALIVES_IDLE,
+                    TCP_KEEPALIVES_INTERVAL -> {
+                // Release 0.3.0 refuses each login of a role with a default that it does not know.
+                if (engine.getClusterVersion() < ClusterVersion.ROW_LOCKS) {
+                    throw PreviousRelease.createRefusal("a role's default for " + name);
+                }
+            }
+            case null, default -> {}
         }
+        new SessionSettings(userName).set(name, value, false);
     }
 
     /** Writes ParameterStatus for each reported setting whose value the client does not know yet. */

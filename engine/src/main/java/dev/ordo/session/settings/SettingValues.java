@@ -3,6 +3,7 @@ package dev.ordo.session.settings;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -148,6 +151,11 @@ public final class SettingValues {
     }
 
     /** Returns these values with an application-defined setting, whose {@code name} is in lower case. */
+    /** Returns the custom settings that are not empty. One that a transaction has defined is empty after it. */
+    public SortedMap<String, String> listCustomValues() {
+        return new TreeMap<>(Maps.filterValues(customValues, value -> !value.isEmpty()));
+    }
+
     SettingValues withCustom(String name, String value) {
         Map<String, String> newValues = new HashMap<>(customValues);
         newValues.put(name, value);

@@ -20,11 +20,13 @@ import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestTable {
     private static final int MAX_REQUEST_ID_BYTES = 256;
 
-    /** The text of its {@link RequestResult} follows. */
+    /** Its {@link StoredResult} follows. */
     private static final byte[] COMMITTED = {1};
 
     private static final byte[] ABORTED = {0};
@@ -56,30 +58,72 @@ public final class RequestTable {
         return new ByteWriter().writeString(userName).writeBytes(id).toByteArray();
     }
 
-    /** Returns the error for an attempt that began at snapshotSeqno, if requestKey got a final outcome or a later fence by lastSeqno; else null. */
+    /**
+     * One key under which an attempt's id may have an outcome.
+     *
+     * @param lastSeqno later rows belong to another owner
+     * @param isOfRole whether it belongs to the role that the attempt runs as, and not only to its user
+     */
+    public record OwnerKey(byte[] requestKey, long lastSeqno, boolean isOfRole) {}
+
+    /**
+     * Returns the error for an attempt that began at snapshotSeqno, if one of keys has a final outcome or a later fence; else null.
+     *
+     * @param settingsHash yields the attempt's {@link StoredResult#settingsHash}
+     */
     public static @Nullable SqlException findRefusal(
-            StoreReader state, byte[] requestKey, long snapshotSeqno, long lastSeqno, BlockingMode mode) {
-        return findRefusal(state, ClusterRecord.read(state, mode), requestKey, snapshotSeqno, lastSeqno, mode);
+            StoreReader state, List<OwnerKey> keys, long snapshotSeqno, LongSupplier settingsHash, BlockingMode mode) {
+        return findRefusal(state, ClusterRecord.read(state, mode), keys, snapshotSeqno, settingsHash, mode);
     }
 
     public static @Nullable SqlException findRefusal(StoreReader state, ClusterRecord record, Message.Commit commit) {
-        for (byte[] requestKey : getRequestKeys(commit)) {
-            SqlException refusal = findRefusal(
-                    state, record, requestKey, commit.snapshotSeqno(), Long.MAX_VALUE, BlockingMode.BLOCKING);
-            if (refusal != null) {
-                return refusal;
-            }
+        return commit.requestKey() == null
+                ? null
+                : findRefusal(
+                        state,
+                        record,
+                        listOwnerKeys(commit),
+                        commit.snapshotSeqno(),
+                        () -> StoredResult.getSettingsHash(commit),
+                        BlockingMode.BLOCKING);
+    }
+
+    private static List<OwnerKey> listOwnerKeys(Message.Commit commit) {
+        List<byte[]> keys = getRequestKeys(commit);
+        List<OwnerKey> ownerKeys = new ArrayList<>(keys.size());
+        for (int index = 0; index < keys.size(); index++) {
+            ownerKeys.add(new OwnerKey(keys.get(index), Long.MAX_VALUE, index == keys.size() - 1));
         }
-        return null;
+        return ownerKeys;
     }
 
     private static @Nullable SqlException findRefusal(
             StoreReader state,
             ClusterRecord record,
-            byte[] requestKey,
+            List<OwnerKey> keys,
             long snapshotSeqno,
-            long lastSeqno,
+            LongSupplier settingsHash,
             BlockingMode mode) {
+        SqlException firstRefusal = null;
+        for (OwnerKey key : keys) {
+            SqlException refusal = findRefusal(state, record, key, snapshotSeqno, settingsHash, mode);
+            if (refusal != null && key.isOfRole() && refusal.state() == SqlState.DUPLICATE_REQUEST) {
+                return refusal;
+            }
+            firstRefusal = firstRefusal != null ? firstRefusal : refusal;
+        }
+        return firstRefusal;
+    }
+
+    private static @Nullable SqlException findRefusal(
+            StoreReader state,
+            ClusterRecord record,
+            OwnerKey key,
+            long snapshotSeqno,
+            LongSupplier settingsHash,
+            BlockingMode mode) {
+        byte[] requestKey = key.requestKey();
+        long lastSeqno = key.lastSeqno();
         VersionedValue row = findRow(state, record, requestKey, mode);
         if (row == null || row.seqno() > lastSeqno) {
             // A former name of a role says nothing about the rows under its present one.
@@ -94,20 +138,32 @@ public final class RequestTable {
                                     + row.seqno());
         }
         return row.value()[0] == COMMITTED[0]
-                ? new SqlException(
-                                SqlState.DUPLICATE_REQUEST,
-                                "a transaction with this ordo.request_id has already committed, at seqno="
-                                        + row.seqno())
-                        .withDetail(
-                                row.value().length == 1
-                                        ? null
-                                        : "result="
-                                                + new String(
-                                                        row.value(), 1, row.value().length - 1, StandardCharsets.UTF_8))
+                ? createDuplicateError(row, key, settingsHash)
                 : new SqlException(
                                 SqlState.REQUEST_ABORTED,
                                 "this ordo.request_id was resolved as aborted, at seqno=" + row.seqno())
                         .withHint("Retry with a new request id.");
+    }
+
+    /** Only an attempt with the role and the settings of the commit gets its result, because a policy may hide it from any other. */
+    private static SqlException createDuplicateError(VersionedValue row, OwnerKey key, LongSupplier settingsHash) {
+        StoredResult result = StoredResult.decode(row.value());
+        if (result.hasOtherRole() && !key.isOfRole()) {
+            // OD001 would tell one tenant of a pool that its request has committed, because another's has.
+            return new SqlException(
+                            SqlState.INSUFFICIENT_PRIVILEGE,
+                            "this user has committed this ordo.request_id as another role, at seqno=" + row.seqno())
+                    .withHint("Give each request its own id, and retry a request with the role of its first attempt.");
+        }
+        SqlException error = new SqlException(
+                SqlState.DUPLICATE_REQUEST,
+                "a transaction with this ordo.request_id has already committed, at seqno=" + row.seqno());
+        if (result.text().isEmpty()) {
+            return error;
+        }
+        return key.isOfRole() && !result.hasOtherRole() && result.settingsHash() == settingsHash.getAsLong()
+                ? error.withDetail("result=" + result.text())
+                : error.withHint("Its result is shown only with the role and the custom settings that it ran with.");
     }
 
     /** Returns whether state still has the row of a commit with requestKey, at lastSeqno or earlier. */
@@ -138,8 +194,17 @@ public final class RequestTable {
     }
 
     public static void recordCommit(StoreWriter writer, ClusterRecord record, Message.Commit commit, Outcome outcome) {
-        for (byte[] requestKey : getRequestKeys(commit)) {
-            byte[] result = RequestResult.getFinalText(commit, outcome).getBytes(StandardCharsets.UTF_8);
+        if (commit.requestKey() == null) {
+            return;
+        }
+        boolean storesRole = record.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS;
+        for (OwnerKey key : listOwnerKeys(commit)) {
+            byte[] requestKey = key.requestKey();
+            byte[] result = new StoredResult(
+                            storesRole && !key.isOfRole(),
+                            StoredResult.getSettingsHash(commit),
+                            RequestResult.getFinalText(commit, outcome))
+                    .encode();
             if (putRow(writer, record, requestKey, Bytes.concat(COMMITTED, result))
                     && record.getClusterVersion() >= ClusterVersion.COMMIT_GUARDS) {
                 RequestFilter.add(writer, requestKey);

@@ -9,7 +9,9 @@ import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.transaction.activity.SessionActivity;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,11 @@ public interface ClientContext extends MemoryOwner {
 
     /** Returns the role whose privileges apply. */
     String getRoleName();
+
+    /** As {@link #getRoleName}, outside {@link #runAsOwner}. */
+    default String getSessionRoleName() {
+        return getRoleName();
+    }
 
     /** Runs action on behalf of a SECURITY DEFINER function or a table's definition: {@link #getRoleName} is ownerName meanwhile. */
     default <T extends @Nullable Object> T runAsOwner(String ownerName, Supplier<T> action) {
@@ -63,6 +70,11 @@ public interface ClientContext extends MemoryOwner {
     /** Returns the value of a setting, or null if there is no such setting. */
     @Nullable
     String findSetting(String name);
+
+    /** Returns the settings that the application has defined, unless their values are empty. */
+    default SortedMap<String, String> listCustomSettings() {
+        return Collections.emptySortedMap();
+    }
 
     /** Implements {@code set_config}, and returns the new value. A null value resets the setting. */
     String changeSetting(String name, @Nullable String value, boolean isLocal);

@@ -58,13 +58,21 @@ public final class LockVisibility {
                                 <= visibleSeqno)) {
             return;
         }
-        Snapshot latest = compareWithLatestState(transaction);
-        if (!Read.isCatalogUnchanged(latest, transaction.getSnapshotSeqno(), BlockingMode.BLOCKING)) {
-            requireCatchUp();
-            if (dependsOnCatalog.test(transaction.loadCommittedCatalog()) || transaction.hasStructuralWrites()) {
-                throw StatementRestart.forOutdatedSnapshot();
-            }
+        if (!showLatestState(transaction)
+                && (dependsOnCatalog.test(transaction.loadCommittedCatalog()) || transaction.hasStructuralWrites())) {
+            throw StatementRestart.forOutdatedSnapshot();
         }
+    }
+
+    /** Lets no later read of transaction miss a write of the latest state. Returns false if the running statement's catalog is outdated. */
+    public boolean showLatestState(RecordingTransaction transaction) {
+        Snapshot latest = compareWithLatestState(transaction);
+        boolean isCatalogCurrent =
+                Read.isCatalogUnchanged(latest, transaction.getSnapshotSeqno(), BlockingMode.BLOCKING);
+        if (!isCatalogCurrent) {
+            requireCatchUp();
+        }
+        return isCatalogCurrent;
     }
 
     /** Has the later reads of transaction compared with the latest state, and returns that. */

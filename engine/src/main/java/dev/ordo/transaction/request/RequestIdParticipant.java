@@ -1,13 +1,19 @@
 package dev.ordo.transaction.request;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.message.BufferedResult;
 import dev.ordo.statemachine.request.FormerRoleNames;
 import dev.ordo.statemachine.request.RequestResult;
 import dev.ordo.statemachine.request.RequestTable;
+import dev.ordo.statemachine.request.StoredResult;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
@@ -17,8 +23,10 @@ import dev.ordo.transaction.participant.RollbackCause;
 import dev.ordo.transaction.participant.Savepoint;
 import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.snapshot.LocalDatabase;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,29 +39,31 @@ public final class RequestIdParticipant implements TransactionParticipant {
     private final LocalDatabase database;
     private final OrphanedRequests orphanedRequests;
     private final ClientContext client;
-    /** The seqno of the first snapshot that was checked. A later fence also refuses the site's own retries of this attempt. */
-    private long firstSeqno = Long.MAX_VALUE;
+    /** The seqno at which the attempt began at this site. A later fence refuses it, and the site's own retries of it. */
+    private final long firstSeqno;
 
     private @Nullable String usedRequestId;
     private @Nullable Subject checked;
 
+    private long settingsHash;
+
     /** That of the last update that returns rows, unless it has been rolled back. */
     private @Nullable RequestResult result;
 
-    public RequestIdParticipant(LocalDatabase database, OrphanedRequests orphanedRequests, ClientContext client) {
+    public RequestIdParticipant(
+            LocalDatabase database, OrphanedRequests orphanedRequests, ClientContext client, long beginSeqno) {
+        this.firstSeqno = beginSeqno;
         this.database = database;
         this.orphanedRequests = orphanedRequests;
         this.client = client;
     }
 
-    /** Continues the attempt of the client that predecessor has begun. */
-    public void continueAttempt(RequestIdParticipant predecessor) {
-        firstSeqno = predecessor.firstSeqno;
-    }
-
     /** Makes the commit carry requestId. The order refuses only a fence after snapshot, so this throws for an earlier one. */
     public void markUsed(String requestId, Snapshot snapshot, BlockingMode mode) {
         usedRequestId = requestId;
+        if (database.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS) {
+            settingsHash = computeSettingsHash(database.loadCatalog(snapshot, mode));
+        }
         SqlException refusal = checked == null || checked.snapshotSeqno() == snapshot.getSeqno()
                 ? null
                 : findRefusal(checked, snapshot, mode);
@@ -80,18 +90,22 @@ public final class RequestIdParticipant implements TransactionParticipant {
             if (result != null && database.getClusterVersion() >= ClusterVersion.TRANSACTION_REQUEST_IDS) {
                 commit.setSection(RequestResult.SECTION_TAG, result.encode());
             }
+            if (settingsHash != 0) {
+                commit.setSection(StoredResult.SETTINGS_SECTION_TAG, Longs.toByteArray(settingsHash));
+            }
             commit.setRequestId(
                     usedRequestId,
                     RequestTable.createRequestKey(client.getUserName(), usedRequestId),
-                    client.getRoleName().equals(client.getUserName())
+                    client.getSessionRoleName().equals(client.getUserName())
                             ? null
-                            : RequestTable.createRequestKey(client.getRoleName(), usedRequestId));
+                            : RequestTable.createRequestKey(client.getSessionRoleName(), usedRequestId));
         }
     }
 
     /** Throws OD001 or OD002 if requestId has an outcome in snapshot, and 40001 if another attempt has fenced this one. */
     public void checkUnused(@Nullable String requestId, Snapshot snapshot, BlockingMode mode) {
-        Subject subject = requestId == null ? null : new Subject(requestId, client.getRoleName(), snapshot.getSeqno());
+        Subject subject =
+                requestId == null ? null : new Subject(requestId, client.getSessionRoleName(), snapshot.getSeqno());
         SqlException refusal = subject == null || subject.equals(checked) ? null : findRefusal(subject, snapshot, mode);
         if (refusal != null) {
             throw refusal;
@@ -105,31 +119,46 @@ public final class RequestIdParticipant implements TransactionParticipant {
     }
 
     private @Nullable SqlException findRefusal(Subject subject, Snapshot snapshot, BlockingMode mode) {
-        firstSeqno = Math.min(firstSeqno, snapshot.getSeqno());
+        long attemptSeqno = Math.min(firstSeqno, snapshot.getSeqno());
         Catalog catalog = database.loadCatalog(snapshot, mode);
         String userName = client.getUserName();
         List<Role> roles = new ArrayList<>();
-        List<FormerRoleNames.FormerName> names = new ArrayList<>();
+        List<RequestTable.OwnerKey> keys = new ArrayList<>();
         for (String name :
                 userName.equals(subject.roleName()) ? List.of(userName) : List.of(userName, subject.roleName())) {
+            List<FormerRoleNames.FormerName> ownerNames = new ArrayList<>();
             Role role = catalog.findRole(name);
             if (role != null) {
                 roles.add(role);
-                names.addAll(FormerRoleNames.listNames(snapshot, role.oid(), mode));
+                ownerNames.addAll(FormerRoleNames.listNames(snapshot, role.oid(), mode));
             }
-            names.add(new FormerRoleNames.FormerName(name, Long.MAX_VALUE));
-        }
-        for (FormerRoleNames.FormerName name : names) {
-            SqlException refusal = RequestTable.findRefusal(
-                    snapshot,
-                    RequestTable.createRequestKey(name.name(), subject.requestId()),
-                    firstSeqno,
-                    name.lastSeqno(),
-                    mode);
-            if (refusal != null) {
-                return refusal;
+            ownerNames.add(new FormerRoleNames.FormerName(name, Long.MAX_VALUE));
+            for (FormerRoleNames.FormerName owner : ownerNames) {
+                keys.add(new RequestTable.OwnerKey(
+                        RequestTable.createRequestKey(owner.name(), subject.requestId()),
+                        owner.lastSeqno(),
+                        name.equals(subject.roleName())));
             }
         }
-        return orphanedRequests.findRefusal(snapshot, catalog, roles, subject.requestId(), mode);
+        SqlException refusal =
+                RequestTable.findRefusal(snapshot, keys, attemptSeqno, () -> computeSettingsHash(catalog), mode);
+        return refusal != null
+                ? refusal
+                : orphanedRequests.findRefusal(snapshot, catalog, roles, subject.requestId(), mode);
+    }
+
+    /** Returns {@link StoredResult#settingsHash}. Policies commonly take the tenant from a custom setting. */
+    private long computeSettingsHash(Catalog catalog) {
+        SortedMap<String, String> settings = client.listCustomSettings();
+        Role role = catalog.findRole(client.getSessionRoleName());
+        if (settings.isEmpty()
+                || role == null
+                || catalog.getObjects(Table.class).stream()
+                        .noneMatch(new AccessControl(catalog, role)::isSubjectToPolicies)) {
+            return 0;
+        }
+        Hasher hasher = Hashing.sha256().newHasher();
+        settings.forEach((name, value) -> hasher.putString(name + '\0' + value + '\0', StandardCharsets.UTF_8));
+        return hasher.hash().asLong();
     }
 }

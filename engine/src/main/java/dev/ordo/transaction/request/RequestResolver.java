@@ -62,22 +62,11 @@ public final class RequestResolver {
             Catalog catalog = database.loadCatalog(snapshot, BlockingMode.BLOCKING);
             coveredRoles = listCoveredRoles(catalog);
             requestKeys = listRequestKeys(requestId);
+            if (isCommittedIn(snapshot, requestId)) {
+                return wait.awaitAppliedState();
+            }
             List<FormerRoleNames.FormerName> formerNames = listFormerNames(snapshot, catalog);
             ClusterRecord record = ClusterRecord.read(snapshot, BlockingMode.BLOCKING);
-            if (requestKeys.stream().anyMatch(key -> RequestTable.isCommitted(snapshot, record, key, Long.MAX_VALUE))
-                    || formerNames.stream()
-                            .anyMatch(former -> RequestTable.isCommitted(
-                                    snapshot,
-                                    record,
-                                    RequestTable.createRequestKey(former.name(), requestId),
-                                    former.lastSeqno()))) {
-                return wait.awaitAppliedState();
-            }
-            if (getCallerRole(catalog).isSuperuser()
-                    && orphanedRequests.findCommitSeqno(snapshot, catalog, requestId, BlockingMode.BLOCKING)
-                            != Long.MAX_VALUE) {
-                return wait.awaitAppliedState();
-            }
             SqlException refusal =
                     orphanedRequests.findRefusal(snapshot, catalog, coveredRoles, requestId, BlockingMode.BLOCKING);
             if (refusal != null) {
@@ -113,6 +102,26 @@ public final class RequestResolver {
                     }
                     return CompletableFuture.completedFuture(false);
                 });
+    }
+
+    /** Returns whether snapshot has the commit of requestId, for the roles that {@link #resolve} has covered. It may read the disk. */
+    public boolean isCommittedIn(Snapshot snapshot, String requestId) {
+        if (GeneratedRequestId.hasPrefix(requestId)) {
+            return new GeneratedRequestTable(snapshot).isCommitted(snapshot, GeneratedRequestId.parse(requestId));
+        }
+        Catalog catalog = database.loadCatalog(snapshot, BlockingMode.BLOCKING);
+        ClusterRecord record = ClusterRecord.read(snapshot, BlockingMode.BLOCKING);
+        return listRequestKeys(requestId).stream()
+                        .anyMatch(key -> RequestTable.isCommitted(snapshot, record, key, Long.MAX_VALUE))
+                || listFormerNames(snapshot, catalog).stream()
+                        .anyMatch(former -> RequestTable.isCommitted(
+                                snapshot,
+                                record,
+                                RequestTable.createRequestKey(former.name(), requestId),
+                                former.lastSeqno()))
+                || (getCallerRole(catalog).isSuperuser()
+                        && orphanedRequests.findCommitSeqno(snapshot, catalog, requestId, BlockingMode.BLOCKING)
+                                != Long.MAX_VALUE);
     }
 
     /** Returns whether the message with id has taken effect, and bars it otherwise. Knowing id authorizes that. It blocks. */

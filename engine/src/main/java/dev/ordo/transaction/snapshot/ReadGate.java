@@ -117,7 +117,7 @@ public final class ReadGate {
         return firstClient != null ? firstClient : visibility.getLocalClient();
     }
 
-    /** Throws if the snapshot, which cannot advance, must have the commits of a new identity. Only an explicit one demands that. */
+    /** Throws if the new identity, whose commits the snapshot may lack, is an explicit one. */
     public void refuseLateClientId(boolean hasReadRows) {
         String clientId = visibility.client.findSetting("ordo.client_id");
         if (clientId != null && !clientId.isEmpty()) {

@@ -2,6 +2,7 @@ package dev.ordo.session.settings;
 
 import static dev.ordo.testkit.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.VirtualCluster;
@@ -18,6 +19,17 @@ class RoleDefaultsTest {
 
     private final VirtualCluster cluster = new VirtualCluster(3);
     private final VirtualSession administrator = new VirtualSession(cluster, 1, "administrator");
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ordo.row_locks = off", "ordo.row_lock_idle_timeout = '1s'", "tcp_keepalives_idle = 5"})
+    void defaultThatTheEarlierReleaseLacksWaitsForTheFinalization(String setting) {
+        VirtualCluster mixedCluster = new VirtualCluster(1, 4);
+        VirtualSession session = new VirtualSession(mixedCluster, 1, "administrator");
+        assertThatThrownBy(() -> session.queryRows("ALTER ROLE ordo SET " + setting))
+                .hasMessageContaining("until the upgrade is finalized");
+        mixedCluster.finalizeUpgrade();
+        session.queryRows("ALTER ROLE ordo SET " + setting);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {3, 64})

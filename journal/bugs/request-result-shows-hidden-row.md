@@ -1,0 +1,20 @@
+# OD001 showed one tenant the row of another
+
+Status: fixed
+
+Found by the independent test of access control at e16199f4.
+
+Symptom: behind a pool with `SET LOCAL ROLE`, two tenants used the id `order-1`. The second got OD001 with the first one's row, and its own booking was not stored.
+
+Cause: an id belongs to the session's user too, and the row under that user's key showed its result to any role. The same held for tenants that a policy takes from
+a custom setting, and in a `SECURITY DEFINER` function the check used the owner's key.
+
+Fix: only the key of the session's own role shows a result. From cluster version 6, the row also records whether the commit ran as another role, and a hash of the custom
+settings if its role is under a policy. Other settings get OD001 without the result. Another role gets 42501, since OD001 would tell it that its request has committed.
+
+Rejected: separate ids for each role. A retry without `SET ROLE` would then commit a second time.
+
+Cost: 10 bytes more in such a row. A retry that sets its role or tenant with a query after its id gets no result, and neither does one under a policy whose custom settings differ,
+as with a trace id. Before the finalization, a role under a policy that has custom settings gets no result. Tenants that differ only in a setting still share their ids.
+
+Test: `RequestOutcomeTest.otherRoleOfAPoolLearnsNeitherTheResultNorThatItsRequestHasCommitted`, and the three tests after it.

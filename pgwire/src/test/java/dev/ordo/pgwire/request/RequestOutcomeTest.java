@@ -1,0 +1,130 @@
+package dev.ordo.pgwire.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.pgwire.testkit.ServerFixture;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an answer about a request id says holds for the later statements and attempts, and shows no hidden row. */
+class RequestOutcomeTest extends ServerFixture {
+    private static final String SET_ID = "SET LOCAL ordo.request_id = 'sale'; ";
+    private static final String SELL = "UPDATE seats SET sold = sold + 1 WHERE id = 1";
+    private static final String RESOLVE = "SELECT ordo_resolve_request('sale')";
+    private static final String READ = "SELECT sold FROM seats WHERE id = 1";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BEGIN; SELECT 1", "BEGIN READ ONLY; SELECT 1", "BEGIN; SELECT * FROM seats WHERE id = 2"})
+    void readAfterAResolutionHasTheCommit(String start) throws IOException {
+        client.queryRows(start);
+        otherClient.queryRows(SET_ID + SELL);
+        assertThat(client.queryRows(RESOLVE)).containsExactly("committed");
+        assertThat(client.queryRows(READ)).containsExactly("1");
+    }
+
+    @Test
+    void routineReadsTheCommitThatItHasResolved() throws IOException {
+        client.queryRows("""
+                CREATE FUNCTION read_sale() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+                  PERFORM ordo_resolve_request('sale'); RETURN (SELECT sold FROM seats); END $$""");
+        client.queryRows("BEGIN; SELECT 1");
+        otherClient.queryRows(SET_ID + SELL);
+        assertThat(client.queryRows("SELECT read_sale()")).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BEGIN", "BEGIN READ ONLY"})
+    void readAfterAResolutionFailsIfAnEarlierOneIsOutdated(String start) throws IOException {
+        client.queryRows(start + "; " + READ);
+        otherClient.queryRows(SET_ID + SELL);
+        assertThat(client.queryRows(RESOLVE)).containsExactly("committed");
+        assertThat(client.query(READ)).contains("E:40001");
+    }
+
+    @Test
+    void resolutionOfAVisibleCommitKeepsTheSnapshot() throws IOException {
+        otherClient.queryRows(SET_ID + SELL);
+        client.queryRows("BEGIN; " + READ);
+        otherClient.queryRows(SELL);
+        assertThat(client.queryRows(RESOLVE + "; " + READ)).containsExactly("committed", "1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BEGIN; " + SET_ID, "BEGIN; SELECT 1; " + SET_ID, "BEGIN"})
+    void attemptThatHasBegunCannotWriteAfterARetryWithoutAWrite(String start) throws IOException {
+        String sale = "UPDATE seats SET sold = 1 WHERE id = 2";
+        client.queryRows(start);
+        assertThat(otherClient.query(SET_ID + sale)).contains("C:UPDATE 0");
+        otherClient.queryRows("INSERT INTO seats VALUES (2, 0)");
+        assertThat(client.query(SET_ID + sale + "; COMMIT")).contains("E:40001");
+        assertThat(otherClient.queryRows(RESOLVE)).containsExactly("aborted");
+    }
+
+    @Test
+    void pipelinedAttemptBeginsWithItsId() throws IOException {
+        String sale = "UPDATE seats SET sold = 1 WHERE id = 2";
+        client.pipeline("SET LOCAL ordo.request_id = 'sale'").add('H').send();
+        client.readUntil("C:SET");
+        assertThat(otherClient.query(SET_ID + sale)).contains("C:UPDATE 0");
+        otherClient.queryRows("INSERT INTO seats VALUES (2, 0)");
+        assertThat(client.pipeline(sale).sync()).contains("E:40001");
+    }
+
+    private void createTenants() throws IOException {
+        client.queryRows("""
+                CREATE ROLE north; CREATE ROLE south;
+                CREATE TABLE bookings (tenant text DEFAULT concat(current_user, current_setting('app.tenant', true)), passenger text);
+                ALTER TABLE bookings ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY own_rows ON bookings USING (tenant = concat(current_user, current_setting('app.tenant', true)));
+                GRANT ALL ON bookings TO north, south""");
+    }
+
+    private List<String> book(String settings) throws IOException {
+        client.lastReport.clear();
+        return client.query(settings + SET_ID + "INSERT INTO bookings (passenger) VALUES ('Ada') RETURNING passenger");
+    }
+
+    @Test
+    void otherRoleOfAPoolLearnsNeitherTheResultNorThatItsRequestHasCommitted() throws IOException {
+        createTenants();
+        assertThat(book("SET LOCAL ROLE north; ")).contains("C:INSERT 0 1");
+        assertThat(book("SET LOCAL ROLE south; ")).contains("E:42501");
+        assertThat(client.lastReport).doesNotContainKey('D');
+        assertThat(book("")).contains("E:OD001");
+        assertThat(client.lastReport).doesNotContainKey('D');
+        assertThat(book("SET LOCAL ROLE north; ")).contains("E:OD001");
+        assertThat(client.lastReport).containsEntry('D', "result=Ada");
+    }
+
+    @Test
+    void roleDoesNotSeeTheResultOfItsUser() throws IOException {
+        createTenants();
+        assertThat(book("")).contains("C:INSERT 0 1");
+        assertThat(book("SET LOCAL ROLE south; ")).contains("E:OD001");
+        assertThat(client.lastReport).doesNotContainKey('D');
+    }
+
+    @Test
+    void otherTenantSettingDoesNotShowTheResult() throws IOException {
+        createTenants();
+        assertThat(book("SET LOCAL ROLE north; SET LOCAL app.tenant = 'a'; ")).contains("C:INSERT 0 1");
+        assertThat(book("SET LOCAL ROLE north; SET LOCAL app.tenant = 'b'; ")).contains("E:OD001");
+        assertThat(client.lastReport).doesNotContainKey('D');
+        assertThat(book("SET LOCAL ROLE north; SET LOCAL app.tenant = 'a'; ")).contains("E:OD001");
+        assertThat(client.lastReport).containsEntry('D', "result=Ada");
+    }
+
+    @Test
+    void securityDefinerFunctionDoesNotShowItsOwnersResult() throws IOException {
+        createTenants();
+        client.queryRows("""
+                CREATE FUNCTION book_once() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN
+                  PERFORM set_config('ordo.request_id', 'sale', true); INSERT INTO bookings (passenger) VALUES ('Bob'); END $$""");
+        assertThat(book("")).contains("C:INSERT 0 1");
+        assertThat(client.query("SET LOCAL ROLE south; SELECT book_once()")).contains("E:OD001");
+        assertThat(client.lastReport).doesNotContainKey('D');
+    }
+}
