@@ -11,20 +11,18 @@ class PartitionedClaimTest {
     @Test
     void routineClaimsTheRowsOfOnePartition() {
         TestClient client = new VirtualCluster(1).connect(1);
-        client.run("CREATE TABLE jobs (id int PRIMARY KEY) PARTITION BY HASH (id)");
-        for (int remainder = 0; remainder < 3; remainder++) {
-            client.run("CREATE TABLE jobs_%d PARTITION OF jobs FOR VALUES WITH (MODULUS 3, REMAINDER %<d)"
-                    .formatted(remainder));
-        }
+        client.run("CREATE TABLE jobs (id int PRIMARY KEY) PARTITION BY RANGE (id)");
+        client.run("CREATE TABLE first_jobs PARTITION OF jobs FOR VALUES FROM (0) TO (10)");
+        client.run("CREATE TABLE other_jobs PARTITION OF jobs DEFAULT");
         client.run("CREATE TABLE claims (id int)");
         client.run("INSERT INTO jobs SELECT generate_series(1, 20)");
         client.execute("""
                 DO $$ DECLARE job record; BEGIN
-                  FOR job IN SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED LOOP
+                  FOR job IN SELECT id FROM jobs ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED LOOP
                     INSERT INTO claims VALUES (job.id);
                   END LOOP;
                 END $$""");
         client.commit();
-        assertThat(client.run("TABLE claims")).containsExactly("1");
+        assertThat(client.run("TABLE claims ORDER BY id")).containsExactly("1", "2", "3");
     }
 }
