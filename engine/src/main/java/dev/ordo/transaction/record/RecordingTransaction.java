@@ -573,16 +573,21 @@ public class RecordingTransaction extends SnapshotTransaction {
         if (getWriteByteCount() + write.getByteCount() > MAX_WRITE_BYTES) {
             throw ReadSet.createLimitError("its writes exceed maxWriteBytes=" + MAX_WRITE_BYTES);
         }
-        if (write.getByteCount() > MAX_ROW_BYTES) {
-            throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "row is too large: bytes=%d exceeds maxRowBytes=%d".formatted(write.getByteCount(), MAX_ROW_BYTES));
-        }
+        checkRowSize(write);
         footprint.reserveWrite(write);
         hasStructuralWrites |= write.isStructural();
         readSet.addDeferredRead(write.key());
         if (trace != null) {
             trace.recordWrite(write.key(), write.value());
+        }
+    }
+
+    /** Raises 54000 if write is larger than a row may be. */
+    public static void checkRowSize(Write write) {
+        if (write.getByteCount() > MAX_ROW_BYTES) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "row is too large: bytes=%d exceeds maxRowBytes=%d".formatted(write.getByteCount(), MAX_ROW_BYTES));
         }
     }
 }

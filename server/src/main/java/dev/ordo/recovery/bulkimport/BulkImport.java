@@ -145,7 +145,9 @@ public final class BulkImport {
                         new TableImport(sqlEngine, snapshot, remainingCopies, dateOrder, loader, timestamp, progress);
                 nextRowId = table.loadRows(input, nextRowId);
                 commit(store, table.finishSequences());
-                importedTables.merge(table.getTableOid(), table.defersForeignKeys(), Boolean::logicalOr);
+                table.getLeaves()
+                        .forEach(leaf ->
+                                importedTables.merge(leaf.oid(), table.defersForeignKeys(), Boolean::logicalOr));
             }
             loader.ingest();
         } catch (BulkLoader.DuplicateKeyException e) {

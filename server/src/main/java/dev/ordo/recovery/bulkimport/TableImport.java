@@ -1,5 +1,6 @@
 package dev.ordo.recovery.bulkimport;
 
+import com.google.common.collect.Iterables;
 import dev.ordo.session.copy.CopyOptions;
 import dev.ordo.session.copy.CopyRowDecoder;
 import dev.ordo.sql.ResultColumn;
@@ -7,6 +8,7 @@ import dev.ordo.sql.RowInserter;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement.Copy;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.catalog.Table;
@@ -21,16 +23,19 @@ import dev.ordo.statemachine.certification.Write;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.persistent.BulkLoader;
+import dev.ordo.transaction.record.RecordingTransaction;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -66,6 +71,9 @@ final class TableImport {
     private final BufferedTransaction sequenceTransaction;
     private final Map<Integer, SequencePosition> sequencePositions = new HashMap<>();
     private final Table table;
+    /** The tables that store the rows: table, or its partitions. */
+    private final List<Table> leaves;
+
     private final boolean defersForeignKeys;
     private final List<SerialColumn> serialColumns;
     private final CopyRowDecoder decoder;
@@ -95,12 +103,18 @@ final class TableImport {
                 .getColumns();
         Catalog catalog = sqlEngine.getCatalogStore().load(transaction);
         this.table = (Table) catalog.getRelation(tableName, ImportContext.SEARCH_PATH);
-        List<Integer> remainingOids = remainingCopies.stream()
-                .map(each -> catalog.getRelation(Objects.requireNonNull(each.table()), ImportContext.SEARCH_PATH)
-                        .oid())
-                .toList();
-        this.defersForeignKeys =
-                table.foreignKeys().stream().anyMatch(key -> remainingOids.contains(key.referencedTableOid()));
+        this.leaves = Partitions.listLeaves(catalog, table);
+        Set<Integer> incompleteOids = new HashSet<>();
+        for (Copy each : remainingCopies) {
+            if (catalog.getRelation(Objects.requireNonNull(each.table()), ImportContext.SEARCH_PATH)
+                    instanceof Table target) {
+                Iterables.concat(Partitions.listPathToRoot(catalog, target), Partitions.listTree(catalog, target))
+                        .forEach(member -> incompleteOids.add(member.oid()));
+            }
+        }
+        this.defersForeignKeys = leaves.stream()
+                .flatMap(leaf -> leaf.foreignKeys().stream())
+                .anyMatch(key -> incompleteOids.contains(key.referencedTableOid()));
         this.serialColumns = SerialColumn.listColumns(catalog, table, columns);
         List<String> columnNames = columns.stream().map(ResultColumn::name).toList();
         this.decoder = new CopyRowDecoder(table.name(), columns, CopyOptions.parse(copy.options(), columnNames, true));
@@ -108,8 +122,8 @@ final class TableImport {
         this.valueContext = sqlEngine.createValueContext(transaction, context);
     }
 
-    int getTableOid() {
-        return table.oid();
+    List<Table> getLeaves() {
+        return leaves;
     }
 
     /** Returns whether the foreign keys are left unchecked, because a table that they refer to is incomplete. */
@@ -214,7 +228,11 @@ final class TableImport {
                     sqlEngine.openImportInserter(tableName, copy.columns(), !defersForeignKeys, transaction, context);
             for (ParsedRow row : batch) {
                 try {
+                    int firstWriteIndex = transaction.getWriteCount();
                     inserter.insertRow(row.values());
+                    transaction
+                            .getWrites(firstWriteIndex, transaction.getWriteCount())
+                            .forEach(RecordingTransaction::checkRowSize);
                 } catch (SqlException e) {
                     throw e.withContext("COPY %s, line %d".formatted(table.name(), row.lineNumber()));
                 }
@@ -225,8 +243,10 @@ final class TableImport {
             transaction.closeCursors(0);
         }
         Map<Integer, List<BulkLoader.Row>> runsByStorageId = new HashMap<>();
-        runsByStorageId.put(table.storageId(), new ArrayList<>());
-        table.indexes().forEach(index -> runsByStorageId.put(index.storageId(), new ArrayList<>()));
+        for (Table leaf : leaves) {
+            runsByStorageId.put(leaf.storageId(), new ArrayList<>());
+            leaf.indexes().forEach(index -> runsByStorageId.put(index.storageId(), new ArrayList<>()));
+        }
         for (Write write : transaction.getWrites(0, transaction.getWriteCount())) {
             List<BulkLoader.Row> run = runsByStorageId.get(TableLayout.readStorageId(new ByteReader(write.key())));
             if (run == null || write.value() == null) {
@@ -234,6 +254,6 @@ final class TableImport {
             }
             run.add(new BulkLoader.Row(write.key(), write.value()));
         }
-        runsByStorageId.values().forEach(loader::addRun);
+        runsByStorageId.values().stream().filter(run -> !run.isEmpty()).forEach(loader::addRun);
     }
 }

@@ -70,6 +70,13 @@ class BulkImportTest {
     }
 
     @Test
+    void refusesARowAboveTheLimit() {
+        SqlException error = failImport("CREATE TABLE notes (body text)", "notes", "a\n" + "x".repeat(5 << 20) + "\n");
+        assertThat(error.code()).isEqualTo("54000");
+        assertThat(error.context()).contains("line 2");
+    }
+
+    @Test
     void checksForeignKeys() {
         assertThat(failImport(SCHEMA, "stops", "1\n").code()).isEqualTo("23503");
         assertThat(failImport(SCHEMA, "staff", "1\t2\n2\t3\n").detail()).contains("(manager_id)=(3)");
