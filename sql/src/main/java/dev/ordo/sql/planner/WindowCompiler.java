@@ -7,6 +7,7 @@ import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundWindow;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.operator.AggregateCall;
+import dev.ordo.sql.executor.operator.RangeBound;
 import dev.ordo.sql.executor.operator.Window;
 import dev.ordo.sql.executor.sort.Ordering;
 import dev.ordo.sql.planner.optimizer.LogicalPlan;
@@ -94,8 +95,8 @@ final class WindowCompiler {
                         arguments,
                         aggregate,
                         frame,
-                        compileOffset(expressions, frame.mode(), frame.start(), key.order),
-                        compileOffset(expressions, frame.mode(), frame.end(), key.order),
+                        compileOffset(expressions, frame.mode(), frame.start(), key.order, false),
+                        compileOffset(expressions, frame.mode(), frame.end(), key.order, true),
                         result.getIndex()));
         return result;
     }
@@ -142,19 +143,26 @@ final class WindowCompiler {
 
     /** Returns the offset of bound or, in RANGE mode, the key at which the frame ends. */
     private @Nullable Scalar compileOffset(
-            ExpressionCompiler expressions, FrameMode mode, BoundWindow.FrameBound bound, List<Ordering> order) {
+            ExpressionCompiler expressions,
+            FrameMode mode,
+            BoundWindow.FrameBound bound,
+            List<Ordering> order,
+            boolean isEnd) {
         if (bound.offset() == null) {
             return null;
         }
         Scalar offset = expressions.compile(bound.offset());
         inputExpressions.add(offset);
-        return mode != FrameMode.RANGE
-                ? offset
-                : context.scalars.createOperator(
-                        BoundWindow.getRangeOperator(
-                                bound.kind(), order.getFirst().isDescending()),
-                        toRangeKey(order.getFirst().expression()),
-                        offset);
+        if (mode != FrameMode.RANGE) {
+            return offset;
+        }
+        boolean isDescending = order.getFirst().isDescending();
+        String operator = BoundWindow.getRangeOperator(bound.kind(), isDescending);
+        Scalar key = toRangeKey(order.getFirst().expression());
+        Scalar sum = context.scalars.createOperator(operator, key, offset);
+        return context.catalog.hasVersion5Semantics()
+                ? sum
+                : new RangeBound(key, offset, sum, operator.equals("-"), isEnd != isDescending);
     }
 
     /** Returns input with the results of all calls. */

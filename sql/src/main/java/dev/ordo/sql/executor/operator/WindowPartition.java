@@ -27,6 +27,7 @@ final class WindowPartition {
     private final List<@Nullable Object[]> rows;
     private final Comparator<@Nullable Object[]> rowOrder;
     private final int keyOffset;
+    private final boolean isDescending;
     private final int[] groupOfRow;
 
     /** The index of the first row of each group, followed by the row count. */
@@ -39,6 +40,7 @@ final class WindowPartition {
         this.rows = rows;
         this.rowOrder = Ordering.createComparator(order, keyOffset);
         this.keyOffset = keyOffset;
+        this.isDescending = !order.isEmpty() && order.getFirst().isDescending();
         this.groupOfRow = new int[rows.size()];
         int[] starts = new int[rows.size() + 1];
         int groupCount = 0;
@@ -160,6 +162,10 @@ final class WindowPartition {
         long distance = isEnd ? 1 : 0;
         if (kind != BoundKind.CURRENT_ROW) {
             Object offset = evaluateAt(requireNonNull(isEnd ? call.endOffset() : call.startOffset()), rowIndex);
+            if (offset instanceof RangeBound.Overflow overflow) {
+                boolean isAbove = overflow == RangeBound.Overflow.ABOVE;
+                return searchKey(isAbove ? Long.MAX_VALUE : Long.MIN_VALUE, isAbove != isDescending);
+            }
             if (call.frame().mode() == FrameMode.RANGE) {
                 return searchKey(offset, isEnd);
             }
