@@ -206,7 +206,16 @@ final class TypeCoercions {
 
     /** Resolves a binary operator. */
     BoundExpression.Call createOperator(String symbol, BoundExpression left, BoundExpression right) {
-        return createCall(
-                analyzer.context.functions().resolveOperator(symbol, left.type(), right.type()), List.of(left, right));
+        ResolvedFunction operator = analyzer.context.functions().resolveOperator(symbol, left.type(), right.type());
+        if (analyzer.context.catalog().hasVersion5Semantics()
+                && symbol.equals("-")
+                && operator.argumentTypes().equals(List.of(Types.INET, Types.INET))) {
+            // Release 0.4.0 lacks this operator, and takes an untyped operand for an offset.
+            if (!right.type().isUnknown()) {
+                throw SqlException.unsupported("the overload -(inet,inet)");
+            }
+            operator = analyzer.context.functions().resolveOperator(symbol, left.type(), Types.INT8);
+        }
+        return createCall(operator, List.of(left, right));
     }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     null for NULL
  * @param escrow null unless it is an escrow column
  * @param hasConvertedValues whether rows may hold values that generation has computed for an earlier type
+ * @param isUnvalidated whether generation stems from SET EXPRESSION, so that older rows may hold any value
  */
 public record Column(
         int id,
@@ -28,7 +29,8 @@ public record Column(
         Identity identity,
         @Nullable String missingValue,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Escrow escrow,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasConvertedValues) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasConvertedValues,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isUnvalidated) {
     /** The kinds of column whose received values are not certified. */
     public enum Escrow {
         /** A counter that must have a CHECK constraint. */
@@ -64,7 +66,7 @@ public record Column(
 
     /** Creates a nullable column without a default. */
     public static Column of(int id, String name, SqlType type) {
-        return new Column(id, name, type, false, null, null, Identity.NONE, null, null, false);
+        return new Column(id, name, type, false, null, null, Identity.NONE, null, null, false, false);
     }
 
     /** Creates the error for a statement that gives this column a value. */
@@ -85,7 +87,8 @@ public record Column(
                 identity,
                 missingValue,
                 escrow,
-                hasConvertedValues);
+                hasConvertedValues,
+                isUnvalidated);
     }
 
     public Column withType(SqlType newType) {
@@ -99,7 +102,8 @@ public record Column(
                 identity,
                 missingValue,
                 escrow,
-                hasConvertedValues);
+                hasConvertedValues,
+                isUnvalidated);
     }
 
     public Column withNotNull(boolean newNotNull) {
@@ -113,12 +117,23 @@ public record Column(
                 identity,
                 missingValue,
                 escrow,
-                hasConvertedValues);
+                hasConvertedValues,
+                isUnvalidated);
     }
 
     public Column withDefault(@Nullable StoredTree newDefault, Identity newIdentity) {
         return new Column(
-                id, name, type, notNull, newDefault, generation, newIdentity, missingValue, escrow, hasConvertedValues);
+                id,
+                name,
+                type,
+                notNull,
+                newDefault,
+                generation,
+                newIdentity,
+                missingValue,
+                escrow,
+                hasConvertedValues,
+                isUnvalidated);
     }
 
     public Column withGeneration(@Nullable StoredTree newGeneration) {
@@ -132,7 +147,8 @@ public record Column(
                 identity,
                 missingValue,
                 escrow,
-                hasConvertedValues && newGeneration != null);
+                hasConvertedValues && newGeneration != null,
+                isUnvalidated && newGeneration != null);
     }
 
     public Column withMissingValue(@Nullable String newMissingValue) {
@@ -146,7 +162,8 @@ public record Column(
                 identity,
                 newMissingValue,
                 escrow,
-                hasConvertedValues);
+                hasConvertedValues,
+                isUnvalidated);
     }
 
     public Column withEscrow(@Nullable Escrow newEscrow) {
@@ -160,11 +177,42 @@ public record Column(
                 identity,
                 missingValue,
                 newEscrow,
-                hasConvertedValues);
+                hasConvertedValues,
+                isUnvalidated);
     }
 
     public Column withConvertedValues(boolean isConverted) {
         return new Column(
-                id, name, type, notNull, defaultValue, generation, identity, missingValue, escrow, isConverted);
+                id,
+                name,
+                type,
+                notNull,
+                defaultValue,
+                generation,
+                identity,
+                missingValue,
+                escrow,
+                isConverted,
+                isUnvalidated);
+    }
+
+    public Column withUnvalidated(boolean newIsUnvalidated) {
+        return new Column(
+                id,
+                name,
+                type,
+                notNull,
+                defaultValue,
+                generation,
+                identity,
+                missingValue,
+                escrow,
+                hasConvertedValues,
+                newIsUnvalidated);
+    }
+
+    /** Returns whether a migration may have left rows whose value differs from that of generation. */
+    public boolean mayHaveOtherValues() {
+        return hasConvertedValues || isUnvalidated;
     }
 }

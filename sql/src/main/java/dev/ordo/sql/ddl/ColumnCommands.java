@@ -262,6 +262,7 @@ final class ColumnCommands {
                     describe(table, column) + " must have no default and no foreign key before it can be generated");
         }
         Table newTable = table.withColumn(column.withConvertedValues(false)
+                .withUnvalidated(!context.getCatalog().hasVersion5Semantics())
                 .withGeneration(
                         context.prepareForStorage(table, action.value(), ExpressionKind.IMMUTABLE, column.type())));
         checkGenerations(context.getCatalog(), newTable);

@@ -107,7 +107,10 @@ final class DependencyFinder {
         }
         if (table.oid() != referencedOid
                 && table.partitionKey() != null
-                && table.partitionKey().listExpressions().stream().anyMatch(isDependent)) {
+                && (table.partitionKey().listExpressions().stream().anyMatch(isDependent)
+                        || table.columns().stream()
+                                .anyMatch(column -> column.type().scalarType().oid() == referencedOid
+                                        && table.partitionKey().usesColumn(table, column)))) {
             dependents.add(new DependentObject(table));
         }
         for (Column column : table.columns()) {

@@ -10,6 +10,7 @@ import dev.ordo.sql.catalog.Comment;
 import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Materialization;
+import dev.ordo.sql.catalog.MemberCopy;
 import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Policy;
 import dev.ordo.sql.catalog.Publication;
@@ -219,6 +220,11 @@ final class DropCommands {
         Table table = context.getTable(tableOid);
         if (table.findMember(member.oid()) == null) {
             return;
+        }
+        for (MemberCopy copy : MemberCopy.listAll(context.getCatalog(), table, member.oid())) {
+            dropDependents(
+                    describe(new DependentMember(copy.partition(), copy.member())),
+                    new DependencyFinder(context).findDependents(copy.partition(), copy.member()));
         }
         dropDependents(
                 describe(new DependentMember(table, member)),

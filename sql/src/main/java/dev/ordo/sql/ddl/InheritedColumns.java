@@ -7,6 +7,7 @@ import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Partitions;
+import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -112,6 +113,29 @@ record InheritedColumns(DdlContext context) {
         }
         if (action instanceof AlterTableAction.SetType set && table.isPartitioned()) {
             checkNotInKey(table, table.getColumn(set.column()));
+        }
+    }
+
+    /** Throws if actions have given the partition with tableOid another generation expression than its parent has. */
+    void checkGenerations(int tableOid, List<AlterTableAction> actions) {
+        Table table = context.getTable(tableOid);
+        InheritedMembers members = new InheritedMembers(context);
+        for (AlterTableAction action : actions) {
+            if (table.partition() != null && action instanceof AlterTableAction.SetExpression set) {
+                Table parent = context.getTable(table.partition().parentOid());
+                StoredTree inherited = parent.getColumn(set.column()).generation();
+                // A dump may set the expression of a partition before that of its parent.
+                if (!(inherited == null && context.isRestore())
+                        && !members.formatExpression(parent, inherited)
+                                .equals(members.formatExpression(
+                                        table, table.getColumn(set.column()).generation()))) {
+                    throw SqlException.format(
+                                    SqlState.INVALID_TABLE_DEFINITION,
+                                    "cannot change the generation expression of inherited column \"%s\"",
+                                    set.column())
+                            .withHint("Alter its partitioned table instead.");
+                }
+            }
         }
     }
 

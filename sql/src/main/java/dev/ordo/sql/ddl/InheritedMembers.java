@@ -298,7 +298,7 @@ record InheritedMembers(DdlContext context) {
         return exclusion == null ? copy : copy.withExclusion(exclusion);
     }
 
-    /** A copy keeps its own state until the parent's trigger differs from that in oldCatalog. */
+    /** A copy keeps its own state until the parent's trigger differs from that in oldCatalog by more than its name. */
     private void inheritTrigger(Table parent, Trigger trigger, int partitionOid, Catalog oldCatalog) {
         Table partition = context.getTable(partitionOid);
         Trigger copy = partition.triggers().stream()
@@ -313,6 +313,9 @@ record InheritedMembers(DdlContext context) {
             throw new SqlException(
                     SqlState.DUPLICATE_OBJECT, TriggerCommands.describe(partition, trigger.name()) + " already exists");
         }
+        boolean keepsState = copy != null
+                && oldCatalog.getTable(parent.oid()).triggers().stream()
+                        .anyMatch(old -> old.withName(trigger.name()).equals(trigger));
         int oid = copy != null ? copy.oid() : context.editor.allocateOid();
         context.editor.put(partition.withTrigger(new Trigger(
                 oid,
@@ -330,8 +333,25 @@ record InheritedMembers(DdlContext context) {
                                 parent, trigger.condition(), partition, ExpressionKind.TRIGGER_CONDITION, Types.BOOL),
                 trigger.routineOid(),
                 trigger.arguments(),
-                trigger.isEnabled())));
+                (copy != null && keepsState) ? copy.isEnabled() : trigger.isEnabled())));
         linkMember(partitionOid, oid, trigger.oid());
+    }
+
+    /** Enables or disables the copies of the trigger of table with triggerOid, whatever its own state was. */
+    void setCopiesEnabled(Table table, int triggerOid, boolean isEnabled) {
+        for (Table partition : Partitions.listChildren(context.getCatalog(), table)) {
+            for (Trigger copy : partition.triggers()) {
+                if (Partitions.findParentMemberOid(partition, copy.oid()) == triggerOid) {
+                    if (copy.isEnabled() != isEnabled) {
+                        context.access.checkOwnership(partition);
+                        context.editor.put(new SchemaChangeCommands(context)
+                                .requireNoChange(partition)
+                                .withTrigger(copy.withEnabled(isEnabled)));
+                    }
+                    setCopiesEnabled(partition, copy.oid(), isEnabled);
+                }
+            }
+        }
     }
 
     String formatExpression(Table table, @Nullable StoredTree expression) {

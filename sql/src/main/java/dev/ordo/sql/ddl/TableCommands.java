@@ -31,6 +31,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE TABLE, ALTER TABLE and TRUNCATE. */
@@ -173,7 +174,9 @@ final class TableCommands {
         if (context.getRelation(statement.name()) instanceof View) {
             throw SqlException.unsupported("this form of ALTER TABLE on the view \"" + statement.name() + "\"");
         }
-        Table oldTable = context.getTableForChange(statement.name());
+        Table oldTable = statement.actions().stream().allMatch(AlterTableAction.RenameColumn.class::isInstance)
+                ? context.getStoredRelationForChange(statement.name())
+                : context.getTableForChange(statement.name());
         InheritedColumns inheritedColumns = new InheritedColumns(context);
         statement
                 .actions()
@@ -186,6 +189,16 @@ final class TableCommands {
             Table table = context.getTable(oldTable.oid());
             applyActions(table, actions);
             inheritedColumns.alterPartitions(table, actions, statement.name().isOnly());
+        }
+        inheritedColumns.checkGenerations(oldTable.oid(), statement.actions());
+        for (AlterTableAction action : statement.actions()) {
+            if (action instanceof AlterTableAction.SetTriggersEnabled set
+                    && !statement.name().isOnly()) {
+                oldTable.triggers().stream()
+                        .filter(trigger -> set.name() == null || set.name().equals(trigger.name()))
+                        .forEach(trigger -> new InheritedMembers(context)
+                                .setCopiesEnabled(oldTable, trigger.oid(), set.isEnabled()));
+            }
         }
     }
 
@@ -280,6 +293,7 @@ final class TableCommands {
                 .map(Table::oid)
                 .distinct()
                 .toList());
+        int listedCount = tableOids.size();
         for (int position = 0; position < tableOids.size(); position++) {
             for (ForeignKey key :
                     Partitions.listPathToRoot(context.getCatalog(), context.getTable(tableOids.get(position))).stream()
@@ -304,7 +318,11 @@ final class TableCommands {
                 }
             }
         }
-        tableOids.forEach(oid -> context.access.checkPrivilege(context.getTable(oid), Privilege.TRUNCATE));
+        // The privilege on a partitioned table covers its partitions.
+        Stream.concat(
+                        statement.tables().stream().map(context::getTable),
+                        tableOids.stream().skip(listedCount).map(context::getTable))
+                .forEach(table -> context.access.checkPrivilege(table, Privilege.TRUNCATE));
         List<Table> tablesWithTriggers = tableOids.stream()
                 .map(context::getTable)
                 .filter(table -> !table.triggers().isEmpty())

@@ -13,6 +13,7 @@ import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.MemberCopy;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableBuild;
@@ -39,8 +40,8 @@ import dev.ordo.sql.system.SystemFunctions;
 import dev.ordo.sql.system.SystemRelations;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.ValueContext;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -292,11 +293,17 @@ public final class SqlEngine {
             List<Table> tables = catalog.getPossibleUsers(Table.class);
             catalog.recordConstraintLookup(schema, name.name());
             execution.chargeCost(tables.size() * CONSTRAINT_LOOKUP_COST);
-            List<TableMember> constraints = tables.stream()
-                    .filter(table -> table.schemaOid() == schema.oid())
-                    .map(table -> table.findConstraint(name.name()))
-                    .filter(Objects::nonNull)
-                    .toList();
+            List<TableMember> constraints = new ArrayList<>();
+            for (Table table : tables) {
+                TableMember constraint = table.schemaOid() == schema.oid() ? table.findConstraint(name.name()) : null;
+                if (constraint != null) {
+                    constraints.add(constraint);
+                    if (!catalog.hasVersion5Semantics()) {
+                        MemberCopy.listAll(catalog, table, constraint.oid())
+                                .forEach(copy -> constraints.add(copy.member()));
+                    }
+                }
+            }
             if (isDeferred && !constraints.stream().allMatch(TableMember::isDeferrable)) {
                 throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name + "\" is not deferrable");
             }

@@ -85,6 +85,9 @@ public final class Execution extends ForwardingContext implements CatalogContext
     /** The work that the innermost running statement does when it ends. */
     public @Nullable StatementEvents events;
 
+    /** The state in which the innermost running modification began, if its checks or trigger conditions may need that. */
+    public @Nullable KeyValueTransaction statementSnapshot;
+
     /** The number of trigger functions that are running. */
     public int triggerDepth;
 
@@ -101,6 +104,7 @@ public final class Execution extends ForwardingContext implements CatalogContext
 
     private @Nullable SqlTimeZone overridingZone;
     private @Nullable ProcedureCalls procedureCalls;
+    private @Nullable Boolean isRestoringDump;
     private @Nullable Map<Integer, long[]> keyHashesByIndexOid;
 
     public Execution(
@@ -136,6 +140,21 @@ public final class Execution extends ForwardingContext implements CatalogContext
     @Override
     public KeyValueTransaction getTransaction() {
         return transaction;
+    }
+
+    /** Returns what a STABLE function in a check or a trigger condition reads. */
+    public KeyValueTransaction getStatementReader() {
+        return statementSnapshot != null ? statementSnapshot : transaction;
+    }
+
+    /** Returns whether the session has turned check_function_bodies off, as every dump does before it empties the search path. */
+    public boolean isRestoringDump() {
+        if (isRestoringDump == null) {
+            denyReplay("a value for a generated column");
+            isRestoringDump =
+                    "off".equals(context.callSiteFunction("current_setting", new Object[] {"check_function_bodies"}));
+        }
+        return isRestoringDump;
     }
 
     public void setTransaction(KeyValueTransaction newTransaction) {
@@ -379,7 +398,8 @@ public final class Execution extends ForwardingContext implements CatalogContext
     /** Adds byteCount, which is negative for a release, to the memory that the statement holds. */
     public void chargeMemory(long byteCount) {
         memoryBytes += byteCount;
-        if (memoryBytes > reservedBytes + RESERVATION_STEP_BYTES) {
+        // A release never throws, since cursors make it while a refused reservation ends their statement.
+        if (byteCount > 0 && memoryBytes > reservedBytes + RESERVATION_STEP_BYTES) {
             Values.checkMemory(memoryBytes);
             context.reserveMemory(memoryBytes - reservedBytes);
             reservedBytes = memoryBytes;

@@ -18,7 +18,7 @@ final class NetworkFunctions {
         defineTest(all, "<<=", (left, right) -> right.contains(left));
         defineTest(all, ">>", (left, right) -> left.contains(right) && !right.contains(left));
         defineTest(all, "<<", (left, right) -> right.contains(left) && !left.contains(right));
-        defineTest(all, "&&", (left, right) -> left.contains(right) || right.contains(left));
+        defineTest(all, "&&", NetworkAddress::overlaps);
         defineTest(all, "inet_same_family", (left, right) -> left.isIpv4() == right.isIpv4());
         defineAccessor(all, "host", Types.TEXT, NetworkAddress::formatHost);
         defineAccessor(all, "masklen", Types.INT4, value -> (long) value.prefixLength());
@@ -50,6 +50,9 @@ final class NetworkFunctions {
         all.define("-", Types.INET, Types.INET, Types.INT8)
                 .binary((byte[] value, Long offset) ->
                         addOffset(value, BigInteger.valueOf(offset).negate()));
+        all.define("-", Types.INT8, Types.INET, Types.INET)
+                .binary((byte[] left, byte[] right) ->
+                        subtract(NetworkAddress.decode(left), NetworkAddress.decode(right)));
     }
 
     private static void defineTest(Definitions all, String name, BiPredicate<NetworkAddress, NetworkAddress> test) {
@@ -73,6 +76,17 @@ final class NetworkFunctions {
             throw SqlException.invalidParameter("invalid mask length: " + length);
         }
         return value.withPrefixLength(length < 0 ? value.bitCount() : (int) length);
+    }
+
+    private static long subtract(NetworkAddress left, NetworkAddress right) {
+        if (left.isIpv4() != right.isIpv4()) {
+            throw SqlException.invalidParameter("cannot subtract inet values of different sizes");
+        }
+        BigInteger difference = left.address().subtract(right.address());
+        if (difference.bitLength() >= Long.SIZE) {
+            throw new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "result is out of range");
+        }
+        return difference.longValue();
     }
 
     private static byte[] addOffset(byte[] encoding, BigInteger offset) {

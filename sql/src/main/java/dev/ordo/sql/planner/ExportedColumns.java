@@ -4,6 +4,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
@@ -15,10 +16,13 @@ import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the generated columns that an {@link ExportView} shows as ordinary ones. */
@@ -31,15 +35,33 @@ final class ExportedColumns {
     /** Returns the catalog that the system relations show to execution. */
     static Catalog getVisibleCatalog(Environment environment, Execution execution) {
         ExportView view = execution.getExportView();
+        Map<Integer, Set<String>> namesByRootOid = new HashMap<>();
         return view == null
                 ? execution.getCatalog()
                 : view.hideExpressions(execution.getDisplayedCatalog(), table -> switch (view.getClient()) {
-                    case PG_DUMP -> listDifferingColumnIds(environment, table, execution);
+                    case PG_DUMP -> {
+                        // A partition can be attached only if it has the same expressions as its parent.
+                        Table root = Partitions.listPathToRoot(execution.getCatalog(), table)
+                                .getLast();
+                        yield namesByRootOid
+                                .computeIfAbsent(
+                                        root.oid(), _ -> findDifferingColumnNames(environment, root, execution))
+                                .stream()
+                                .map(name -> table.getColumn(name).id())
+                                .toList();
+                    }
                     case SUBSCRIBER ->
                         Optional.ofNullable(table.findIdentityIndex())
                                 .map(Index::getColumnIds)
                                 .orElse(List.of());
                 });
+    }
+
+    private static Set<String> findDifferingColumnNames(Environment environment, Table root, Execution execution) {
+        return Partitions.listLeaves(execution.getDisplayedCatalog(), root).stream()
+                .flatMap(leaf -> listDifferingColumnIds(environment, leaf, execution).stream()
+                        .map(id -> leaf.getColumn(id).name()))
+                .collect(Collectors.toSet());
     }
 
     /** Returns the columns of table with a stored value that a restore would not compute. Their code runs as its owner. */

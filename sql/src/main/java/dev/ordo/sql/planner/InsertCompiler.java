@@ -87,7 +87,9 @@ final class InsertCompiler {
                 source == null ? new CompiledQuery(LogicalPlan.Planned.SINGLE_ROW, List.of()) : compileSource(source);
         // A common table or a function may read the table too.
         boolean mayReadTarget = context.tableScanCount != tableScanCount || tableScanCount > 1 || context.callsRoutine;
+        int stableCallCount = context.stableCallCount;
         List<Scalar> values = compileRowValues(input);
+        mayReadTarget |= context.stableCallCount != stableCallCount && !context.catalog.hasVersion5Semantics();
         if (source != null
                 && !(source.body() instanceof BoundQuery.Values)
                 && !EvaluationOrder.isPreserved(input.getValues(), values)) {

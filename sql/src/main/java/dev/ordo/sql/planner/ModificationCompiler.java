@@ -55,6 +55,9 @@ final class ModificationCompiler {
     /** Whether the statement reads the target's columns, and so needs SELECT and its policies. */
     private boolean isTargetRead;
 
+    /** Whether a view between the statement and the table has a subquery or calls a STABLE routine. */
+    private final boolean hasSnapshotReaderInView;
+
     private final CompilerContext context;
     private final RangeScope outerScope;
 
@@ -75,7 +78,10 @@ final class ModificationCompiler {
         FromCompiler.From scan = FromCompiler.scanTable(context, range, definition);
         this.rows = (LogicalPlan.TableRows) scan.source();
         List<List<Scalar>> viewConditions = new ArrayList<>();
+        int readerCount = context.getSnapshotReaderCount();
         CompiledRange targetRange = relation.applyViews(scan.ranges().getFirst(), viewConditions);
+        this.hasSnapshotReaderInView =
+                context.getSnapshotReaderCount() != readerCount && !context.catalog.hasVersion5Semantics();
         this.targetFrom = new FromCompiler.From(
                 rows.filter(viewConditions.stream().flatMap(List::stream).toList()), List.of(targetRange));
         this.policies = new PolicyCompiler(context, definition, relation.getTableAccess());
@@ -84,6 +90,7 @@ final class ModificationCompiler {
                 : TableCompiler.compileWriter(context.environment, definition, table, true);
         context.needsSnapshot |=
                 table.isPartitioned() && context.getPartitionTree(definition).hasBeforeTriggers();
+        context.needsSnapshot |= !context.catalog.hasVersion5Semantics() && context.hasStableConditions(definition);
         context.isModifying = true;
         context.isWriting = true;
     }
@@ -95,7 +102,8 @@ final class ModificationCompiler {
                 rows.firstSlot,
                 table.columns().size(),
                 table.isPartitioned() ? new PartitionedTarget(context.getPartitionTree(rows.table)) : null,
-                checks);
+                checks,
+                context.referencedSlots.get(rows.getKeySlot()));
     }
 
     void markTargetRead() {
@@ -272,7 +280,8 @@ final class ModificationCompiler {
     List<NamedValue> compileReturning(List<OutputColumn> items, ExpressionCompiler expressions) {
         int readerCount = context.getSnapshotReaderCount();
         List<NamedValue> columns = expressions.compileColumns(items);
-        context.needsSnapshot |= context.getSnapshotReaderCount() != readerCount;
+        context.needsSnapshot |=
+                context.getSnapshotReaderCount() != readerCount || (hasSnapshotReaderInView && !items.isEmpty());
         if (context.referencedSlots.intersects(rows.outputs)) {
             markTargetRead();
         }

@@ -148,8 +148,8 @@ final class ResultClauses {
                         keys,
                         new BitSet())
                 .markOrderSensitiveIf(
-                        query.body() instanceof BoundQuery.Select select
-                                        && !select.distinctOn().isEmpty()
+                        (query.body() instanceof BoundQuery.Select select
+                                        && !select.distinctOn().isEmpty())
                                 ? !OrderDependence.hasTotalOrder(source)
                                 : OrderDependence.hasInexactKey(keys));
     }

@@ -303,7 +303,14 @@ public final class StatementPlanner {
     public RowInserter openInserter(
             Table definition, List<String> columnNames, RowInserter.Scope scope, Execution execution) {
         Table table = TargetTables.isRestoring(definition, access, searchPath)
-                ? TargetTables.omitGenerations(definition, columnNames)
+                ? TargetTables.omitGenerations(
+                        definition,
+                        definition.columns().stream()
+                                .filter(column -> column.generation() != null
+                                        && columnNames.contains(column.name())
+                                        && (column.mayHaveOtherValues() || execution.isRestoringDump()))
+                                .map(Column::name)
+                                .toList())
                 : definition;
         access.checkPrivilege(table, Privilege.INSERT);
         if (access.isSubjectToPolicies(table)) {
@@ -336,6 +343,7 @@ public final class StatementPlanner {
                 scope == RowInserter.Scope.ALL ? writer.selectTriggers(TriggerEvent.INSERT, Set.of()) : null,
                 table.isPartitioned() ? createRouter(definition, scope, execution) : null,
                 scope == RowInserter.Scope.ALL,
+                context.stableCallCount > 0 || context.hasStableConditions(definition),
                 execution);
     }
 

@@ -5,6 +5,7 @@ import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.ParsedStatement;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.Statement;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -260,23 +261,41 @@ final class CommandParser {
             int fieldIndex = 0;
             for (int i = 0; i < parameters.size(); i++) {
                 if (parameters.get(i).mode().isOutput()) {
-                    Variable variable = findArgument(call, i, parameters.get(i).name())
-                                    instanceof Expression.ColumnReference reference
-                            ? Variable.find(lastVariable, reference.table(), reference.name())
-                            : null;
-                    if (variable == null) {
+                    Target target = findOutputTarget(
+                            findArgument(call, i, parameters.get(i).name()),
+                            lastVariable,
+                            activation.execution.getCatalog());
+                    if (target == null) {
                         throw new SqlException(
                                 SqlState.SYNTAX_ERROR,
                                 "argument " + (i + 1) + " of CALL is an output parameter, so it must be a variable");
                     }
-                    if (variable.isConstant()) {
+                    if (target.variable().isConstant()) {
                         activation.execution.denyReplay("a constant as an output argument");
                     }
-                    variable.checkAssignable();
-                    activation.assign(variable, result.getRow(0).getField(fieldIndex++));
+                    target.variable().checkAssignable();
+                    target.assign(result.getRow(0).getField(fieldIndex++), activation);
                 }
             }
         });
+    }
+
+    /** Returns the variable, positional parameter or field of a record that argument is, or null. */
+    private static @Nullable Target findOutputTarget(
+            @Nullable Expression argument, @Nullable Variable lastVariable, Catalog catalog) {
+        Variable variable = argument instanceof Expression.ColumnReference reference
+                ? Variable.find(lastVariable, reference.table(), reference.name())
+                : null;
+        String fieldName = null;
+        if (variable == null && !catalog.hasVersion5Semantics()) {
+            if (argument instanceof Expression.Parameter(int number)) {
+                variable = Variable.findParameter(lastVariable, number);
+            } else if (argument instanceof Expression.ColumnReference reference && reference.table() != null) {
+                variable = Variable.find(lastVariable, null, reference.table());
+                fieldName = reference.name();
+            }
+        }
+        return variable == null ? null : new Target(variable, fieldName, List.of());
     }
 
     /** Returns the argument of call for the parameter at index, which is called name, or null if it is omitted. */

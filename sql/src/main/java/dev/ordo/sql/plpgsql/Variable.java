@@ -30,6 +30,15 @@ record Variable(
         return variable;
     }
 
+    /** Returns the variable from last backwards that {@code $number} denotes, or null. */
+    static @Nullable Variable findParameter(@Nullable Variable last, int number) {
+        Variable variable = last;
+        while (variable != null && variable.index + 1 != number) {
+            variable = variable.previous;
+        }
+        return variable;
+    }
+
     boolean isDynamic() {
         return type.kind() == TypeKind.RECORD && type.fields().isEmpty();
     }

@@ -71,6 +71,10 @@ public record NetworkAddress(int bitCount, BigInteger address, int prefixLength)
         return prefixLength <= bitCount && (!type.isSameAs(Types.CIDR) || equals(getNetwork()));
     }
 
+    public boolean overlaps(NetworkAddress other) {
+        return contains(other) || other.contains(this);
+    }
+
     public boolean isIpv4() {
         return bitCount == IPV4_BITS;
     }

@@ -42,10 +42,10 @@ class CatalogFormatTest {
     @Test
     void refusesUnknownFormatVersion() {
         byte[] version = database.getTransaction().get(CatalogKeys.VERSION).clone();
-        version[0] = 2;
+        version[0] = 3;
         database.getTransaction().put(CatalogKeys.VERSION, version);
 
-        assertThatThrownBy(() -> database.execute("SELECT 1")).hasMessageContaining("formatVersion=2");
+        assertThatThrownBy(() -> database.execute("SELECT 1")).hasMessageContaining("formatVersion=3");
     }
 
     @Test

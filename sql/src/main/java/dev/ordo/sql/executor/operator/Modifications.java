@@ -62,13 +62,15 @@ public final class Modifications {
      *
      * @param firstSlot the slot of its first column; the others follow, and then the slot of the row's key
      * @param routing null unless the statement names a partitioned table
+     * @param isKeyRead whether an expression may read the key of a written row, as ctid does
      */
     public record Target(
             TableWriter writer,
             int firstSlot,
             int columnCount,
             @Nullable Routing routing,
-            RowCheck.Checks checks) {
+            RowCheck.Checks checks,
+            boolean isKeyRead) {
         @Nullable
         Object[] loadRow(Frame frame) {
             return Arrays.copyOfRange(frame.slots, firstSlot, firstSlot + columnCount);
@@ -79,6 +81,10 @@ public final class Modifications {
         }
 
         public void storeRow(Frame frame, @Nullable Object[] row, byte[] key) {
+            if (isKeyRead && frame.execution.trace != null) {
+                frame.execution.trace.guardKey(
+                        key); // A partial replay would move the row, but not the copies of its key.
+            }
             frame.slots[firstSlot + columnCount] = key;
             System.arraycopy(row, 0, frame.slots, firstSlot, columnCount);
         }

@@ -41,6 +41,7 @@ public final class PartitionTree {
     private final Map<Integer, Leaf> leavesByStorageId = new HashMap<>();
     private final List<Table> layouts = new ArrayList<>();
     private boolean hasBeforeTriggers;
+    private boolean hasStableConditions;
 
     public PartitionTree(
             Catalog catalog,
@@ -70,6 +71,7 @@ public final class PartitionTree {
                 return layouts.size() - 1;
             });
             leavesByStorageId.put(table.storageId(), new Leaf(aligned, layoutIndex));
+            hasStableConditions |= table.hasStableConditions(catalog);
             hasBeforeTriggers |= table.triggers().stream()
                     .anyMatch(trigger -> trigger.timing() == DdlStatement.TriggerTiming.BEFORE);
         }
@@ -112,6 +114,11 @@ public final class PartitionTree {
 
     PartitionRouter getRouter(Table table) {
         return Objects.requireNonNull(routersByOid.get(table.oid()));
+    }
+
+    /** Returns whether {@link Table#hasStableConditions} holds for a leaf. */
+    public boolean hasStableConditions() {
+        return hasStableConditions;
     }
 
     public boolean hasBeforeTriggers() {

@@ -105,7 +105,12 @@ public final class PartitionedTarget implements Modifications.Routing {
 
     private Target createTarget(Target rootTarget, Table leaf) {
         return new Target(
-                tree.getWriter(leaf), rootTarget.firstSlot(), rootTarget.columnCount(), this, rootTarget.checks());
+                tree.getWriter(leaf),
+                rootTarget.firstSlot(),
+                rootTarget.columnCount(),
+                this,
+                rootTarget.checks(),
+                rootTarget.isKeyRead());
     }
 
     /** As in PostgreSQL, the triggers of DELETE and INSERT fire, and foreign keys see an update. */

@@ -232,6 +232,9 @@ public record DmlPlan(
             execution.setTransaction(snapshot.getWriter(byteCount -> execution.reserveMemory(2 * byteCount)));
             reader = snapshot;
         }
+        KeyValueTransaction outerSnapshot = execution.statementSnapshot;
+        execution.statementSnapshot =
+                effect == Effect.INTERLEAVED_WRITE && !execution.getCatalog().hasVersion5Semantics() ? reader : null;
         Frame frame = new Frame(execution, reader, parameters, new Object[slotCount]);
         long rowCount = 0;
         try (Cursor cursor = root.open(frame)) {
@@ -244,6 +247,7 @@ public record DmlPlan(
             }
         } finally {
             execution.setTransaction(transaction);
+            execution.statementSnapshot = outerSnapshot;
             frame.closeSpillFiles();
         }
         return rowCount;

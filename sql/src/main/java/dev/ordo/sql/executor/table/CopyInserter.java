@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Inserts the rows of one COPY, or of one of its parts, as one statement. */
 public final class CopyInserter implements RowInserter {
+    private static final Object[] NO_PARAMETERS = {};
+
     private final TableWriter writer;
     private final List<Column> columns;
     private final Scalar[] values;
@@ -22,12 +24,14 @@ public final class CopyInserter implements RowInserter {
     private final boolean firesTriggers;
     private final TableTriggers.@Nullable Selection triggers;
     private final Execution execution;
+    private final @Nullable CopySnapshot snapshot;
     private final @Nullable Function<@Nullable Object[], TableWriter> router;
 
     /**
      * Begins the statement.
      *
      * @param values an expression for each column of the table, whose slots are the indexes in columns
+     * @param needsSnapshot whether a default, a check or a trigger condition calls a STABLE routine
      * @param router for a partitioned table, returns the writer of the partition of a row
      */
     public CopyInserter(
@@ -38,6 +42,7 @@ public final class CopyInserter implements RowInserter {
             TableTriggers.@Nullable Selection triggers,
             @Nullable Function<@Nullable Object[], TableWriter> router,
             boolean firesTriggers,
+            boolean needsSnapshot,
             Execution execution) {
         this.router = router;
         this.firesTriggers = firesTriggers;
@@ -47,6 +52,7 @@ public final class CopyInserter implements RowInserter {
         this.mayUseOtherTables = mayUseOtherTables;
         this.triggers = triggers;
         this.execution = execution;
+        this.snapshot = needsSnapshot ? CopySnapshot.begin(writer.getLayout().getTable(), execution) : null;
         if (triggers != null) {
             triggers.beginStatement(execution);
         }
@@ -77,7 +83,12 @@ public final class CopyInserter implements RowInserter {
     @Override
     public boolean insertRow(@Nullable Object[] inputValues) {
         execution.chargeRows(1);
-        @Nullable Object[] row = Frame.forRow(execution, inputValues).evaluateAll(values);
+        if (snapshot != null) {
+            snapshot.stopTrackingIfUnused();
+        }
+        @Nullable
+        Object[] row =
+                new Frame(execution, execution.getStatementReader(), NO_PARAMETERS, inputValues).evaluateAll(values);
         if (router == null) {
             return writeRow(row, writer, triggers);
         }

@@ -14,6 +14,7 @@ import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.Multiranges;
+import dev.ordo.sql.type.NetworkAddress;
 import dev.ordo.sql.type.Range;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Values;
@@ -128,7 +129,7 @@ public final class ExclusionConstraint extends EntryConstraint {
                 if (other == null) {
                     continue;
                 }
-                conflictKey = isConflict(values, other) ? entries.getKey() : conflictKey;
+                conflictKey = isConflict(values, other, execution) ? entries.getKey() : conflictKey;
                 if (range != null
                         && values.length == equalityKeyCount + 1
                         && ((Range) other[equalityKeyCount]).lower().precedes(range.lower())) {
@@ -154,11 +155,15 @@ public final class ExclusionConstraint extends EntryConstraint {
         return values;
     }
 
-    private boolean isConflict(Object[] left, Object[] right) {
+    private boolean isConflict(Object[] left, Object[] right, Execution execution) {
         boolean isConflict = true;
         for (int i = equalityKeyCount; isConflict && i < left.length; i++) {
             isConflict = switch (exclusion.operators().get(i)) {
-                case "&&" -> Multiranges.overlaps(left[i], right[i]);
+                case "&&" ->
+                    (left[i] instanceof byte[] address
+                                    && !execution.getCatalog().hasVersion5Semantics())
+                            ? NetworkAddress.decode(address).overlaps(NetworkAddress.decode((byte[]) right[i]))
+                            : Multiranges.overlaps(left[i], right[i]);
                 case "-|-" -> Multiranges.isAdjacent(left[i], right[i]);
                 default -> Values.compare(index.keys().get(i).type(), left[i], right[i]) != 0;
             };

@@ -11,10 +11,12 @@ import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.StatementEvents;
 import dev.ordo.sql.executor.TriggerCall;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.Values;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +88,13 @@ public final class TableTriggers {
     public void fireForTruncate(TriggerTiming timing, Execution execution) {
         Selection selection = select(TriggerEvent.TRUNCATE, Set.of());
         if (selection != null) {
-            selection.fireForStatement(timing, execution);
+            KeyValueTransaction outerSnapshot = execution.statementSnapshot;
+            execution.statementSnapshot = null;
+            try {
+                selection.fireForStatement(timing, execution);
+            } finally {
+                execution.statementSnapshot = outerSnapshot;
+            }
         }
     }
 
@@ -121,9 +129,22 @@ public final class TableTriggers {
             StatementEvents events = StatementEvents.of(execution);
             StatementKind kind = new StatementKind(table.oid(), event);
             int boundaryCount = events.getBoundaryCounts().add(kind, 1) + 1;
+            // The conditions see the snapshot of this statement, which ends before its events run.
+            List<TriggerCall> calls = execution.getCatalog().hasVersion5Semantics()
+                    ? null
+                    : selected.stream()
+                            .<TriggerCall>mapMulti((bound, consumer) -> Optional.ofNullable(
+                                            prepareCall(bound, TriggerTiming.AFTER, null, null, execution))
+                                    .ifPresent(consumer))
+                            .toList();
             events.addEvent(_ -> {
-                if (events.getBoundaryCounts().count(kind) == boundaryCount) {
+                if (events.getBoundaryCounts().count(kind) != boundaryCount) {
+                    return;
+                }
+                if (calls == null) {
                     fireForStatement(TriggerTiming.AFTER, execution);
+                } else {
+                    calls.forEach(call -> callFunction(call, execution));
                 }
             });
         }
@@ -228,7 +249,7 @@ public final class TableTriggers {
     private static boolean isConditionTrue(Scalar condition, TriggerCall call, Execution execution) {
         Frame frame = new Frame(
                 execution,
-                execution.getTransaction(),
+                execution.getStatementReader(),
                 new @Nullable Object[] {call.oldRow(), call.newRow()},
                 new Object[0]);
         return execution.runAs(null, null, false, () -> condition.isTrue(frame));

@@ -170,8 +170,12 @@ public final class TableWriter {
         for (Generation generation : generations) {
             if (generation.isRestored) {
                 // A routine's EXECUTE shares its plans with sessions that have the same role and search path.
-                if (execution.hasOverriddenSession()) {
-                    throw table.columns().get(generation.columnIndex).createGeneratedAlwaysError();
+                Column column = table.columns().get(generation.columnIndex);
+                if (execution.hasOverriddenSession()
+                        || !(column.mayHaveOtherValues()
+                                || execution.isVersion5Replay()
+                                || execution.isRestoringDump())) {
+                    throw column.createGeneratedAlwaysError();
                 }
                 isRestored = true;
             } else if (!keptColumns.contains(generation.columnIndex)
@@ -213,10 +217,13 @@ public final class TableWriter {
                         .withColumn(name);
             }
         }
+        Frame checked = defersKeyChecks && execution.statementSnapshot != null && checks.length > 0
+                ? new Frame(execution, execution.statementSnapshot, new Object[0], row)
+                : frame;
         for (Check check : checks) {
             Object result = check.condition.isVolatile()
-                    ? execution.<@Nullable Object>runAs(null, null, false, () -> check.condition.evaluate(frame))
-                    : check.condition.evaluate(frame);
+                    ? execution.<@Nullable Object>runAs(null, null, false, () -> check.condition.evaluate(checked))
+                    : check.condition.evaluate(checked);
             if (result instanceof Boolean isSatisfied && !isSatisfied) {
                 throw createRowViolation(
                                 SqlState.CHECK_VIOLATION,
