@@ -111,7 +111,7 @@ public final class StateMachine {
 
         this.chunks = new ChunkTable(writer);
         this.watches = new TableWatches(writer);
-        this.builds = new BuildTable(store, sqlEngine);
+        this.builds = new BuildTable(store, sqlEngine, record);
         this.catalog = new CatalogCertifier(writer, catalogStore);
         this.changes = new ChangeCapture(writer, record, catalogStore);
         this.heapShortages = new HeapShortageDetector(writer, chunks, changes);

@@ -7,7 +7,7 @@ import java.util.OptionalLong;
 
 /** Has each site compute a pass over a table from its own rows, as a part of the current transaction. */
 public interface TableBuilds {
-    /** Returns whether table stems from more than rowCount committed rows, so that a build can read it. Records no read. */
+    /** Returns whether table stems from more than rowCount committed rows, so that a build can read it. For the output of a build, one row suffices. Records no read. */
     boolean hasMoreCommittedRowsThan(Table table, int rowCount);
 
     /**

@@ -17,8 +17,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -28,15 +27,18 @@ public final class BuildRunner {
     /** Each first pass takes up to a thirty-second of the heap. */
     private static final int MAX_FIRST_PASS_COUNT = 3;
 
+    /** A transaction seals all its builds at once, and has one for each partition. */
+    private static final int MAX_STEP_COUNT = 16;
+
     private static final ThreadFactory THREADS = ThreadPriority.createBackgroundFactory("ordo-build");
 
     /** A commit may wait for these threads, so they have the normal priority. */
-    private final Executor executor = new ThreadPoolExecutor(
-            0,
-            Integer.MAX_VALUE,
+    private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
+            MAX_STEP_COUNT,
+            MAX_STEP_COUNT,
             1,
             TimeUnit.SECONDS,
-            new SynchronousQueue<>(),
+            new LinkedBlockingQueue<>(),
             ThreadPriority.createLoweredFactory("ordo-build-follow", 0));
 
     private final BuildTable builds;
@@ -46,6 +48,7 @@ public final class BuildRunner {
     private final Map<Long, Message.ReportBuild> sentReportsById = new HashMap<>();
 
     public BuildRunner(BuildTable builds, Scheduler scheduler, Submitter submitter) {
+        executor.allowCoreThreadTimeOut(true);
         this.builds = builds;
         this.scheduler = scheduler;
         this.submitter = submitter;
@@ -99,8 +102,16 @@ public final class BuildRunner {
                 status.phase(),
                 status.hasFailed()
                         ? "SQLSTATE " + requireNonNull(status.error()).code()
-                        : "");
-        if (status.phase() != BuildPhase.UPLOADING && !report.equals(sentReportsById.put(build.id, report))) {
+                        : "",
+                status.round(),
+                build.getPeakWorkPerByte());
+        Message.ReportBuild sent = sentReportsById.get(build.id);
+        if (status.phase() != BuildPhase.UPLOADING
+                && (sent == null
+                        || sent.phase() != report.phase()
+                        || sent.round() != report.round()
+                        || !sent.failure().equals(report.failure()))) {
+            sentReportsById.put(build.id, report);
             Futures.whenDone(submitter.submit(report), delivery -> {
                 if (!(delivery instanceof Submitter.Applied)) {
                     scheduler.schedule(() -> sentReportsById.remove(build.id), 0);

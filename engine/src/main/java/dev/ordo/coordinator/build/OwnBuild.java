@@ -1,21 +1,27 @@
 package dev.ordo.coordinator.build;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.admission.WorkerWaits;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.build.BuildSeal;
 import dev.ordo.statemachine.build.BuildTable;
 import dev.ordo.statemachine.build.LocalBuild;
 import dev.ordo.statemachine.message.BuildPhase;
 import dev.ordo.statemachine.message.Message;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A build as its transaction sees it. The methods that send or wait block the transaction's worker. */
 public final class OwnBuild {
@@ -30,8 +36,10 @@ public final class OwnBuild {
     /** Once a majority is ready, the other sites get this much time, and as much again as the build has taken. */
     private static final long MIN_GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** A build that is younger has too few changes for a {@link BuildPhase#SEALING} to be worth two commit latencies. */
+    /** Without seals, a build that is younger has too few changes for a {@link BuildPhase#SEALING} to be worth two commit latencies. */
     private static final long MIN_SEALED_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final int MAX_SEAL_COUNT = 10;
 
     private record PendingChunk(CompletableFuture<Submitter.Delivery> delivery, int byteCount) {}
 
@@ -43,6 +51,10 @@ public final class OwnBuild {
     private final ArrayDeque<PendingChunk> pendingChunks = new ArrayDeque<>();
     private final long startNanos;
     private volatile BuildPhase phase = BuildPhase.UPLOADING;
+
+    /** Null until the first seal. */
+    private volatile Message.@Nullable UpdateBuild seal;
+
     private int chunkCount;
     private long pendingBytes;
     private long waitedNanos;
@@ -91,16 +103,66 @@ public final class OwnBuild {
     public void runBuild() {
         sendUpdate(BuildPhase.BUILDING, new byte[0]);
         awaitChunks(0);
-        completePhase(BuildPhase.BUILDING);
+        completePhase(List.of(this), BuildPhase.BUILDING);
     }
 
-    /** Waits until the commit will find little left to do. Throws the error of a row that violates a constraint by now. */
-    public void prepareCommit() {
-        if (phase == BuildPhase.BUILDING
-                && !getLocalBuild().header.isUpload()
-                && site.scheduler.getNanoTime() - startNanos >= MIN_SEALED_AGE_NANOS) {
-            completePhase(BuildPhase.SEALING);
+    /**
+     * Waits until the commit of builds will find little left to do. Throws the error of a row that violates a constraint by now.
+     *
+     * @param hasSeals whether the cluster version bounds that work, by a {@link BuildSeal}
+     */
+    public static void prepareCommit(List<OwnBuild> builds, boolean hasSeals) {
+        List<OwnBuild> tableBuilds = builds.stream()
+                .filter(build -> !build.getLocalBuild().header.isUpload())
+                .toList();
+        if (!hasSeals) {
+            completePhase(
+                    tableBuilds.stream()
+                            .filter(build ->
+                                    build.site.scheduler.getNanoTime() - build.startNanos >= MIN_SEALED_AGE_NANOS)
+                            .toList(),
+                    BuildPhase.SEALING);
+            return;
         }
+        for (int round = 1; round <= MAX_SEAL_COUNT; round++) {
+            tableBuilds.forEach(OwnBuild::createNextSeal);
+            completePhase(tableBuilds, BuildPhase.SEALING);
+            long chargedWork = tableBuilds.stream()
+                    .mapToLong(build -> build.getLocalBuild().getChargedWork())
+                    .sum();
+            // The rest is for the writes until the commit is ordered.
+            if (chargedWork <= BuildSeal.MAX_COMMIT_WORK * 2 / 3
+                    && tableBuilds.stream().allMatch(OwnBuild::isAllowanceSufficient)) {
+                return;
+            }
+        }
+        throw BuildTable.createBacklogError();
+    }
+
+    private void createNextSeal() {
+        seal = new Message.UpdateBuild(
+                id,
+                BuildPhase.SEALING,
+                0,
+                new byte[0],
+                getRound() + 1,
+                Math.clamp(2L * getPeakWorkPerByte(), BuildSeal.MIN_WORK_PER_BYTE, Integer.MAX_VALUE));
+    }
+
+    private int getRound() {
+        Message.UpdateBuild current = seal;
+        return current == null ? 0 : current.round();
+    }
+
+    private int getPeakWorkPerByte() {
+        return reportsBySiteId.values().stream()
+                .mapToInt(Message.ReportBuild::workPerByte)
+                .reduce(getLocalBuild().getPeakWorkPerByte(), Math::max);
+    }
+
+    private boolean isAllowanceSufficient() {
+        return getPeakWorkPerByte() <= requireNonNull(seal).workPerByte()
+                && !getLocalBuild().getStatus().needsNewSeal();
     }
 
     /** Returns the size of the output, or nothing if other transactions have written its input since the build began. */
@@ -111,25 +173,34 @@ public final class OwnBuild {
                 : OptionalLong.of(local.getStatus().keyCount());
     }
 
-    private void completePhase(BuildPhase nextPhase) {
-        long phaseStartNanos = site.scheduler.getNanoTime();
-        phase = nextPhase;
-        sendPhase();
-        waitUntil(this::isMajorityReady);
-        long readyNanos = site.scheduler.getNanoTime();
-        waitedNanos += readyNanos - phaseStartNanos;
+    /** The builds pass it together, so that none gets a backlog while the transaction waits for another. */
+    private static void completePhase(List<OwnBuild> builds, BuildPhase nextPhase) {
+        if (builds.isEmpty()) {
+            return;
+        }
+        OwnBuild first = builds.getFirst();
+        Scheduler scheduler = first.site.scheduler;
+        long phaseStartNanos = scheduler.getNanoTime();
+        for (OwnBuild build : builds) {
+            build.phase = nextPhase;
+            build.sendPhase();
+        }
+        first.waitUntil(() -> builds.stream().allMatch(OwnBuild::isMajorityReady));
+        long readyNanos = scheduler.getNanoTime();
+        builds.forEach(build -> build.waitedNanos += readyNanos - phaseStartNanos);
         // A site that is not ready computes the output at the commit, and serves no client meanwhile.
-        waitUntil(() -> isMajorityReady()
-                && (site.listRunningSiteIds().stream().allMatch(this::isReady)
-                        || site.scheduler.getNanoTime() - readyNanos > MIN_GRACE_NANOS + waitedNanos));
+        first.waitUntil(() -> builds.stream()
+                .allMatch(build -> build.isMajorityReady()
+                        && (build.site.listRunningSiteIds().stream().allMatch(build::isReady)
+                                || scheduler.getNanoTime() - readyNanos > MIN_GRACE_NANOS + build.waitedNanos)));
     }
 
     private boolean isMajorityReady() {
         LocalBuild.Status status = getLocalBuild().getStatus();
-        if (status.error() != null) {
+        if (status.error() != null && !status.needsNewSeal()) {
             throw status.error();
         }
-        return status.phase() == phase && site.cluster.isTrueForMajority(this::isReady);
+        return status.phase() == phase && status.round() == getRound() && site.cluster.isTrueForMajority(this::isReady);
     }
 
     private boolean isReady(int siteId) {
@@ -141,7 +212,7 @@ public final class OwnBuild {
                                     .formatted(siteId, report.failure()))
                     .withHint("See the log of that site, and retry the transaction.");
         }
-        return siteId == site.siteId || (report != null && report.phase() == phase);
+        return siteId == site.siteId || (report != null && report.phase() == phase && report.round() == getRound());
     }
 
     private LocalBuild getLocalBuild() {
@@ -166,7 +237,11 @@ public final class OwnBuild {
     }
 
     void sendPhase() {
-        site.submitter.send(new Message.UpdateBuild(id, phase, 0, new byte[0]));
+        Message.UpdateBuild current = seal;
+        site.submitter.send(
+                current != null && phase == BuildPhase.SEALING
+                        ? current
+                        : new Message.UpdateBuild(id, phase, 0, new byte[0]));
     }
 
     /** Ends the build, unless its commit has. Thread-safe. */

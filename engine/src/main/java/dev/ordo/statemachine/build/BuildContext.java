@@ -21,14 +21,21 @@ final class BuildContext implements ExecutionContext {
     /** Bounds the loops of a routine for one row. */
     private static final int MAX_ITERATION_COUNT = 100_000;
 
+    private static final int WORK_UNITS_PER_ROW = 256;
+
     private final BuildStage stage;
     private final Catalog catalog;
+    private final RowMeter meter;
     private final HashFunction randomFunction;
     private byte[] rowKey = {};
     private int randomValueCount;
     private long iterationCount;
 
-    BuildContext(BuildStage stage, Catalog catalog) {
+    /** While true, it may print the names of objects, on which only the text of an error depends. */
+    boolean isDescribingKey;
+
+    BuildContext(BuildStage stage, Catalog catalog, RowMeter meter) {
+        this.meter = meter;
         this.stage = stage;
         this.catalog = catalog;
         this.randomFunction = Hashing.sipHash24(
@@ -57,6 +64,17 @@ final class BuildContext implements ExecutionContext {
         if (iterationCount > MAX_ITERATION_COUNT) {
             throw ReplayDeniedException.forLimit("maxIterationCount", MAX_ITERATION_COUNT);
         }
+        meter.chargeWork((long) rowCount * WORK_UNITS_PER_ROW);
+    }
+
+    @Override
+    public void chargeBudget(long units) {
+        meter.chargeWork(units);
+    }
+
+    @Override
+    public void reserveMemory(long byteCount) {
+        meter.chargeMemory(byteCount);
     }
 
     @Override
@@ -115,7 +133,9 @@ final class BuildContext implements ExecutionContext {
 
     @Override
     public void reportCatalogRead() {
-        throw ReplayDeniedException.forConstruct("a query of the catalog");
+        if (!isDescribingKey) {
+            throw ReplayDeniedException.forConstruct("a query of the catalog");
+        }
     }
 
     @Override

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * The first chunk of a build. The others are the concatenated {@link BuildStage}s, or else the {@link UploadedWrites}.
  *
  * @param uploadSnapshotSeqno the snapshot of the transaction whose reads and writes follow, or 0 if stages follow
- * @param inputRanges the committed keys whose changes affect the output
+ * @param inputRanges the committed keys whose changes affect the output. From cluster version 6, the rows that the stages read are the first
  * @param replacedRanges the keys among which the output replaces committed ones
  */
 public record BuildHeader(

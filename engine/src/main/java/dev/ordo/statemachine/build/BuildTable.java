@@ -11,6 +11,10 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;
+import dev.ordo.statemachine.cluster.ClusterRecord;
+import dev.ordo.statemachine.cluster.HeapSizeTable;
+import dev.ordo.statemachine.evaluation.Replayer;
+import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.lock.RowLockCertifier;
 import dev.ordo.statemachine.message.BuildPhase;
@@ -18,6 +22,7 @@ import dev.ordo.statemachine.message.BuildSection;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.statemachine.version.FormatVersions;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.BulkLoad;
@@ -33,6 +38,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +56,10 @@ public final class BuildTable {
     private final Store store;
     private final StoreWriter writer;
     private final SqlEngine sqlEngine;
+    private final ClusterRecord record;
     private final NavigableMap<Long, LocalBuild> buildsById = new ConcurrentSkipListMap<>();
+    private final AtomicLong freePipelineBytes =
+            new AtomicLong(Runtime.getRuntime().maxMemory() / 16);
     private volatile BuildPacer pacer = BuildPacer.NONE;
     private boolean hasBuilds;
     private long entrySeqno;
@@ -60,7 +69,8 @@ public final class BuildTable {
 
     private final List<KeyRange> replacedRanges = new ArrayList<>();
 
-    public BuildTable(Store store, SqlEngine sqlEngine) {
+    public BuildTable(Store store, SqlEngine sqlEngine, ClusterRecord record) {
+        this.record = record;
         this.store = store;
         this.writer = store.getWriter();
         this.sqlEngine = sqlEngine;
@@ -76,6 +86,10 @@ public final class BuildTable {
                 build.chunkCount = in.readVarInt();
                 build.expiryMillis = in.readVarLong();
                 build.phase = BuildPhase.valueOf(in.readString());
+                if (in.hasRemaining()) {
+                    build.bounds.seal = new BuildSeal(in.readVarInt(), in.readVarLong(), in.readVarInt());
+                    build.chargedWork = in.readVarLong();
+                }
             }
         }
     }
@@ -121,47 +135,99 @@ public final class BuildTable {
             writer.put(createChunkKey(build.id, update.chunkIndex()), update.chunk());
             build.chunkCount = update.chunkIndex() + 1;
         }
+        if (update.round() > build.bounds.seal.round()) {
+            build.chargedWork = 0;
+            build.bounds.seal = new BuildSeal(update.round(), entrySeqno, update.workPerByte());
+        }
         build.phase = Comparators.max(build.phase, update.phase());
         build.expiryMillis = nowMillis + TIMEOUT_MILLIS;
-        ByteWriter out =
-                new ByteWriter().writeByte(FORMAT_VERSION).writeLong(build.id).writeVarInt(build.originSiteId);
-        out.writeVarInt(build.chunkCount).writeVarLong(build.expiryMillis).writeString(build.phase.name());
-        writer.put(createStateKey(build.id), out.toByteArray());
+        storeState(build);
         return true;
     }
 
+    private void storeState(LocalBuild build) {
+        ByteWriter out =
+                new ByteWriter().writeByte(FORMAT_VERSION).writeLong(build.id).writeVarInt(build.originSiteId);
+        out.writeVarInt(build.chunkCount).writeVarLong(build.expiryMillis).writeString(build.phase.name());
+        BuildSeal seal = build.bounds.seal;
+        if (seal.round() > 0) {
+            out.writeVarInt(seal.round()).writeVarLong(seal.seqno()).writeVarInt(seal.workPerByte());
+            out.writeVarLong(build.chargedWork);
+        }
+        writer.put(createStateKey(build.id), out.toByteArray());
+    }
+
     private LocalBuild addBuild(long id, int originSiteId, byte[] header) {
-        LocalBuild build =
-                new LocalBuild(id, originSiteId, BuildHeader.decode(header), entrySeqno, store, sqlEngine, () -> pacer);
+        LocalBuild build = new LocalBuild(
+                id,
+                originSiteId,
+                BuildHeader.decode(header),
+                entrySeqno,
+                store,
+                sqlEngine,
+                freePipelineBytes,
+                () -> pacer);
         buildsById.put(id, build);
         hasBuilds = true;
         return build;
     }
 
-    /** Must see every write that is applied to a table or index. */
+    /** Must see every write to a table or index, before it is applied. */
     public void recordWrites(List<Write> writes) {
         if (!hasBuilds) {
             return;
         }
         for (LocalBuild build : buildsById.values()) {
+            long previousWork = build.chargedWork;
             for (Write write : writes) {
                 if (write.end() == null && isInAny(write.key(), build.header.inputRanges())) {
                     build.writtenKeys.addKey(write.key(), entrySeqno);
+                    chargeWrite(build, write);
                 }
+            }
+            if (build.chargedWork != previousWork) {
+                storeState(build);
             }
         }
     }
 
+    private void chargeWrite(LocalBuild build, Write write) {
+        BuildSeal seal = build.bounds.seal;
+        if (seal.round() == 0 || build.chargedWork > BuildSeal.MAX_COMMIT_WORK) {
+            return;
+        }
+        long work = BuildSeal.PARENT_KEY_WORK;
+        if (build.header.inputRanges().getFirst().hasKey(write.key())) {
+            VersionedValue oldRow = writer.get(write.key(), BlockingMode.BLOCKING);
+            work = seal.getAllowance(write.key(), oldRow == null ? new byte[0] : oldRow.value())
+                    + (write.value() == null ? 0 : seal.getAllowance(write.key(), write.value()));
+        }
+        build.chargedWork = Math.min(build.chargedWork + work, BuildSeal.MAX_COMMIT_WORK + 1);
+    }
+
     /** Computes the outputs of the builds in section for the current state. Returns null, or why commit fails. */
     public @Nullable Outcome completeBuilds(BuildSection section, Message.Commit commit, RowLockCertifier rowLocks) {
+        boolean isBounded = record.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS;
+        RowLimits limits = isBounded
+                ? RowLimits.STANDARD
+                : RowLimits.ofVersion5(
+                        HeapSizeTable.getLargestHeapBytes(writer),
+                        Runtime.getRuntime().maxMemory());
+        long chargedWork = 0;
         for (BuildSection.Build expected : section.builds()) {
             LocalBuild build = buildsById.get(expected.id());
-            if (build == null || build.phase == BuildPhase.UPLOADING) {
+            if (build == null
+                    || build.phase == BuildPhase.UPLOADING
+                    || (isBounded && !build.header.isUpload() && build.bounds.seal.round() == 0)) {
                 return new Outcome.Failed(createEndedError());
+            }
+            chargedWork += build.chargedWork;
+            if (chargedWork > BuildSeal.MAX_COMMIT_WORK) {
+                return new Outcome.Failed(createBacklogError());
             }
             Materialization materialization;
             try {
-                materialization = build.complete(writer);
+                materialization = build.complete(writer, limits);
             } catch (SqlException e) {
                 // The cause of an internal error may be local, in which case the other sites commit.
                 return new Outcome.Failed(
@@ -171,6 +237,13 @@ public final class BuildTable {
                                         "the outcome of the transaction is unknown: " + e.getMessage(),
                                         e)
                                 : e);
+            } catch (RowLimits.HeapShortageException | CancellationException e) {
+                throw e;
+            } catch (RuntimeException e) {
+                return Replayer.handleExecutorFailure(e);
+            }
+            if (isBounded) {
+                record.digest = Hashes.chain(record.digest, materialization.getOutputHash());
             }
             if (expected.keyCount() >= 0 && expected.keyCount() != materialization.getKeyCount()) {
                 return new Outcome.Conflict(
@@ -200,6 +273,14 @@ public final class BuildTable {
                 .withDetail(
                         "A very large transaction has changed the same table, or this site has lost contact with the others.")
                 .withHint("Retry the transaction.");
+    }
+
+    public static SqlException createBacklogError() {
+        return new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access: the rows that were written during COMMIT exceed maxCommitWorkUnits="
+                                + BuildSeal.MAX_COMMIT_WORK)
+                .withHint("Retry the transaction while its tables get fewer writes.");
     }
 
     private static boolean isInAny(byte[] key, List<KeyRange> ranges) {

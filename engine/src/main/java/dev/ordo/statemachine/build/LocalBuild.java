@@ -1,5 +1,6 @@
 package dev.ordo.statemachine.build;
 
+import com.google.common.primitives.Ints;
 import dev.ordo.bulk.BuildPacer;
 import dev.ordo.bulk.BuildWorkers;
 import dev.ordo.sql.codec.ByteReader;
@@ -15,6 +16,7 @@ import dev.ordo.storage.StoreWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,9 +30,16 @@ public final class LocalBuild {
      * How far the background work has come.
      *
      * @param phase the last phase that is complete
+     * @param round that of the last {@link BuildSeal} up to which it has computed all rows, or 0
      * @param error why the build has failed, or what the rows violate at present, or null
      */
-    public record Status(BuildPhase phase, @Nullable SqlException error, boolean hasFailed, long keyCount) {}
+    public record Status(
+            BuildPhase phase, int round, @Nullable SqlException error, boolean hasFailed, long keyCount) {
+        /** Returns whether error is only that of a row beyond the allowance of the seal, which the next seal covers. */
+        public boolean needsNewSeal() {
+            return !hasFailed && error != null && error.getCause() instanceof RowMeter.AllowanceException;
+        }
+    }
 
     public final long id;
     public final int originSiteId;
@@ -41,11 +50,16 @@ public final class LocalBuild {
     volatile BuildPhase phase = BuildPhase.UPLOADING;
     volatile int chunkCount;
     long expiryMillis;
+    final RowPipeline.Bounds bounds = new RowPipeline.Bounds();
+
+    /** The charges for the writes since the seal, up to just above {@link BuildSeal#MAX_COMMIT_WORK}. */
+    volatile long chargedWork;
 
     private final Store store;
     private final SqlEngine sqlEngine;
     private final BuildWorkers workers;
-    private volatile Status status = new Status(BuildPhase.UPLOADING, null, false, 0);
+    private final AtomicLong freePipelineBytes;
+    private volatile Status status = new Status(BuildPhase.UPLOADING, 0, null, false, 0);
     private volatile boolean isCommitting;
     private volatile boolean isCanceled;
 
@@ -59,7 +73,9 @@ public final class LocalBuild {
             long seqno,
             Store store,
             SqlEngine sqlEngine,
+            AtomicLong freePipelineBytes,
             Supplier<BuildPacer> pacer) {
+        this.freePipelineBytes = freePipelineBytes;
         this.id = id;
         this.originSiteId = originSiteId;
         this.header = header;
@@ -83,6 +99,15 @@ public final class LocalBuild {
         return phase;
     }
 
+    public long getChargedWork() {
+        return chargedWork;
+    }
+
+    /** Returns the smallest {@link BuildSeal#workPerByte} that covers the rows that this site has computed. */
+    public int getPeakWorkPerByte() {
+        return Ints.saturatedCast(bounds.peakWorkPerByte.get());
+    }
+
     public boolean hasChangedInput() {
         return writtenKeys.hasHadKey;
     }
@@ -100,22 +125,23 @@ public final class LocalBuild {
         return phase != BuildPhase.UPLOADING
                 && !status.hasFailed
                 && !isCommitting
-                && (status.phase != phase || !writtenKeys.isEmpty());
+                && (status.phase != phase || status.round != bounds.seal.round() || !writtenKeys.isEmpty());
     }
 
     /** Brings the output up to the latest snapshot, on a background thread. The first call takes a pass over the table. */
     public synchronized void runStep() {
         BuildPhase targetPhase = phase;
-        if (isCommitting || isCanceled) {
+        BuildSeal seal = bounds.seal;
+        if (isCommitting || isCanceled || (seal.round() > 0 && store.getPublishedSeqno() < seal.seqno())) {
             return;
         }
         try {
             Materialization current = catchUp();
-            if (status.phase != targetPhase) {
+            if (status.phase != targetPhase || status.round != seal.round()) {
                 current.sealOutput();
                 catchUp();
             }
-            status = new Status(targetPhase, current.findViolation(), false, current.getKeyCount());
+            status = new Status(targetPhase, seal.round(), current.findViolation(), false, current.getKeyCount());
         } catch (SnapshotExpiredException | CancellationException _) {
             discardMaterialization();
         } catch (RuntimeException e) {
@@ -125,6 +151,7 @@ public final class LocalBuild {
 
             status = new Status(
                     targetPhase,
+                    seal.round(),
                     e instanceof SqlException error
                             ? error
                             : new SqlException(SqlState.IO_ERROR, String.valueOf(e.getMessage()), e),
@@ -158,6 +185,11 @@ public final class LocalBuild {
         if (header.isUpload()) {
             return new UploadedWrites(store, this);
         }
+        return new TableBuilder(
+                store, new PipelineCache(this::loadDefinition, freePipelineBytes), writtenKeys, workers);
+    }
+
+    private RowPipeline.Definition loadDefinition() {
         try (Snapshot snapshot = store.acquireSnapshot()) {
             ByteWriter definition = new ByteWriter();
             for (int index = 1; index < chunkCount; index++) {
@@ -167,14 +199,15 @@ public final class LocalBuild {
             for (ByteReader in = new ByteReader(definition.array(), 0, definition.size()); in.hasRemaining(); ) {
                 stages.add(BuildStage.decode(in));
             }
-            return new TableBuilder(store, sqlEngine, stages, snapshot, writtenKeys, workers);
+            return new RowPipeline.Definition(sqlEngine, stages, snapshot, bounds);
         }
     }
 
     /** Returns the output for the state of writer, all of whose earlier entries are published. Throws the error of a violation. */
-    Materialization complete(StoreWriter writer) {
+    Materialization complete(StoreWriter writer, RowLimits limits) {
         isCommitting = true;
         synchronized (this) {
+            bounds.limits = limits;
             Materialization current;
             try {
                 current = materialization != null ? materialization : advanceToLatest();

@@ -23,6 +23,9 @@ interface Materialization extends AutoCloseable {
 
     long getKeyCount();
 
+    /** Returns a hash of the entries that this site has computed, which does not depend on the states that it has passed. */
+    long getOutputHash();
+
     /** Returns the write of the output that replaces the committed row at key, or null. */
     default @Nullable Write findWrite(byte[] key, StoreReader state) {
         return null;

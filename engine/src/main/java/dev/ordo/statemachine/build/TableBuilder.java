@@ -10,6 +10,7 @@ import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.table.RowBuilder;
 import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.BulkLoad;
 import dev.ordo.storage.Cursor;
@@ -23,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +37,10 @@ public final class TableBuilder implements Materialization {
     private final Store store;
     private final BuildWorkers workers;
     private final KeyBacklog backlog;
-    private final int sourceStorageId;
-    private final RowPipeline.Definition definition;
-    private final RowPipeline pipeline;
+    private final PipelineCache pipelines;
     private final BuiltEntries entries;
     private final LongAdder keyCount = new LongAdder();
+    private final LongAdder hashSum = new LongAdder();
 
     /** The rows that have no entries, because they fail or have a duplicate. */
     private final NavigableMap<byte[], SqlException> errorsByRowKey = new TreeMap<>(Arrays::compareUnsigned);
@@ -49,19 +50,10 @@ public final class TableBuilder implements Materialization {
     /** The state whose entries it has. Null before the first pass. */
     private @Nullable Snapshot base;
 
-    TableBuilder(
-            Store store,
-            SqlEngine sqlEngine,
-            List<BuildStage> stages,
-            StoreReader catalogState,
-            WrittenKeys writtenKeys,
-            BuildWorkers workers) {
+    TableBuilder(Store store, PipelineCache pipelines, WrittenKeys writtenKeys, BuildWorkers workers) {
         this.store = store;
         this.workers = workers;
-
-        this.sourceStorageId = stages.getFirst().sourceStorageId();
-        this.definition = new RowPipeline.Definition(sqlEngine, stages, catalogState);
-        this.pipeline = new RowPipeline(definition);
+        this.pipelines = pipelines;
         this.entries = new BuiltEntries(store, BuildWorkers.BUFFER_BYTES * BuildWorkers.THREAD_COUNT / 2);
         this.backlog = new KeyBacklog(writtenKeys, store, workers, entries.auxiliary);
     }
@@ -74,7 +66,10 @@ public final class TableBuilder implements Materialization {
             Snapshot snapshot,
             BuildWorkers workers,
             Runnable idleTask) {
-        TableBuilder builder = new TableBuilder(store, sqlEngine, stages, snapshot, new WrittenKeys(0), workers);
+        PipelineCache pipelines = new PipelineCache(
+                () -> new RowPipeline.Definition(sqlEngine, stages, snapshot, new RowPipeline.Bounds()),
+                new AtomicLong(Long.MAX_VALUE));
+        TableBuilder builder = new TableBuilder(store, pipelines, new WrittenKeys(0), workers);
         try {
             builder.runFirstPass(snapshot, idleTask);
         } catch (RuntimeException e) {
@@ -98,42 +93,47 @@ public final class TableBuilder implements Materialization {
             } else {
                 catchUp(previous, state);
             }
+        } finally {
+            pipelines.endStep();
         }
     }
 
     private void runFirstPass(StoreReader state, Runnable idleTask) {
+        RowPipeline pipeline = pipelines.getPipeline();
+        RowPipeline.Definition definition = pipeline.definition;
         try (EntrySorter sorter = createSorter()) {
             workers.beginActivity("scanning", 1);
             EntrySorter.Input ownEntries = sorter.new Input();
             pipeline.buildOwnRows(ownEntries::addEntry);
             ownEntries.flushRun();
-            KeyRange table = KeyRange.ofStorage(sourceStorageId);
+            KeyRange table = KeyRange.ofStorage(definition.getSourceStorageId());
             if (!(state instanceof Snapshot snapshot)) {
-                Scanner scanner = new Scanner(state, ownEntries); // No other thread may read the writer.
+                Scanner scanner = new Scanner(definition, state, ownEntries); // No other thread may read the writer.
                 scanner.processPart(table);
                 scanner.finish();
-                sorter.listPartitions(1).forEach(range -> writePartition(sorter, range, state));
+                sorter.listPartitions(1).forEach(range -> writePartition(definition, sorter, range, state));
                 return;
             }
             workers.processParts(
                     "scanning",
                     table.split(store, snapshot),
-                    () -> new Scanner(snapshot, sorter.new Input()),
+                    () -> new Scanner(definition, snapshot, sorter.new Input()),
                     idleTask);
             workers.<KeyRange>processParts(
                     "merging",
                     sorter.listPartitions(4 * BuildWorkers.THREAD_COUNT),
-                    () -> range -> writePartition(sorter, range, snapshot),
+                    () -> range -> writePartition(definition, sorter, range, snapshot),
                     idleTask);
         }
     }
 
     private final class Scanner implements BuildWorkers.Worker<KeyRange> {
-        private final RowPipeline ownPipeline = new RowPipeline(definition);
+        private final RowPipeline ownPipeline;
         private final StoreReader state;
         private final EntrySorter.Input input;
 
-        Scanner(StoreReader state, EntrySorter.Input input) {
+        Scanner(RowPipeline.Definition definition, StoreReader state, EntrySorter.Input input) {
+            this.ownPipeline = new RowPipeline(definition);
             this.state = state;
             this.input = input;
         }
@@ -155,7 +155,8 @@ public final class TableBuilder implements Materialization {
         }
     }
 
-    private void writePartition(EntrySorter sorter, KeyRange range, StoreReader state) {
+    private void writePartition(
+            RowPipeline.Definition definition, EntrySorter sorter, KeyRange range, StoreReader state) {
         KeySequence outputKeys = new KeySequence(workers::passCheckpoint);
         KeySequence auxiliaryKeys = new KeySequence(workers::passCheckpoint);
         KeySequence parentKeys = new KeySequence(workers::passCheckpoint);
@@ -164,18 +165,27 @@ public final class TableBuilder implements Materialization {
             sorter.mergeRange(range, entry -> {
                 boolean isAuxiliary = RowBuilder.isAuxiliary(entry.key());
                 if ((isAuxiliary ? auxiliaryKeys : outputKeys).isRepeated(entry.key())) {
-                    throw new RowPipeline(definition).getLastBuilder().createDuplicateError(entry.key());
+                    throw new RowPipeline(definition).createDuplicateError(entry.key());
                 }
                 byte[] parentKey = RowBuilder.findParentKey(entry.key(), entry.value());
                 if (parentKey != null && !parentKeys.isRepeated(parentKey) && !definition.hasParent(parentKey, state)) {
-                    throw new RowPipeline(definition).getLastBuilder().createMissingParentError(parentKey);
+                    throw new RowPipeline(definition).createMissingParentError(parentKey);
                 }
                 (isAuxiliary ? auxiliaryRuns : outputRuns).append(entry.key(), entry.value(), entry.seqno());
+                countEntry(entry, 1);
             });
             outputRuns.finish();
             auxiliaryRuns.finish();
         }
-        keyCount.add(outputKeys.getCount());
+    }
+
+    /** Accounts for the addition of entry if sign is 1, and for its removal if sign is -1. */
+    private void countEntry(BuildEntry entry, int sign) {
+        if (!RowBuilder.isAuxiliary(entry.key())) {
+            keyCount.add(sign);
+            hashSum.add(
+                    sign * Hashes.mix(Hashes.chain(Hashes.hashBytes(entry.key()), Hashes.hashBytes(entry.value()))));
+        }
     }
 
     private void catchUp(Snapshot previous, StoreReader state) {
@@ -188,13 +198,14 @@ public final class TableBuilder implements Materialization {
     }
 
     private void applyChange(byte[] key, Snapshot previous, StoreReader state) {
-        if (TableWatches.getStorageId(key) == sourceStorageId) {
+        RowPipeline pipeline = pipelines.getPipeline();
+        if (TableWatches.getStorageId(key) == pipeline.definition.getSourceStorageId()) {
             VersionedValue oldRow = errorsByRowKey.containsKey(key) ? null : previous.get(key, BlockingMode.BLOCKING);
             for (BuildEntry entry : oldRow == null
                     ? List.<BuildEntry>of()
                     : pipeline.listEntries(key, oldRow.value(), oldRow.seqno())) {
                 entries.deleteEntry(entry);
-                keyCount.add(RowBuilder.isAuxiliary(entry.key()) ? 0 : -1);
+                countEntry(entry, -1);
             }
             addRow(key, state);
         }
@@ -209,6 +220,7 @@ public final class TableBuilder implements Materialization {
 
     /** Adds all entries of the row at key, which has none, or else records why it cannot. */
     private void addRow(byte[] key, StoreReader state) {
+        RowPipeline pipeline = pipelines.getPipeline();
         errorsByRowKey.remove(key);
         VersionedValue row = state.get(key, BlockingMode.BLOCKING);
         List<BuildEntry> rowEntries;
@@ -216,7 +228,7 @@ public final class TableBuilder implements Materialization {
             rowEntries = row == null ? List.of() : pipeline.listEntries(key, row.value(), row.seqno());
             for (BuildEntry entry : rowEntries) {
                 if (pipeline.getLastBuilder().mayHaveDuplicate(entry.key()) && entries.hasKey(entry.key())) {
-                    throw pipeline.getLastBuilder().createDuplicateError(entry.key());
+                    throw pipeline.createDuplicateError(entry.key());
                 }
             }
         } catch (SqlException e) {
@@ -229,16 +241,16 @@ public final class TableBuilder implements Materialization {
         }
         for (BuildEntry entry : rowEntries) {
             entries.putEntry(entry);
-            keyCount.add(RowBuilder.isAuxiliary(entry.key()) ? 0 : 1);
+            countEntry(entry, 1);
             byte[] parentKey = RowBuilder.findParentKey(entry.key(), entry.value());
-            if (parentKey != null && !definition.hasParent(parentKey, state)) {
+            if (parentKey != null && !pipeline.definition.hasParent(parentKey, state)) {
                 missingParentKeys.add(parentKey);
             }
         }
     }
 
     private boolean isDangling(byte[] parentKey, StoreReader state) {
-        return !definition.hasParent(parentKey, state) && entries.hasReferenceTo(parentKey);
+        return !pipelines.getPipeline().definition.hasParent(parentKey, state) && entries.hasReferenceTo(parentKey);
     }
 
     @Override
@@ -248,7 +260,7 @@ public final class TableBuilder implements Materialization {
         }
         return missingParentKeys.isEmpty()
                 ? null
-                : pipeline.getLastBuilder().createMissingParentError(missingParentKeys.first());
+                : pipelines.getPipeline().createMissingParentError(missingParentKeys.first());
     }
 
     @Override
@@ -263,9 +275,15 @@ public final class TableBuilder implements Materialization {
     }
 
     @Override
+    public long getOutputHash() {
+        return hashSum.sum();
+    }
+
+    @Override
     public void close() {
         try (Snapshot _ = base;
-                KeyBacklog _ = backlog) {
+                KeyBacklog _ = backlog;
+                PipelineCache _ = pipelines) {
             base = null;
             entries.close();
         }

@@ -149,6 +149,11 @@ final class UploadedWrites implements Materialization {
     }
 
     @Override
+    public long getOutputHash() {
+        return 0; // The digest covers the chunks.
+    }
+
+    @Override
     public @Nullable Write findWrite(byte[] key, StoreReader state) {
         Map.Entry<byte[], Integer> chunk = writeChunksByFirstKey.floorEntry(key);
         return chunk == null

@@ -83,6 +83,15 @@ public final class HeapSizeTable {
                 .orElseThrow();
     }
 
+    /** Returns the largest heap that a site of state has declared, or {@link Long#MAX_VALUE} if none has. */
+    public static long getLargestHeapBytes(StoreReader state) {
+        return Objects.requireNonNull(ClusterRecord.readOrderState(state)).getConfiguration().sites().stream()
+                .mapToLong(site -> getHeapBytes(state, site.id()))
+                .filter(byteCount -> byteCount != Long.MAX_VALUE)
+                .max()
+                .orElse(Long.MAX_VALUE);
+    }
+
     /** Returns {@link Long#MAX_VALUE} if the site has declared none. */
     public static long getHeapBytes(StoreReader state, int siteId) {
         VersionedValue row = state.get(getKey(siteId), BlockingMode.BLOCKING);

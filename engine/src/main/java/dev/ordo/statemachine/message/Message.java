@@ -171,11 +171,25 @@ public sealed interface Message {
      *
      * @param chunkIndex the number of earlier chunks, or 0 in a renewal
      * @param chunk empty, or the next part of its definition. The first is its header
+     * @param round 0, or with workPerByte its latest {@link dev.ordo.statemachine.build.BuildSeal}
      */
-    record UpdateBuild(long buildId, BuildPhase phase, int chunkIndex, byte[] chunk) implements Message {}
+    record UpdateBuild(long buildId, BuildPhase phase, int chunkIndex, byte[] chunk, int round, int workPerByte)
+            implements Message {
+        public UpdateBuild(long buildId, BuildPhase phase, int chunkIndex, byte[] chunk) {
+            this(buildId, phase, chunkIndex, chunk, 0, 0);
+        }
+    }
 
-    /** Has no effect on the state. The origin has completed phase of a build, unless failure describes why not. */
-    record ReportBuild(long buildId, BuildPhase phase, String failure) implements Message {}
+    /**
+     * Has no effect on the state. The origin has completed phase of a build, unless failure describes why not.
+     *
+     * @param round 0, or that of the seal up to which it has computed all rows, of which none took more than workPerByte
+     */
+    record ReportBuild(long buildId, BuildPhase phase, String failure, int round, int workPerByte) implements Message {
+        public ReportBuild(long buildId, BuildPhase phase, String failure) {
+            this(buildId, phase, failure, 0, 0);
+        }
+    }
 
     /** Records the heap size of the origin. */
     record DeclareHeap(long heapBytes) implements Message {}

@@ -68,6 +68,10 @@ public final class MessageCodec {
     private static final int UPDATE_BUILD = 116;
     private static final int REPORT_BUILD = 117;
 
+    // From cluster version 6.
+    private static final int SEAL_BUILD = 118;
+    private static final int REPORT_SEAL = 119;
+
     private static final int ACQUIRE_ROW_LOCKS = 70;
     private static final int ACQUIRE_NEXT_LOCK = 71;
 
@@ -159,6 +163,19 @@ public final class MessageCodec {
                 out.writeByte(RESERVE_CATALOG_IDS)
                         .writeString(reserve.kind().name())
                         .writeVarInt(reserve.idCount());
+            case Message.UpdateBuild seal
+            when seal.round() > 0 ->
+                out.writeByte(SEAL_BUILD)
+                        .writeLong(seal.buildId())
+                        .writeVarInt(seal.round())
+                        .writeVarInt(seal.workPerByte());
+            case Message.ReportBuild report
+            when report.round() > 0 ->
+                out.writeByte(REPORT_SEAL)
+                        .writeLong(report.buildId())
+                        .writeString(report.failure())
+                        .writeVarInt(report.round())
+                        .writeVarInt(report.workPerByte());
             case Message.UpdateBuild update ->
                 out.writeByte(UPDATE_BUILD)
                         .writeLong(update.buildId())
@@ -260,6 +277,12 @@ public final class MessageCodec {
             case UPDATE_BUILD ->
                 new Message.UpdateBuild(
                         in.readLong(), BuildPhase.valueOf(in.readString()), in.readVarInt(), in.readSizedBytes());
+            case SEAL_BUILD ->
+                new Message.UpdateBuild(
+                        in.readLong(), BuildPhase.SEALING, 0, new byte[0], in.readVarInt(), in.readVarInt());
+            case REPORT_SEAL ->
+                new Message.ReportBuild(
+                        in.readLong(), BuildPhase.SEALING, in.readString(), in.readVarInt(), in.readVarInt());
             case REPORT_BUILD ->
                 new Message.ReportBuild(in.readLong(), BuildPhase.valueOf(in.readString()), in.readString());
             case WATCH_TABLE -> new Message.WatchTable(in.readVarInt());

@@ -20,6 +20,7 @@ import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.statemachine.build.BuildHeader;
 import dev.ordo.statemachine.build.BuildStage;
@@ -28,6 +29,7 @@ import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.BuildSection;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.BulkLoad;
 import dev.ordo.storage.Cursor;
@@ -54,6 +56,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,11 +122,13 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
                         ? table.storageId()
                         : producer.stages.getFirst().sourceStorageId());
         try (Cursor cursor = transaction.getSnapshot().scan(rows.key(), rows.end(), false, transaction.getReadMode())) {
+            // The transaction's own scan of an output would conflict with each writer of its source.
+            int maxRowCount = producer == null ? rowCount : 0;
             int foundCount = 0;
-            while (foundCount <= rowCount && cursor.next()) {
+            while (foundCount <= maxRowCount && cursor.next()) {
                 foundCount++;
             }
-            return foundCount > rowCount;
+            return foundCount > maxRowCount;
         }
     }
 
@@ -148,6 +153,9 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
                 || inputStorageIds.stream().anyMatch(storageId -> findProducer(storageId) != null)) {
             return false;
         }
+        // The sites take a new parent index from the own writes. With this read, the scan that has filled it stays
+        // certified.
+        inputStorageIds.forEach(storageId -> transaction.exists(TableLayout.encodePrefix(storageId)));
         inputStorageIds.add(stages.getFirst().sourceStorageId());
         inputStorageIds.forEach(storageId ->
                 transaction.usedCatalog.getCatalogLookups().addKey(CertificationKeys.ofStorage(storageId)));
@@ -161,7 +169,10 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
                             definition.source().name(),
                             definition.describeWork(),
                             0,
-                            inputStorageIds.stream().map(KeyRange::ofStorage).toList(),
+                            Stream.concat(Stream.of(stages.getFirst().sourceStorageId()), inputStorageIds.stream())
+                                    .distinct()
+                                    .map(KeyRange::ofStorage)
+                                    .toList(),
                             List.of())
                     .encode());
             for (int start = 0; start < encoding.size(); start += OwnBuild.CHUNK_BYTES) {
@@ -309,7 +320,9 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
         if (spill != null) {
             uploadSpill(spill);
         }
-        builds.forEach(build -> build.handle.prepareCommit());
+        OwnBuild.prepareCommit(
+                Lists.transform(builds, build -> build.handle),
+                transaction.initialClusterVersion >= ClusterVersion.SECOND_CORRECTIONS);
     }
 
     private void uploadSpill(TransactionSpill spill) {

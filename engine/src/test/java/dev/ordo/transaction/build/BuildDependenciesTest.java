@@ -113,4 +113,17 @@ class BuildDependenciesTest {
 
         assertThat(catchError(client::commit).code()).isIn("40001", "23503");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE FROM stations WHERE code = 5", "UPDATE stations SET code = 99 WHERE code = 5"})
+    void foreignKeyToANewKeyOfASmallTableConflictsWithAChangeOfAParent(String change) {
+        createSchema(ClusterVersion.SUPPORTED, """
+                CREATE TABLE stations AS SELECT generate_series(0, 19) AS code;
+                CREATE TABLE tickets AS SELECT n % 20 AS station_code FROM generate_series(1, 1100) n""");
+        client.execute("ALTER TABLE stations ADD UNIQUE (code)");
+        client.execute("ALTER TABLE tickets ADD FOREIGN KEY (station_code) REFERENCES stations (code)");
+        other.run(change);
+
+        assertThat(catchError(client::commit).code()).isIn("40001", "23503");
+    }
 }

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -84,20 +85,31 @@ public final class RowBuilder {
                                 && index.getColumnIds().contains(columnId));
     }
 
-    /** Passes the key and the value that a stored row has in the target to output, unless the filter omits it. */
-    public void convertRow(byte[] key, byte[] value, BiConsumer<byte[], byte[]> output) {
+    /**
+     * Passes the key and the value that a stored row has in the target to output, unless the filter omits it.
+     *
+     * @param sizeCheck gets each row of the target before it is encoded
+     */
+    public void convertRow(
+            byte[] key, byte[] value, Consumer<@Nullable Object[]> sizeCheck, BiConsumer<byte[], byte[]> output) {
         @Nullable Object[] row = readRow(key, value);
         if (row != null) {
+            sizeCheck.accept(row);
             output.accept(encodeTargetKey(key, row), writer.getLayout().encodeValue(row));
         }
     }
 
-    /** Checks a stored row, and passes its entries to output. */
-    public void buildRow(byte[] key, byte[] value, BiConsumer<byte[], byte[]> output) {
+    /** Checks a stored row, and passes its entries to output. sizeCheck is that of {@link #convertRow}. */
+    public void buildRow(
+            byte[] key, byte[] value, Consumer<@Nullable Object[]> sizeCheck, BiConsumer<byte[], byte[]> output) {
         @Nullable Object[] row = readRow(key, value);
         if (row != null) {
             execution.runAs(ownerName, null, false, () -> {
-                addEntries(key, writer.checkRow(Frame.forRow(execution, row)), output);
+                Frame checkedRow = writer.checkRow(Frame.forRow(execution, row));
+                if (build.copiesRows()) {
+                    sizeCheck.accept(checkedRow.slots);
+                }
+                addEntries(key, checkedRow, output);
                 return true;
             });
         }
@@ -118,7 +130,7 @@ public final class RowBuilder {
         for (int i = 0; i < conversions.length; i++) {
             Scalar conversion = conversions[i];
             if (conversion != null) {
-                converted[i] = conversion.evaluate(frame);
+                converted[i] = conversion.compute(frame); // The entry is charged, after the check of its size.
             }
         }
         return converted;

@@ -9,6 +9,7 @@ import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.codec.RowCodec;
+import dev.ordo.sql.codec.RowSizes;
 import dev.ordo.sql.deparse.Deparser;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.function.ConstantContext;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableLayout {
     private static final int DATA_KEY_PREFIX = 2;
+
+    /** Bounds the memory for encoding a row, whose exact size the transaction then checks. In a replay, the budget bounds it. */
+    private static final int MAX_ENCODED_ROW_BYTES = 4 * RowSizes.MAX_ROW_BYTES;
 
     private final Table table;
     private final byte[] prefix;
@@ -145,6 +149,9 @@ public final class TableLayout {
 
     /** Stores row, whose values may be traced, under key. oldRow is the row that it replaces there, or null. */
     void putRow(byte[] key, @Nullable Object @Nullable [] oldRow, @Nullable Object[] row, Execution execution) {
+        if (!execution.isReplay() && RowSizes.exceeds(row, MAX_ENCODED_ROW_BYTES)) {
+            throw RowSizes.createLimitError();
+        }
         StatementTrace trace = execution.trace;
         execution
                 .getTransaction()

@@ -1,0 +1,60 @@
+package dev.ordo.statemachine.build;
+
+import dev.ordo.sql.codec.RowSizes;
+import dev.ordo.sql.error.ReplayDeniedException;
+
+/** Counts the work and the memory of one row through all stages of a build. Used by one thread. */
+final class RowMeter {
+    /** A row that was written after the {@link BuildSeal} exceeds its allowance. No SQL exception handler catches it. */
+    static final class AllowanceException extends RuntimeException {
+        AllowanceException() {
+            super(null, null, false, false);
+        }
+    }
+
+    private RowLimits limits = RowLimits.STANDARD;
+    private long allowance;
+    private long work;
+    private long memoryBytes;
+
+    void beginRow(RowLimits rowLimits, long rowAllowance) {
+        limits = rowLimits;
+        allowance = rowAllowance;
+        work = 0;
+        memoryBytes = 0;
+    }
+
+    RowLimits getLimits() {
+        return limits;
+    }
+
+    long getWork() {
+        return work;
+    }
+
+    void chargeWork(long units) {
+        work += units;
+        if (work > limits.maxWork()) {
+            throw ReplayDeniedException.forLimit("maxWorkUnits", limits.maxWork());
+        }
+        if (work > allowance) {
+            throw new AllowanceException();
+        }
+    }
+
+    void chargeMemory(long byteCount) {
+        memoryBytes += byteCount;
+        if (memoryBytes > limits.maxMemoryBytes()) {
+            throw ReplayDeniedException.forLimit("maxMemoryBytes", limits.maxMemoryBytes());
+        }
+    }
+
+    void chargeEntry(byte[] key, byte[] value) {
+        long byteCount = (long) key.length + value.length;
+        if (byteCount > limits.maxEntryBytes()) {
+            throw RowSizes.createLimitError();
+        }
+        chargeMemory(byteCount);
+        chargeWork(byteCount);
+    }
+}
