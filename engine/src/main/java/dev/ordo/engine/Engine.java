@@ -5,6 +5,7 @@ import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.changestream.slot.ReplicationSlots;
 import dev.ordo.changestream.slot.SlotServices;
+import dev.ordo.coordinator.CancelForwarder;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.Scheduler;
@@ -65,6 +66,7 @@ public final class Engine implements AutoCloseable {
     private static final long IDLE_APPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final EngineWiring site;
+    private final CancelForwarder cancelForwarder;
     private final ExportedSnapshots exportedSnapshots = new ExportedSnapshots();
 
     /** Used by the apply thread only. */
@@ -87,6 +89,7 @@ public final class Engine implements AutoCloseable {
             RandomGenerator random,
             List<SiteFunction> extraFunctions) {
         site = new EngineWiring(config, store, cluster, scheduler, random, extraFunctions);
+        cancelForwarder = new CancelForwarder(cluster, scheduler);
     }
 
     /** Publishes the state of a new cluster at seqno 1 of an empty store. All founding sites use equal arguments. */
@@ -143,6 +146,10 @@ public final class Engine implements AutoCloseable {
     /** Prepares a shutdown, once the sessions have ended. */
     public void detachClients() {
         site.scheduler.schedule(site.attachments::detachAllClients, 0);
+    }
+
+    public CancelForwarder getCancelForwarder() {
+        return cancelForwarder;
     }
 
     public ReplicationSlots openSlots(ClientContext client) {
@@ -281,6 +288,7 @@ public final class Engine implements AutoCloseable {
                     site.progress.handleReport(sourceSiteId, message, nowNanos);
                     site.attachments.handleHoldMessage(sourceSiteId, message, mayReleaseCommits(), nowNanos);
                     site.attachments.releaseWaiters(sourceSiteId, nowNanos);
+                    cancelForwarder.handlePeerMessage(sourceSiteId, message);
                 },
                 0);
     }

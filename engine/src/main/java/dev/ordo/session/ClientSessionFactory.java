@@ -1,5 +1,6 @@
 package dev.ordo.session;
 
+import dev.ordo.coordinator.CancelForwarder;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.engine.Engine;
 import dev.ordo.session.context.SessionContext;
@@ -82,8 +83,12 @@ public final class ClientSessionFactory {
                         clientAddress.getPort()),
                 control);
         SessionContext context = new SessionContext(engine, writer, activity, slowLog, outcomes);
-        context.initializeSettings(user, isCurrent, StartupOptions.extractSettings(parameters));
         boolean isReplication = StartupOptions.isReplication(parameters);
+        Map<String, String> settings = StartupOptions.extractSettings(parameters);
+        if (isReplication) {
+            settings.putIfAbsent("row_security", "off"); // The initial copy must not omit rows that the stream has.
+        }
+        context.initializeSettings(user, isCurrent, settings);
         if (isReplication) {
             engine.openSlots(context).checkPrivilege(engine.getCatalog());
         }
@@ -95,6 +100,10 @@ public final class ClientSessionFactory {
     public boolean awaitsFirstCatchUp(Map<String, String> parameters) {
         return !engine.hasCaughtUp()
                 && !"stale".equals(StartupOptions.extractSettings(parameters).get("ordo.read_mode"));
+    }
+
+    public CancelForwarder getCancelForwarder() {
+        return engine.getCancelForwarder();
     }
 
     public int getSiteId() {

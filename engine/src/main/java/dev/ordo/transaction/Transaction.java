@@ -450,13 +450,19 @@ public final class Transaction {
         return result;
     }
 
-    /** As {@link #runOperation}, for an update that is one of several which make up statement. */
+    /** As {@link #runOperation}, for an update that continues statement under the catalog of an earlier operation. */
     public <T extends @Nullable Object> T continueOperation(ContinuedStatement statement, Operation<T> operation) {
-        return runOperation(
-                (keyspace, context) ->
-                        state.context.continueStatement(statement, () -> operation.run(keyspace, context)),
-                true,
-                BlockingMode.BLOCKING);
+        RecordingTransaction current = requireNonNull(state.recording);
+        current.setCatalogPinned(true);
+        try {
+            return runOperation(
+                    (keyspace, context) ->
+                            state.context.continueStatement(statement, () -> operation.run(keyspace, context)),
+                    true,
+                    BlockingMode.BLOCKING);
+        } finally {
+            current.setCatalogPinned(false);
+        }
     }
 
     /** Returns a savepoint, which needs no release. */

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -70,6 +71,7 @@ final class ServerState {
         this.pendingLogins = new PendingLogins((int) Math.min(MAX_STARTUP_COUNT, descriptorCount / 8));
         this.largeMessageBudget = new Semaphore(
                 Math.clamp(Runtime.getRuntime().maxMemory() / 32, config.maxMessageBytes(), Integer.MAX_VALUE));
+        sessionFactory.getCancelForwarder().setLocalHandler(this::cancelLocalStatement);
     }
 
     /** Returns the session's process id, or throws if the server accepts no further session. */
@@ -100,6 +102,23 @@ final class ServerState {
     synchronized void unregisterSession(int processId) {
         sessionsByProcessId.remove(processId);
         notifyAll();
+    }
+
+    /** Handles a cancel request for a session of any site. The future never fails. */
+    CompletableFuture<?> cancelStatement(int processId, int secretKey) {
+        int siteId = processId / PROCESS_IDS_PER_SITE;
+        if (siteId != sessionFactory.getSiteId()) {
+            return sessionFactory.getCancelForwarder().forwardRequest(siteId, processId, secretKey);
+        }
+        cancelLocalStatement(processId, secretKey);
+        return CompletableFuture.completedFuture(true);
+    }
+
+    private void cancelLocalStatement(int processId, int secretKey) {
+        SessionHandler session = findSession(processId);
+        if (session != null) {
+            session.cancel(secretKey);
+        }
     }
 
     synchronized @Nullable SessionHandler findSession(int processId) {

@@ -89,11 +89,10 @@ final class StartupHandler extends ConnectionHandler {
             case SSL_REQUEST -> negotiateEncryption(server.tlsContext);
             case GSS_ENCRYPTION_REQUEST -> negotiateEncryption(null);
             case CANCEL_REQUEST -> {
-                SessionHandler session = server.findSession(reader.readInt());
-                if (session != null) {
-                    session.cancel(reader.readInt());
-                }
-                close();
+                // A driver sends its next statement once this connection has closed.
+                var _ = server.cancelStatement(reader.readInt(), reader.readInt())
+                        .thenRunAsync(this::close, channel.eventLoop());
+                isClosing = true;
             }
             default -> beginAuthentication(code);
         }

@@ -169,6 +169,9 @@ public interface ExecutionContext extends FunctionContext {
     /** Reports event to the change stream, before the writes that it describes. */
     default void reportSchemaEvent(SchemaEvent event) {}
 
+    /** Reports to the audit log that a function, procedure, trigger or DO block starts the DDL statement with text. */
+    default void reportRoutineDdl(String text) {}
+
     /** Returns false if no replication slot can get the changes of this transaction. */
     default boolean mayHaveReplicationSlot() {
         return false;

@@ -16,6 +16,9 @@ public final class ProcedureProgress {
     /** Where the last execution has stopped, or null if the procedure has returned. */
     public @Nullable Boundary end;
 
+    /** The plan of the CALL that has started the procedure, or null. Its name may denote another one by now. */
+    public @Nullable Object callPlan;
+
     /** Whether the session has reported the statement as complete, so that a repetition can no longer be continued. */
     public boolean isComplete;
 

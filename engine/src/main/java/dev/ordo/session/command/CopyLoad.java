@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>So is a load that follows BEGIN and the TRUNCATE of its empty table, as in a parallel restore. The block's COMMIT
  * makes its rows visible. Its first part is repeated without rows, so that it is short enough to commit beside the other jobs' DDL.
- * An implicit transaction whose Sync has not arrived is treated as such a block.
+ * An implicit transaction of the extended protocol is treated as such a block.
  */
 public final class CopyLoad {
     /** The data that is collected for one hand-off to a worker. */
@@ -114,11 +114,11 @@ public final class CopyLoad {
         this.block = block;
         this.valueContext = block.valueContext.createFileContext();
         boolean isAtomic = context.settings.getValues().isOn(Setting.ATOMIC_COPY);
-        // After Execute, the client may await CopyInResponse before it shows whether other statements follow.
-        boolean mayBeAlone =
-                portal.isAloneInTransaction || (context.objects.containsPortal(portal) && block.canCommitInParts());
+        // After Execute, only the end of the data shows whether other statements follow. A Sync before it is ignored.
+        boolean isExtended = context.objects.containsPortal(portal);
+        boolean mayBeAlone = portal.isAloneInTransaction || (isExtended && block.canCommitInParts());
         this.followsTruncation = block.canStageLoadInBlock(requireNonNull(copy.table()));
-        this.isInBlock = followsTruncation || (mayBeAlone && !portal.isAloneInTransaction && isAtomic);
+        this.isInBlock = followsTruncation || (mayBeAlone && isExtended && isAtomic);
         this.inserter = openInserter(block.beginStatement(), mode);
         this.columns = inserter.getColumns();
         if (isInBlock) {

@@ -267,6 +267,11 @@ public final class SessionContext implements ClientContext {
     }
 
     @Override
+    public void reportRoutineDdl(String text) {
+        tracker.logRoutineDdl(text);
+    }
+
+    @Override
     public @Nullable ProcedureProgress findProcedureProgress() {
         return procedureProgress;
     }

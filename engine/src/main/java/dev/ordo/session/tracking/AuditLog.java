@@ -1,7 +1,9 @@
 package dev.ordo.session.tracking;
 
 import com.google.common.base.CharMatcher;
+import dev.ordo.session.portal.PreparedStatement;
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.activity.StatementTexts;
@@ -22,8 +24,11 @@ public final class AuditLog {
         logEvent("login", identity.userName(), identity.clientAddress(), "pid=" + identity.processId());
     }
 
-    static boolean isAudited(PreparedSql sql) {
-        return sql.isDdl() || sql.getStatement() instanceof Statement.Do;
+    static boolean isAudited(PreparedStatement statement) {
+        PreparedSql sql = statement.sql();
+        return sql == null
+                ? statement.command() instanceof SessionStatement.CreateTableAsExecute
+                : sql.isDdl() || sql.getStatement() instanceof Statement.Do;
     }
 
     static void logStatement(SessionActivity.Identity identity, String text) {

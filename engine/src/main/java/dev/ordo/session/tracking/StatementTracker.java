@@ -34,6 +34,9 @@ public final class StatementTracker {
     /** The transaction's last statement unless it is logged. An implicit commit counts toward its duration. */
     private @Nullable String unloggedText;
 
+    /** The last DDL that a routine has started in the current statement. */
+    private @Nullable String lastRoutineDdl;
+
     private long commitStartNanos;
 
     /** When the transaction's first statement of the current request began, or 0. */
@@ -58,7 +61,8 @@ public final class StatementTracker {
     }
 
     public void beginStatement(PreparedStatement statement) {
-        if (!statement.isPlainQuery() && statement.sql() != null && AuditLog.isAudited(statement.sql())) {
+        lastRoutineDdl = null;
+        if (!statement.isPlainQuery() && AuditLog.isAudited(statement)) {
             AuditLog.logStatement(activity.identity, statement.text());
         }
         long nowNanos = System.nanoTime();
@@ -77,6 +81,14 @@ public final class StatementTracker {
             laterEntries = List.of();
         }
         unloggedText = null;
+    }
+
+    /** Logs DDL inside a routine, unless it repeats the previous line, as after the statement has moved to a worker. */
+    public void logRoutineDdl(String text) {
+        if (!text.equals(lastRoutineDdl)) {
+            lastRoutineDdl = text;
+            AuditLog.logStatement(activity.identity, text);
+        }
     }
 
     public void endStatement(PreparedStatement statement, long rowCount, boolean hasFailed) {

@@ -115,6 +115,9 @@ public interface ClientContext extends MemoryOwner {
         sendNotice("WARNING", warning);
     }
 
+    /** As {@link dev.ordo.sql.ExecutionContext#reportRoutineDdl}. */
+    default void reportRoutineDdl(String text) {}
+
     /** Reports what the running statement waits for, or null at the end of the wait. */
     default void reportWait(SessionActivity.@Nullable WaitEvent event) {}
 

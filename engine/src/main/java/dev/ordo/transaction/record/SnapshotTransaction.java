@@ -28,6 +28,7 @@ public abstract class SnapshotTransaction extends BufferedTransaction {
     private UnaryOperator<StoreReader> stateView = UnaryOperator.identity();
     private long snapshotSeqno;
     private boolean isSnapshotPinned;
+    private boolean isCatalogPinned;
     private boolean isSnapshotReleased;
     private @Nullable Catalog retainedCatalog;
 
@@ -71,6 +72,11 @@ public abstract class SnapshotTransaction extends BufferedTransaction {
         isSnapshotPinned = true;
     }
 
+    /** While isPinned, the snapshot passes no schema change, because a running statement has definitions that it may not have used yet. */
+    public void setCatalogPinned(boolean isPinned) {
+        isCatalogPinned = isPinned;
+    }
+
     public boolean isSnapshotPinned() {
         return isSnapshotPinned;
     }
@@ -81,6 +87,7 @@ public abstract class SnapshotTransaction extends BufferedTransaction {
         Snapshot unused = latest;
         try {
             if (!equivalentReads.stream().allMatch(read -> read.isUnchanged(latest, snapshotSeqno, mode))
+                    || (isCatalogPinned && !Read.isCatalogUnchanged(latest, snapshotSeqno, mode))
                     || !condition.test(latest)) {
                 return false;
             }

@@ -570,6 +570,11 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
     }
 
     @Override
+    public void reportRoutineDdl(String text) {
+        client.reportRoutineDdl(text);
+    }
+
+    @Override
     public boolean mayHaveReplicationSlot() {
         RecordingTransaction recording = getAttempt().findRecording();
         return recording != null && ChangeRecorder.mayHaveSlot(recording);

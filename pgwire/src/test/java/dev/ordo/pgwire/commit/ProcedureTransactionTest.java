@@ -165,6 +165,21 @@ class ProcedureTransactionTest extends ServerFixture {
     }
 
     @Test
+    void callContinuesAfterItsNameNoLongerResolves() throws IOException {
+        client.queryRows("""
+                CREATE PROCEDURE leave_schema() LANGUAGE plpgsql AS $$ BEGIN
+                    PERFORM set_config('search_path', 'pg_catalog', false);
+                    COMMIT;
+                    INSERT INTO public.notes SELECT count(*) + 1 FROM public.notes;
+                    COMMIT;
+                END $$""");
+        client.queryRows("CALL leave_schema()");
+        otherClient.queryRows("DO $$ BEGIN CALL leave_schema(); END $$");
+
+        assertThat(client.queryRows("SELECT id FROM public.notes ORDER BY id")).containsExactly("1", "2");
+    }
+
+    @Test
     void callCommitsIfItsSyncArrivesLater() throws IOException {
         client.pipeline("CALL add_notes($1, 0)", "1").send();
         for (int index = 0; index < 20; index++) {

@@ -113,6 +113,20 @@ class LargeCopyTest extends ServerFixture {
     }
 
     @Test
+    void syncBeforeTheDataDoesNotEndTheTransaction() throws IOException {
+        client.pipeline("COPY notes (id, body) FROM STDIN").add('S').readUntil("G");
+        for (int id = 1; id <= ROW_COUNT; id++) {
+            client.copyData(id + "\t" + BODY + "\n").send();
+        }
+
+        assertThat(client.add('c')
+                        .pipeline("SELECT 1 / (count(*) - count(*)) FROM seats")
+                        .sync())
+                .contains("E:22012");
+        assertThat(client.queryRows(COUNT_ROWS)).containsExactly("0");
+    }
+
+    @Test
     void stagedLoadSurvivesANewEnumLabel() throws IOException {
         client.queryRows("CREATE TYPE state AS ENUM ('open'); CREATE TABLE orders (status state, body text)");
         client.add('Q', "COPY orders FROM STDIN").readUntil("G");

@@ -8,6 +8,7 @@ import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.parser.Parser;
 import java.util.List;
 
 /** The entry point of DDL. */
@@ -29,6 +30,14 @@ public final class DdlExecutor {
             ExecutionContext context,
             DdlSupport support) {
         DdlContext ddlContext = new DdlContext(catalog, transaction, context, support);
+        if (statement instanceof DdlStatement.CreateFunction create) {
+            String storedText = RoutinePasswords.replacePasswords(create, text, ddlContext);
+            if (!storedText.equals(text)) {
+                DdlStatement stored =
+                        (DdlStatement) Parser.parseStatement(storedText).statement();
+                return execute(stored, storedText, catalog, transaction, context, support);
+            }
+        }
         if (statement instanceof DdlStatement.StartSchemaChange start) {
             reportStart(statement, text, ddlContext);
             String tag = new SchemaChangeCommands(new DdlContext(catalog, transaction, context, support))

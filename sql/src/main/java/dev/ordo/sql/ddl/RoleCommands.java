@@ -141,7 +141,8 @@ final class RoleCommands {
         }
     }
 
-    private @Nullable String createVerifier(String password) {
+    @Nullable
+    String createVerifier(String password) {
         if (password.isEmpty()) {
             return null;
         }

@@ -3,6 +3,7 @@ package dev.ordo.sql.engine;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PlannedExecution;
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.DdlStatement;
@@ -174,7 +175,15 @@ final class CachedStatement implements PreparedSql {
     @Override
     public PlannedExecution planExecution(KeyValueTransaction transaction, ExecutionContext context) {
         Execution execution = engine.createExecution(transaction, context);
-        return new Planned(getDescribedPlan(execution), execution);
+        ProcedureProgress progress = statement instanceof Statement.Call ? context.findProcedureProgress() : null;
+        if (progress == null) {
+            return new Planned(getDescribedPlan(execution), execution);
+        }
+        DescribedPlan plan = progress.start != null && progress.callPlan instanceof DescribedPlan started
+                ? started
+                : getDescribedPlan(execution);
+        progress.callPlan = plan;
+        return new Planned(plan, execution);
     }
 
     @Override

@@ -59,6 +59,9 @@ final class UtilityPlans {
             } else {
                 execution.denyReplay("DDL");
             }
+            if (execution.getDepth() > 0) {
+                execution.reportRoutineDdl(text);
+            }
             execution.checkWriteAllowed("DDL");
             String tag = DdlExecutor.execute(
                     statement,

@@ -205,6 +205,11 @@ public abstract sealed class ForwardingContext implements ExecutionContext permi
     }
 
     @Override
+    public void reportRoutineDdl(String text) {
+        context.reportRoutineDdl(text);
+    }
+
+    @Override
     public boolean mayHaveReplicationSlot() {
         return context.mayHaveReplicationSlot();
     }

@@ -9,6 +9,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.PlanVersion;
+import dev.ordo.sql.executor.ProcedureCalls;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.executor.plan.DmlPlan;
 import dev.ordo.sql.type.SqlType;
@@ -25,6 +26,15 @@ final class EmbeddedSql {
             PlanVersion version,
             List<SqlType> variableTypes,
             @Nullable SqlType rowType) {}
+
+    /** A suspended call continues with the plan that has started it, since its name may denote another procedure by now. */
+    private record StartedCall(CachedPlan plan, ProcedureCalls.Continuation rest)
+            implements ProcedureCalls.Continuation {
+        @Override
+        public @Nullable Object resumeCall(Execution execution) {
+            return rest.resumeCall(execution);
+        }
+    }
 
     /** A {@link Statement}, or the {@link BoundStatement} of a standard body. */
     private final Object statement;
@@ -54,9 +64,15 @@ final class EmbeddedSql {
 
     /** Runs the statement and keeps up to maxRowCount of its rows. */
     QueryRows run(Activation activation, long maxRowCount) {
-        CachedPlan cached = getPlan(activation);
-        return QueryRows.collect(
-                cached.version.plan(), cached.rowType, activation.values, maxRowCount, false, activation.execution);
+        CachedPlan cached = activation.execution.getProcedureCalls().suspendedCall instanceof StartedCall started
+                ? started.plan
+                : getPlan(activation);
+        try {
+            return QueryRows.collect(
+                    cached.version.plan(), cached.rowType, activation.values, maxRowCount, false, activation.execution);
+        } catch (TransactionEnd end) {
+            throw end.wrapCall(call -> new StartedCall(cached, call));
+        }
     }
 
     /** Evaluates an expression, which is a query of one column and at most one row. */

@@ -79,6 +79,12 @@ final class TransactionEnd extends RuntimeException {
         return this;
     }
 
+    /** Replaces the call that has just been unwound by the result of wrapper. */
+    TransactionEnd wrapCall(UnaryOperator<ProcedureCalls.Continuation> wrapper) {
+        suspendedCall = wrapper.apply(Objects.requireNonNull(suspendedCall));
+        return this;
+    }
+
     /** Runs body, which is that of a procedure or DO block that may end the transaction, and returns its output parameters. */
     static @Nullable Object runProcedure(Step body, Activation activation, int levelCount) {
         Execution execution = activation.execution;

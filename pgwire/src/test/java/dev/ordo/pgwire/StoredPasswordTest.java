@@ -1,0 +1,45 @@
+package dev.ordo.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.pgwire.testkit.ServerFixture;
+import dev.ordo.pgwire.testkit.WireClient;
+import dev.ordo.statemachine.message.MessageCodec;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A password that a routine sets reaches neither the log nor the change stream. */
+class StoredPasswordTest extends ServerFixture {
+    private static final String PASSWORD = "open-sesame";
+
+    /** A slash separates transactions. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE FUNCTION add_clerk() RETURNS void LANGUAGE plpgsql AS $$ BEGIN CREATE USER clerk PASSWORD 'open-sesame'; END $$ / SELECT add_clerk()",
+                "CREATE PROCEDURE add_clerk() LANGUAGE sql AS 'CREATE USER clerk; ALTER ROLE clerk PASSWORD ''open-sesame''' / CALL add_clerk()",
+                "DO $$ BEGIN CREATE FUNCTION add_clerk() RETURNS void LANGUAGE sql AS $f$ CREATE USER clerk PASSWORD 'open-sesame' $f$; PERFORM add_clerk(); END $$",
+                "CREATE PROCEDURE add_clerk(secret text) LANGUAGE plpgsql AS $$ BEGIN UPDATE seats SET sold = 1; EXECUTE format('CREATE USER clerk PASSWORD %L', secret); END $$ / CALL add_clerk('open-sesame')"
+            })
+    void onlyTheVerifierIsOrdered(String transactions) throws IOException {
+        client.queryRows("CREATE PUBLICATION sales FOR ALL TABLES");
+        client.queryRows("SELECT pg_create_logical_replication_slot('slot', 'pgoutput')");
+        List<String> messages = new CopyOnWriteArrayList<>();
+        server.engine.messageListener = message -> messages.add(
+                new String(MessageCodec.encodeMessage(message).toByteArray(), StandardCharsets.ISO_8859_1));
+        for (String text : transactions.split(" / ", -1)) {
+            client.queryRows(text);
+        }
+
+        assertThat(messages).anyMatch(message -> message.contains("SCRAM-SHA-256$"));
+        assertThat(messages).noneMatch(message -> message.contains(PASSWORD));
+        try (WireClient clerk = server.openSocket()) {
+            assertThat(clerk.logIn("clerk", PASSWORD, Map.of())).endsWith("Z:I");
+        }
+    }
+}
