@@ -14,7 +14,7 @@ PostgreSQL too. NOWAIT gives 55P03.
 Failed attempts: none.
 
 Cost: Such a statement takes a commit latency for each table, so about ten transactions a second can lock one table. It needs a majority, and can end
-with 55P03, 40P01 or 40001 like any advisory lock. It still excludes no reads, writes or locks of the other modes, and nothing below cluster version 3.
+with 55P03, 40P01 or 40001 like any advisory lock. It excludes nothing below cluster version 3. [A later fix](lock-table-excludes-no-write.md) excludes writes.
 Two uncommitted tables can have one oid, and so one lock. Their transactions conflict anyway.
 
 Test: `AdvisoryLockTest.tableLockExcludesItsOwnModeAsInPostgres`.

@@ -10,8 +10,11 @@ committed twice, and paid 170 of 200 jobs more than once. With LIMIT 10 those we
 Cause: an exhausted scan certifies the rest of its range, so that no customer waits beside a free seat. The batches of a queue that keeps up are always short. The
 data stays serializable, but the abort comes after the side effects.
 
-Producers with `ordo.row_locks = wait`, and jobs that use `SKIP LOCKED`, now yield to the batch for about a second (`ShortBatchTest`). For other producers the bug stays open:
-[no serializable fix exists](../decisions/sales-opening.md#why-a-short-batch-needs-the-producer-to-yield) that does not delay them.
+Fix: [no serializable fix exists](../decisions/sales-opening.md#why-a-short-batch-needs-the-producer-to-yield) that does not delay the producers. So all of them yield to the batch for about
+a second, unless they have `ordo.row_locks = off` (`ShortBatchTest`). Release 0.4.0 submitted such a commit again at once. It now waits until a lock on that table has ended, with delays that
+double, and an overloaded site does not shed it. The bug stays open for a batch that outlasts the yielding, since the producer needs its answer within 3 s.
+
+Cost: a commit that adds a match waits for the batch, and each commit is 9 bytes longer.
 
 The options were:
 
@@ -26,6 +29,6 @@ Workaround: select the keys in an earlier transaction, and lock those. The hint 
 224 jobs with one worker and none of 221 with three, where the plain query repeated 88 of 180.
 
 Fixed on the way: a scan of over 10,000 rows of a table also aborted for rows that failed its condition. The origin had recorded its matches, but replay ignored them and exceeded its row limit.
-A transaction that cannot be replayed, such as one with a cursor that has a LIMIT, still aborts for such rows.
+So did a cursor with a LIMIT. The execution that reserves its rows now replaces it in replay. A transaction that cannot be replayed still aborts for such rows.
 
-Test: `JobQueueTest`. `shortBatchCommitsAlthoughAJobWasAdded` and `cursorIgnoresARowThatFailsItsCondition` are expected to fail.
+Test: `JobQueueTest`. `shortBatchThatOutlastsTheYieldingOfANewJobCommits` is expected to fail.

@@ -12,6 +12,7 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.build.BuildParticipant;
+import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.commit.CommitClient;
 import dev.ordo.transaction.commit.Committer;
 import dev.ordo.transaction.participant.CommitBuilder;
@@ -128,6 +129,9 @@ final class CommitPreparation {
         CommitBuilder commit =
                 new CommitBuilder(context.getTransactionTimestamp(), context.getClusterVersion(), isReexecutable);
         context.participants.prepareCommit(commit);
+        if (context.client.getRowLockPolicy() != RowLockPolicy.OFF) {
+            commit.enableYielding();
+        }
         if (state.chainLink != null) {
             commit.setSection(ChainLink.SECTION_TAG, state.chainLink.encode());
         }

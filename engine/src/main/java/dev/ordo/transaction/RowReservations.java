@@ -10,6 +10,7 @@ import dev.ordo.transaction.lock.RowClaims;
 import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.statement.ReplayableCursor;
 import org.jspecify.annotations.Nullable;
 
 /** Reserves and checks the locked rows of a transaction between its statements: for cursors, and for results that are sent before the commit. */
@@ -50,14 +51,19 @@ public final class RowReservations {
         });
     }
 
-    /** Reserves all rows of query, which has a locking clause, for a cursor that would otherwise wait for each. It may block. */
-    public void reserveRows(PreparedSql query, @Nullable Object[] parameters) {
-        if (isEnabled()) {
-            QueryResult result = transaction.tryExecuteWithoutEffects(query, parameters, true, BlockingMode.BLOCKING);
-            if (result != null) {
-                result.close();
-            }
+    /**
+     * Reserves all rows of query, which has a locking clause, for a cursor that would otherwise wait for each. Returns null, or what lets that
+     * execution replace the cursor in replay. It may block.
+     */
+    public @Nullable ReplayableCursor reserveRows(PreparedSql query, @Nullable Object[] parameters) {
+        QueryResult result = isEnabled()
+                ? transaction.tryExecuteWithoutEffects(query, parameters, true, BlockingMode.BLOCKING)
+                : null;
+        if (result == null) {
+            return null;
         }
+        result.close();
+        return result.isBuffered() ? transaction.createReplayableCursor(result) : null;
     }
 
     /** Returns whether the rows of versions, a value of {@link RowVersions}, are unchanged. It may block. */

@@ -71,7 +71,7 @@ final class StatementLoop {
         RecordingTransaction current = state.enterStatement(isUpdate, mode);
         if (isUpdate && !state.options.isReadOnly() && current.getWriteCount() == 0) {
             RowLockParticipant rowLocks = state.findRowLocks();
-            if (rowLocks == null || !rowLocks.holdsLocks()) {
+            if (!state.context.session.holdsLocks() && (rowLocks == null || !rowLocks.holdsLocks())) {
                 state.services.admission().checkFirstWrite();
             }
         }

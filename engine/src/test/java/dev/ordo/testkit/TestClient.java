@@ -47,6 +47,7 @@ public final class TestClient extends SystemClient {
 
     public RowLockPolicy rowLockPolicy;
     public long lockTimeoutNanos;
+    public long rowLockIdleTimeoutNanos;
     public List<String> searchPath = List.of("public");
 
     private final VirtualCluster cluster;
@@ -108,6 +109,11 @@ public final class TestClient extends SystemClient {
     @Override
     public long getLockTimeoutNanos() {
         return lockTimeoutNanos;
+    }
+
+    @Override
+    public long getRowLockIdleTimeoutNanos() {
+        return rowLockIdleTimeoutNanos;
     }
 
     @Override

@@ -26,7 +26,7 @@ public final class AdmissionControl {
 
     private static final long MAX_PENDING_BYTES = 64 << 20;
 
-    /** The excess over {@link #MAX_PENDING_BYTES} is left to the transactions that hold row locks. */
+    /** The excess over {@link #MAX_PENDING_BYTES} is left to the transactions that hold locks. */
     private static final long MAX_HOLDER_PENDING_BYTES = 80 << 20;
 
     /** The store's write pressure at which it counts as the target delay. */
@@ -103,15 +103,15 @@ public final class AdmissionControl {
         checkLoad(transactions.getPendingBytes());
     }
 
-    /** Counts a transaction's first request for row locks as in flight, or throws 53000. Thread-safe. */
+    /** Counts a session's first request for locks as in flight, or throws 53000. Thread-safe. */
     public void admitFirstLockRequest() {
         checkFirstWrite();
         beginSubmission();
     }
 
     /** Counts a commit as in flight, or throws 53000. It allows some excess: the work is done. Thread-safe. */
-    public void admitCommit(boolean mayRefuse, boolean holdsRowLocks) {
-        if (mayRefuse && holdsRowLocks) {
+    public void admitCommit(boolean mayRefuse, boolean holdsLocks) {
+        if (mayRefuse && holdsLocks) {
             // It was admitted with its first lock, and its client may have acted on that.
             checkPendingBytes(transactions.getPendingBytes(), MAX_HOLDER_PENDING_BYTES);
         } else if (mayRefuse) {

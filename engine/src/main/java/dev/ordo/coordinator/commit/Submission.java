@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class Submission {
     /** How a message is treated while it waits for the congestion window. */
     enum Kind {
-        /** A commit, or a transaction's first request for row locks. An overloaded site rejects it after a short wait. */
+        /** A commit, or a session's first request for locks. An overloaded site rejects it after a short wait. */
         NEW_UPDATE,
-        /** The commit of a transaction that holds row locks. It overtakes the other messages of its queue. */
+        /** The commit of a transaction that holds locks. It overtakes the other messages of its queue. */
         LOCK_HOLDER_COMMIT,
         OTHER
     }
@@ -36,8 +36,11 @@ final class Submission {
 
     Submission(Message message, ByteWriter encoding, Kind kind, long submitNanos, long deadlineNanos) {
         this.encoding = encoding;
-        this.byteCount =
-                Math.max(encoding.size(), message instanceof Message.AcquireRowLocks ? MIN_LOCK_REQUEST_BYTES : 0);
+        this.byteCount = Math.max(
+                encoding.size(),
+                message instanceof Message.AcquireRowLocks || message instanceof Message.AcquireLock
+                        ? MIN_LOCK_REQUEST_BYTES
+                        : 0);
         this.kind = kind;
         this.submitNanos = submitNanos;
         this.deadlineNanos = deadlineNanos;

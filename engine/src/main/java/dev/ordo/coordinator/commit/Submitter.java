@@ -156,7 +156,7 @@ public final class Submitter {
 
     /**
      * Submits a message. One thread's messages of one {@link TrafficClass} are ordered as submitted, or not at all. Only the
-     * commit of a transaction that holds row locks overtakes earlier ones.
+     * commit of a transaction that holds locks overtakes earlier ones.
      *
      * @param successor a message whose loss is harmless, to be ordered after message whatever its class
      */
@@ -164,10 +164,16 @@ public final class Submitter {
         return enqueueMessage(message, message instanceof Message.Commit, timeoutNanos, successor, null);
     }
 
-    /** Submits commit with a request for progress reports. sendListener gets the id of its batch, on any thread, and must not block. */
-    public CompletableFuture<Delivery> submitSharedCommit(
-            Message.Commit commit, long timeoutNanos, LongConsumer sendListener) {
-        return enqueueMessage(commit, true, timeoutNanos, new Message.RequestProgress(), sendListener);
+    /**
+     * Submits commit.
+     *
+     * @param isNew false if it has been ordered and has yielded, so that {@link #shedNewUpdates} keeps it
+     * @param sendListener unless it is null, progress reports are requested. It gets the id of the batch, on any thread, and must not block
+     */
+    public CompletableFuture<Delivery> submitCommit(
+            Message.Commit commit, long timeoutNanos, boolean isNew, @Nullable LongConsumer sendListener) {
+        return enqueueMessage(
+                commit, isNew, timeoutNanos, sendListener == null ? null : new Message.RequestProgress(), sendListener);
     }
 
     private CompletableFuture<Delivery> enqueueMessage(
@@ -203,7 +209,7 @@ public final class Submitter {
     private static Submission.Kind classifyUpdate(Message message, TrafficClass trafficClass) {
         return trafficClass == TrafficClass.TRANSACTION
                         && message instanceof Message.Commit commit
-                        && commit.guards().rowLocks().holdsLocks()
+                        && commit.guards().holdsLocks()
                 ? Submission.Kind.LOCK_HOLDER_COMMIT
                 : Submission.Kind.NEW_UPDATE;
     }

@@ -2,7 +2,7 @@ package dev.ordo.coordinator.commit;
 
 import dev.ordo.statemachine.message.Message;
 
-/** Decides when a message leaves its site. Messages of one class keep their order, apart from the commits of row lock holders. */
+/** Decides when a message leaves its site. Messages of one class keep their order, apart from the commits of lock holders. */
 public enum TrafficClass {
     /** What reads depend on. It overtakes the other classes and ignores the congestion window. */
     CONTROL,

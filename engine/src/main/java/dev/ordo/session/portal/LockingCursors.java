@@ -45,16 +45,17 @@ public final class LockingCursors {
         boolean reservesForEachFetch = reservesForEachFetch(query, transaction);
         boolean isLazy =
                 reservesForEachFetch || syntax.limit() != null || syntax.offset() != null || query.hasInnerLock();
-        ReplayableCursor replayable = cursor.replayableCursor;
+
         RowReservations reservations = transaction.getRowReservations();
         if (reservesForEachFetch) {
             reservations.advanceSnapshot();
 
             // Reading ahead and searching again must have no side effects, and need no state of an outer operator.
             cursor.isFetchDemandDue = query.isReadOnly() && syntax.with() == null;
-        } else if (isLazy && replayable == null) {
-            reservations.reserveRows(query, cursor.parameters);
+        } else if (isLazy && cursor.replayableCursor == null) {
+            cursor.replayableCursor = reservations.reserveRows(query, cursor.parameters);
         }
+        ReplayableCursor replayable = cursor.replayableCursor;
         Supplier<@Nullable QueryResult> execution =
                 () -> isLazy ? null : transaction.tryExecuteWithoutEffects(declaration, cursor.parameters, true, mode);
         QueryResult eager =

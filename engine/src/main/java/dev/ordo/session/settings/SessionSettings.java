@@ -23,7 +23,9 @@ public final class SessionSettings {
     /** The values without the effects of SET LOCAL. */
     private SettingValues sessionValues;
 
-    private SettingValues currentValues;
+    /** The scheduler reads the idle timeout of row locks from it. */
+    private volatile SettingValues currentValues;
+
     private boolean hasSetSynchronizeSeqscans;
     private boolean hasSetKeepalive;
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The holders and the waiters of one advisory lock, row or table. Only {@link #isHeldAgainst} is thread-safe. */
+/** The holders and the waiters of one advisory lock, row or table. Only {@link #isHeldAgainst} and {@link #hasWaiters} are thread-safe. */
 final class LockQueue {
     /** Up to this many holders are searched for a session. With more, the session's own locks are. */
     private static final int MAX_SEARCHED_HOLDER_COUNT = 8;
@@ -35,6 +35,7 @@ final class LockQueue {
     private int @Nullable [] holderCountsByMode;
 
     private volatile int heldModeMask;
+    private volatile boolean hasWaiters;
     private int holderCount;
     private @Nullable Entry firstHolder;
 
@@ -43,6 +44,10 @@ final class LockQueue {
 
     boolean isEmpty() {
         return holderCount == 0 && waiters.isEmpty();
+    }
+
+    boolean hasWaiters() {
+        return hasWaiters;
     }
 
     List<Entry> getWaiters() {
@@ -156,9 +161,11 @@ final class LockQueue {
         entry.queue = this;
         waiters = waiters.isEmpty() ? new ArrayList<>() : waiters;
         waiters.add(entry);
+        hasWaiters = true;
     }
 
     void removeWaiter(Entry entry) {
         waiters.remove(entry);
+        hasWaiters = !waiters.isEmpty();
     }
 }

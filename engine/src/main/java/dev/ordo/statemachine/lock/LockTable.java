@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.lock.RowLock;
+import dev.ordo.sql.lock.RowLockMode;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.statemachine.message.BatchQuery;
@@ -111,6 +112,21 @@ public final class LockTable {
                         lock,
                         (queue, mode) ->
                                 queue.hasConflictingHolder(LockModes.getStrongConflictMask(mode), ownSessionId));
+    }
+
+    /** Returns whether a request waits for the row of lock, or for its table. Thread-safe. */
+    public boolean isAwaited(RowLock lock) {
+        return queues.testQueues(lock, (queue, _) -> queue.hasWaiters());
+    }
+
+    /** Returns whether a session other than ownSessionId holds key itself, and not only its table. Thread-safe as {@link #isLockedByOther}. */
+    public boolean isKeyLockedByOther(byte[] key, long ownSessionId) {
+        LockQueue queue = queues.findQueue(key);
+        int mode = LockModes.getDirectMode(RowLockMode.UPDATE);
+        return queue != null
+                && (ownSessionId == CommitRowLocks.NO_SESSION_ID
+                        ? queue.isHeldAgainst(mode)
+                        : queue.hasConflictingHolder(LockModes.getStrongConflictMask(mode), ownSessionId));
     }
 
     /** Returns the estimated heap of all row locks. Thread-safe. */

@@ -67,7 +67,7 @@ public final class RowLockCertifier {
         if (stepIndex < ownLocks.unreservedLocks().size()) {
             for (RowLock lock : ownLocks.unreservedLocks().get(stepIndex)) {
                 if (locks.isLockedByOther(lock, ownLocks.sessionId())) {
-                    return createConflict(lock.key());
+                    return createConflict(LockKeys.getDataKey(lock.key()));
                 }
             }
         }
@@ -118,7 +118,20 @@ public final class RowLockCertifier {
         return null;
     }
 
+    /** Returns the lock that an insertion into the table of key needs. */
+    public static RowLock createInsertionLock(byte[] key) {
+        return new RowLock(LockKeys.getInsertionKey(key), RowLockMode.ESCROW);
+    }
+
     private boolean isForbidden(Write write, long sessionId) {
+        if (write.value() != null
+                && write.getStorageId() >= 0
+                && (locks.isKeyLockedByOther(write.key(), sessionId)
+                        || locks.isLockedByOther(createInsertionLock(write.key()), sessionId))
+                && !catalog.get().hasVersion5Semantics()
+                && state.get(write.key(), BlockingMode.BLOCKING) == null) {
+            return true;
+        }
         byte[] key = write.end() == null ? write.key() : LockKeys.getTableKey(write.key());
         if (!locks.isLockedByOther(new RowLock(key, RowLockMode.UPDATE), sessionId)) {
             return false;

@@ -34,7 +34,13 @@ public record CommitGuards(
     }
 
     public CommitGuards withoutYielding() {
-        return new CommitGuards(roleRequestKey, lockTickets, releasedLockTickets, rowLocks.withoutYielding());
+        return new CommitGuards(
+                roleRequestKey, lockTickets, releasedLockTickets, rowLocks.withYielding(CommitRowLocks.Yielding.NEVER));
+    }
+
+    /** Returns whether the session holds advisory locks or row locks, on which its client may have acted. */
+    public boolean holdsLocks() {
+        return !lockTickets.isEmpty() || rowLocks.holdsLocks();
     }
 
     boolean isEmpty() {

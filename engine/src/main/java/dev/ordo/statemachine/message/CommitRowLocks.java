@@ -25,7 +25,7 @@ public record CommitRowLocks(
     /** The order of the constants is part of the message format. */
     public enum Yielding {
         NEVER,
-        /** Only in the tables in which it has locked rows. */
+        /** Only in the tables in which it has locked rows. Only release 0.4.0 sends it. */
         FOR_UPDATED_ROWS,
         FOR_ALL_ROWS
     }
@@ -40,8 +40,8 @@ public record CommitRowLocks(
         return !tickets.isEmpty();
     }
 
-    public CommitRowLocks withoutYielding() {
-        return new CommitRowLocks(isOff, sessionId, tickets, unreservedLocks, skippedKeys, Yielding.NEVER);
+    public CommitRowLocks withYielding(Yielding newYielding) {
+        return new CommitRowLocks(isOff, sessionId, tickets, unreservedLocks, skippedKeys, newYielding);
     }
 
     @SuppressWarnings("EnumOrdinal")

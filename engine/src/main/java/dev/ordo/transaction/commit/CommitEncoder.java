@@ -63,7 +63,8 @@ public final class CommitEncoder {
     private static final Comparator<Read> READ_ORDER = Comparator.<Read, byte[]>comparing(
                     Read::key, Arrays::compareUnsigned)
             .thenComparing(Read::kind)
-            .thenComparing((left, right) -> Arrays.compareUnsigned(left.end(), right.end()));
+            .thenComparing((left, right) -> Arrays.compareUnsigned(left.end(), right.end()))
+            .thenComparing(Read::ignoresDeletions);
 
     private final StatementDictionary dictionary;
     private final RecentConflicts conflicts;
@@ -221,7 +222,8 @@ public final class CommitEncoder {
         for (Read read : reads) {
             if (read.kind() == expected.kind()
                     && Arrays.equals(read.key(), expected.key())
-                    && Arrays.equals(read.end(), expected.end())) {
+                    && Arrays.equals(read.end(), expected.end())
+                    && read.ignoresDeletions() == expected.ignoresDeletions()) {
                 return true;
             }
         }

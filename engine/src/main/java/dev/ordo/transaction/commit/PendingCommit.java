@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction between its COMMIT and its answer. */
@@ -30,9 +31,6 @@ final class PendingCommit {
 
     private static final long SUBMISSION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long DISCARD_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** A commit stops yielding to short batches once less than this remains until its deadline. */
-    private static final long MIN_YIELDING_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(1600);
 
     /** A commit passes these in order, and skips those that it does not need. */
     private enum State {
@@ -67,6 +65,9 @@ final class PendingCommit {
 
     /** Null unless the commit may be aborted early. */
     private final @Nullable CommitIntents intents;
+
+    /** Null until the commit has yielded. */
+    private @Nullable YieldWait yieldWait;
 
     private long deadlineNanos;
     private long submitNanos;
@@ -114,8 +115,7 @@ final class PendingCommit {
             return future;
         }
         // Chunks are paced instead, and a client that has just sent bulk data should not have to send it again.
-        path.admission()
-                .admitCommit(chunks.isEmpty(), message.guards().rowLocks().holdsLocks());
+        path.admission().admitCommit(chunks.isEmpty(), message.guards().holdsLocks());
         enterState(State.AWAITING_LEASE);
         if (intents != null) {
             path.intents().addLocalCommit(intents, this);
@@ -209,23 +209,24 @@ final class PendingCommit {
                         || path.attachments().isAttachedElsewhere(firstClient))
                 && path.database().getClusterVersion() >= ClusterVersion.PROGRESS_REQUESTS;
         submitNanos = path.scheduler().getNanoTime();
+        LongConsumer sendListener =
+                needsProgress ? batchId -> path.attachments().handleCommitSent(client, batchId) : null;
         Futures.whenDone(
-                needsProgress
-                        ? path.submitter()
-                                .submitSharedCommit(
-                                        commit,
-                                        deadlineNanos - submitNanos,
-                                        batchId -> path.attachments().handleCommitSent(client, batchId))
-                        : path.submitter().submit(commit, deadlineNanos - submitNanos, null),
+                path.submitter().submitCommit(commit, deadlineNanos - submitNanos, yieldWait == null, sendListener),
                 this::handleDelivery,
                 this::handleInternalError);
     }
 
     private void handleDelivery(Submitter.Delivery delivery) {
         if (delivery instanceof Submitter.Applied applied && RowLockCertifier.hasYielded(applied.outcome())) {
-            boolean mayYield = deadlineNanos - path.scheduler().getNanoTime() > MIN_YIELDING_SLACK_NANOS;
-            submitMessage(
-                    mayYield ? message : message.withGuards(message.guards().withoutYielding()));
+            yieldWait = yieldWait != null ? yieldWait : new YieldWait(path, deadlineNanos);
+            yieldWait.awaitBatchEnd(
+                    ((Outcome.Conflict) applied.outcome()).key(),
+                    applied.seqno(),
+                    mayYield -> submitMessage(
+                            mayYield
+                                    ? message
+                                    : message.withGuards(message.guards().withoutYielding())));
             return;
         }
 

@@ -37,11 +37,17 @@ final class AdvisoryLockBatch {
         this.readSeqno = readSeqno;
     }
 
-    synchronized void requestLocksFrom(int firstIndex) {
+    /** With isFirst, an overloaded site may refuse the first of the requests, with 53000. */
+    synchronized void requestLocksFrom(int firstIndex, boolean isFirst) {
         LockWait preceding = null;
         for (AdvisoryLocks.Lock lock : locks.subList(firstIndex, locks.size())) {
             preceding = AdvisoryLocks.submitRequest(
-                    session, lock, session.manager.scheduler.getNanoTime(), timeoutNanos, preceding);
+                    session,
+                    lock,
+                    session.manager.scheduler.getNanoTime(),
+                    timeoutNanos,
+                    preceding,
+                    isFirst && preceding == null);
             session.observeHolders(preceding, List.of(LockKeys.getAdvisoryKey(lock.id())), readSeqno);
             waitsByLock.put(lock, preceding);
         }
@@ -66,7 +72,7 @@ final class AdvisoryLockBatch {
         }
 
         if (!isGranted) {
-            requestLocksFrom(index);
+            requestLocksFrom(index, false);
         } else if (index + 1 < locks.size()) {
             awaitAnswer(index + 1);
         }

@@ -51,7 +51,7 @@ public final class AdvisoryLocks {
 
     public AdvisoryLocks(LockManager manager, ClientContext client) {
         this.manager = manager;
-        this.session = new LockSession(manager, client);
+        this.session = new LockSession(manager, client, () -> !ticketsByLock.isEmpty());
         this.table = manager.table;
     }
 
@@ -91,21 +91,37 @@ public final class AdvisoryLocks {
     /** Despite waits, a request is refused if this site drops out of the view. */
     private LockWait.Status request(Lock lock, boolean waits, long startNanos) {
         LockWait wait = submitRequest(
-                session, lock, startNanos, waits ? session.getTimeoutNanos(lock.scope().defaultTimeout) : 0, null);
+                session,
+                lock,
+                startNanos,
+                waits ? session.getTimeoutNanos(lock.scope().defaultTimeout) : 0,
+                null,
+                !holdsAnyLock());
         LockWait.Status status = session.awaitAnswer(wait, SessionActivity.WaitEvent.ADVISORY_LOCK)
                 .status();
         return status == LockWait.Status.REFUSED ? status : addGrant(lock, wait);
     }
 
-    /** Unless preceding is null, the request has an effect only if that one is granted at its position. Thread-safe. */
+    /**
+     * Unless preceding is null, the request has an effect only if that one is granted at its position. Thread-safe.
+     *
+     * @param isFirst whether the session holds no lock, so that an overloaded site may refuse it
+     */
     static LockWait submitRequest(
-            LockSession session, Lock lock, long startNanos, long timeoutNanos, @Nullable LockWait preceding) {
+            LockSession session,
+            Lock lock,
+            long startNanos,
+            long timeoutNanos,
+            @Nullable LockWait preceding,
+            boolean isFirst) {
         LockManager manager = session.manager;
         Message.AcquireLock request = new Message.AcquireLock(
                 lock.id(), manager.random.nextLong(), session.id, lock.isShared(), timeoutNanos > 0);
-        return manager.submitRequest(
-                new LockWait(manager, request.ticket(), "advisory lock " + lock.id(), startNanos, timeoutNanos),
-                preceding == null ? request : new Message.AcquireNextLock(preceding.ticket, request));
+        LockWait wait = new LockWait(manager, request.ticket(), "advisory lock " + lock.id(), startNanos, timeoutNanos);
+        return isFirst
+                ? manager.submitFirstRequest(wait, request)
+                : manager.submitRequest(
+                        wait, preceding == null ? request : new Message.AcquireNextLock(preceding.ticket, request));
     }
 
     /** Takes over granted, a request for lock, and returns its status. */
@@ -125,7 +141,7 @@ public final class AdvisoryLocks {
     AdvisoryLockBatch requestBatch(List<Lock> newLocks, long readSeqno) {
         table.checkSessionShare(ticketsByLock.size() + newLocks.size() - 1);
         AdvisoryLockBatch batch = new AdvisoryLockBatch(session, newLocks, readSeqno);
-        batch.requestLocksFrom(0);
+        batch.requestLocksFrom(0, !holdsAnyLock());
         return batch;
     }
 

@@ -3,6 +3,7 @@ package dev.ordo.transaction.lock;
 import com.google.common.collect.Streams;
 import dev.ordo.sql.executor.table.RowChanges;
 import dev.ordo.sql.lock.RowLock;
+import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.lock.LockKeys;
 import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.message.RowLockRequest;
@@ -32,7 +33,8 @@ record GrantedRequest(
                                 table.getReleaseSeqno(lock.key(), !lock.mode().conflictsWith(lock.mode()))
                                                 > snapshotSeqno
                                         || LockKeys.isTableKey(lock.key()))) {
-            visibility.compareWithLatestState(recording);
+            // Every statement reads the catalog, and cannot restart while it is planned.
+            isOutdated |= !Read.isCatalogUnchanged(visibility.compareWithLatestState(recording), snapshotSeqno, mode);
         }
         if (isOutdated) {
             visibility.requireCatchUp();
@@ -55,12 +57,13 @@ record GrantedRequest(
         }
         VersionedValue oldRow = recording.getSnapshot().get(lock.key(), mode);
         VersionedValue newRow = latest.get(lock.key(), mode);
-        return oldRow != null
-                && (newRow == null
-                        || (newRow.seqno() != oldRow.seqno()
-                                && RowChanges.of(recording.loadCommittedCatalog())
-                                        .findRequiredMode(lock.key(), oldRow.value(), newRow.value())
-                                        .conflictsWith(lock.mode())));
+        if (oldRow == null || newRow == null) {
+            return oldRow != null || newRow != null;
+        }
+        return newRow.seqno() != oldRow.seqno()
+                && RowChanges.of(recording.loadCommittedCatalog())
+                        .findRequiredMode(lock.key(), oldRow.value(), newRow.value())
+                        .conflictsWith(lock.mode());
     }
 
     /** Returns whether SKIP LOCKED has got too few rows, and the snapshot has one that the order will never grant. */

@@ -2,16 +2,21 @@ package dev.ordo.transaction.lock;
 
 import com.google.common.collect.Lists;
 import dev.ordo.sql.lock.RowLock;
+import dev.ordo.sql.lock.RowLockMode;
+import dev.ordo.statemachine.lock.LockKeys;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The row locks that a transaction's completed statements have reserved. Only {@link #expireIfIdle} runs on another thread. */
 final class HeldRowLocks {
     /** A granted request. */
-    record Grant(long ticket, List<RowLock> locks) {}
-
-    /** Whether the transaction has tried to reserve rows with SKIP LOCKED. */
-    boolean hasSkipLockedScan;
+    record Grant(long ticket, List<RowLock> locks) {
+        /** Returns whether it has a lock of LOCK TABLE, whose holder may work through another connection for any time. */
+        boolean isTableLock() {
+            return locks.stream()
+                    .anyMatch(lock -> lock.mode() == RowLockMode.SHARE && LockKeys.isInsertionKey(lock.key()));
+        }
+    }
 
     private final LockSession session;
 
@@ -20,8 +25,7 @@ final class HeldRowLocks {
 
     private RowLockSet locks = new RowLockSet();
     private volatile boolean isBusy;
-    private volatile long idleDeadlineNanos;
-    private volatile long idleTimeoutNanos;
+    private volatile long idleStartNanos;
     private volatile boolean isExpired;
     private long lastActivityCount;
 
@@ -79,9 +83,7 @@ final class HeldRowLocks {
 
     void restartIdleTime() {
         if (!grants.isEmpty()) {
-            long timeoutNanos = session.client.getRowLockIdleTimeoutNanos();
-            idleTimeoutNanos = timeoutNanos > 0 ? timeoutNanos : Long.MAX_VALUE / 2;
-            idleDeadlineNanos = session.manager.scheduler.getNanoTime() + idleTimeoutNanos;
+            idleStartNanos = session.manager.scheduler.getNanoTime();
         }
     }
 
@@ -89,10 +91,14 @@ final class HeldRowLocks {
         long activityCount = session.client.getActivityCount();
         if (activityCount != lastActivityCount || activityCount % 2 != 0) {
             lastActivityCount = activityCount;
-            idleDeadlineNanos = nowNanos + idleTimeoutNanos;
+            idleStartNanos = nowNanos;
         }
-        if (!isBusy && !isExpired && nowNanos - idleDeadlineNanos >= 0) {
+        long timeoutNanos = session.client.getRowLockIdleTimeoutNanos();
+        if (!isBusy && !isExpired && timeoutNanos > 0 && nowNanos - idleStartNanos >= timeoutNanos) {
             synchronized (this) {
+                if (grants.stream().anyMatch(Grant::isTableLock)) {
+                    return;
+                }
                 isExpired = !grants.isEmpty();
                 var _ = session.manager.submitRelease(listTickets());
             }

@@ -32,6 +32,24 @@ final class LockDemand {
     /** The rows for which it does not wait in any case. */
     final Set<ByteBuffer> nowaitKeys = new HashSet<>();
 
+    /** The locks of LOCK TABLE, for which it waits whatever its policy. */
+    final Set<ByteBuffer> awaitedKeys = new HashSet<>();
+
+    /** The rows that SKIP LOCKED has taken without a reservation. The order may choose others. */
+    final RowLockSet takenLocks = new RowLockSet();
+
+    /** The missing locks that may depend on {@link #takenLocks}. A wait for them could last for another worker's whole job. */
+    final RowLockSet dependentLocks = new RowLockSet();
+
+    long takenRowCount;
+    long takenKeyBytes;
+    long candidateKeyBytes;
+
+    /** Whether a missing lock is that of a stored row or a table, and whether one is that of a key that the transaction inserts. */
+    boolean lacksStoredKey;
+
+    boolean lacksNewKey;
+
     /** The scans with SKIP LOCKED that have taken rows without a reservation. */
     final List<ReservingSelection> selections = new ArrayList<>();
 
@@ -41,13 +59,18 @@ final class LockDemand {
     /** Whether one of them reads only the range of its reserved rows. */
     boolean hasBoundedScan;
 
-    /** Whether one of {@link #locks} is not reserved. */
-    boolean hasMissingLock;
-
     /** Whether NOWAIT applies to a lock on a whole table. */
     private boolean hasNowaitLock;
 
+    /** Returns whether one of {@link #locks} is not reserved. */
+    boolean hasMissingLock() {
+        return lacksStoredKey || lacksNewKey;
+    }
+
     void addLock(RowLock lock, boolean isNowait) {
+        if (locks.covers(lock)) {
+            return; // Its first use decides whether it waits.
+        }
         locks.addOrEscalate(lock);
         hasNowaitLock |= isNowait;
         if (isNowait && nowaitKeys.size() <= RowLockSet.MAX_ROW_COUNT) {
@@ -71,23 +94,26 @@ final class LockDemand {
     }
 
     boolean isReserved() {
-        return !hasMissingLock && selections.isEmpty();
+        return !hasMissingLock() && selections.isEmpty();
     }
 
     /** Makes the rows that SKIP LOCKED has taken required ones, for an attempt that cannot run again with other rows. */
     void requireTakenRows() {
-        selections.forEach(selection -> selection.takenLocks.listLocks().forEach(lock -> addLock(lock, true)));
+        takenLocks.listLocks().forEach(lock -> addLock(lock, true));
+        dependentLocks.listLocks().forEach(lock -> addLock(lock, false));
         selections.clear();
     }
 
-    RowLockRequest createRequest(StatementAttempt attempt, ClientContext client, boolean waits) {
+    /** shortBatch is null unless the request that this one replaces has got a short batch. */
+    RowLockRequest createRequest(
+            StatementAttempt attempt, ClientContext client, boolean waits, @Nullable BatchQuery shortBatch) {
         List<RowLock> required = locks.listLocks();
         BitSet nowaitIndexes = new BitSet();
         for (int index = 0; index < required.size(); index++) {
             byte[] key = required.get(index).key();
             nowaitIndexes.set(
                     index,
-                    !waits
+                    !(waits || awaitedKeys.contains(ByteBuffer.wrap(key)))
                             || (hasNowaitLock
                                     && (nowaitKeys.contains(ByteBuffer.wrap(key)) || LockKeys.isTableKey(key))));
         }
@@ -99,7 +125,7 @@ final class LockDemand {
                 false,
                 selections.size() == 1 && selections.getFirst().hasAllMatches()
                         ? createBatchQuery(attempt, client)
-                        : null);
+                        : selections.isEmpty() ? shortBatch : null);
     }
 
     private @Nullable BatchQuery createBatchQuery(StatementAttempt attempt, ClientContext client) {

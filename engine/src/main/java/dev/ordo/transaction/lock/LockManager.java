@@ -89,7 +89,7 @@ public final class LockManager {
         return registerWait(wait, submitter.submit(request));
     }
 
-    /** As {@link #submitRequest}, for a transaction's first row locks. This is where an overloaded site refuses it, with 53000. */
+    /** As {@link #submitRequest}, for a session's first lock. This is where an overloaded site refuses it, with 53000. */
     LockWait submitFirstRequest(LockWait wait, Message request) {
         admission.admitFirstLockRequest();
         CompletableFuture<Submitter.Delivery> delivery = submitter.submitNewUpdate(request);

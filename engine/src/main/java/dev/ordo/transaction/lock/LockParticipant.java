@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LockParticipant implements TransactionParticipant {
     public final LockVisibility visibility = new LockVisibility();
+
+    /** Runs before an attempt waits for an advisory lock. It may restart the statement. */
+    Consumer<StatementAttempt> waitPreparation = _ -> {};
 
     private final LockManager manager;
     private final AdvisoryLocks locks;
@@ -100,6 +104,10 @@ public final class LockParticipant implements TransactionParticipant {
         if (attempt.isInStatementLoop() && tryInheritLock(lock, waits)) {
             return true;
         }
+        if (waits && batch == null && !locks.holdsLock(lock)) {
+            waitPreparation.accept(attempt);
+        }
+
         int lockCount = locks.getTransactionLockCount();
         long startNanos = manager.scheduler.getNanoTime();
         LockWait granted = attempt.isInStatementLoop() ? takeBatchGrant(lock) : null;

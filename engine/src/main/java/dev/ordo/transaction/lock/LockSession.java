@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's identity in the lock table. It sends the requests and releases of advisory locks and row locks alike. */
@@ -25,6 +26,7 @@ final class LockSession {
     final LockTable table;
     final long id;
 
+    final BooleanSupplier holdsAdvisoryLocks;
     boolean holdsRowLocks;
 
     /** Completes when the last release of a granted lock is in the order, or has timed out. */
@@ -33,7 +35,8 @@ final class LockSession {
     /** Set when the lock for which its statement is queued has passed to another holder. */
     volatile @Nullable LockWait waitWithNewHolder;
 
-    LockSession(LockManager manager, ClientContext client) {
+    LockSession(LockManager manager, ClientContext client, BooleanSupplier holdsAdvisoryLocks) {
+        this.holdsAdvisoryLocks = holdsAdvisoryLocks;
         this.manager = manager;
         this.client = client;
         this.table = manager.table;

@@ -16,8 +16,13 @@ import org.jspecify.annotations.Nullable;
  * Those become the candidates of the next request, which asks for as many as the query then takes of them.
  */
 final class ReservingSelection implements RowLocker.Selection {
-    /** The rows that it has taken without a reservation. */
-    final RowLockSet takenLocks = new RowLockSet();
+    /** All scans of one statement together take this many times the limits of one, so that their request fits into a message. */
+    private static final int STATEMENT_LIMIT_FACTOR = 4;
+
+    /** Once the scans of a statement have offered this much, the further ones offer no spare candidates. */
+    private static final long MAX_SPARE_KEY_BYTES = 2L * RowLockSet.MAX_KEY_BYTES;
+
+    private final LockDemand demand;
 
     private final StatementLocks statement;
     private final RowClaims.Scan scan;
@@ -41,6 +46,7 @@ final class ReservingSelection implements RowLocker.Selection {
             BlockingSelection blocking,
             RowLocker.@Nullable KeyRange bounds) {
         this.bounds = bounds;
+        this.demand = statement.getDemand();
         this.statement = statement;
         this.scan = scan;
         this.blocking = blocking;
@@ -75,6 +81,7 @@ final class ReservingSelection implements RowLocker.Selection {
                                     .filter(lock -> !statement.isHeldAlready(lock))
                                     .toList());
             candidateKeyBytes += countKeyBytes(locks);
+            demand.candidateKeyBytes += countKeyBytes(locks);
         }
         return RowLocker.Decision.DEFER;
     }
@@ -92,19 +99,27 @@ final class ReservingSelection implements RowLocker.Selection {
 
     private void addMissingRow(List<RowLock> locks) {
         requireAllCandidates();
-        if (locks.stream().allMatch(takenLocks::covers)) {
-            return; // A join has repeated the row.
+        if (locks.stream().allMatch(demand.takenLocks::covers)) {
+            return; // A join or another scan has repeated the row.
         }
         if (missingRowCount++ == 0) {
             statement.addSelection(this);
         }
-        locks.forEach(takenLocks::addLock);
+        locks.forEach(demand.takenLocks::addLock);
+        demand.takenRowCount++;
+        demand.takenKeyBytes += countKeyBytes(locks);
         takenKeyBytes += countKeyBytes(locks);
-        if (missingRowCount > RowLockSet.MAX_ROW_COUNT || takenKeyBytes > RowLockSet.MAX_KEY_BYTES) {
+        checkLimits(missingRowCount, takenKeyBytes, 1);
+        checkLimits(demand.takenRowCount, demand.takenKeyBytes, STATEMENT_LIMIT_FACTOR);
+    }
+
+    private static void checkLimits(long rowCount, long keyBytes, int factor) {
+        int maxRowCount = factor * RowLockSet.MAX_ROW_COUNT;
+        int maxKeyBytes = factor * RowLockSet.MAX_KEY_BYTES;
+        if (rowCount > maxRowCount || keyBytes > maxKeyBytes) {
             throw new StatementAbort(new SqlException(
                             SqlState.PROGRAM_LIMIT_EXCEEDED,
-                            "SKIP LOCKED exceeds maxRowCount=%d or maxKeyBytes=%d"
-                                    .formatted(RowLockSet.MAX_ROW_COUNT, RowLockSet.MAX_KEY_BYTES))
+                            "SKIP LOCKED exceeds maxRowCount=%d or maxKeyBytes=%d".formatted(maxRowCount, maxKeyBytes))
                     .withHint("Add a LIMIT."));
         }
     }
@@ -119,9 +134,12 @@ final class ReservingSelection implements RowLocker.Selection {
 
     @Override
     public int getMaxDeferredCount() {
-        return statement.getAttempt().isRestartable()
-                ? statement.getSpareCandidateCount() + 2 * missingRowCount
-                : blocking.getMaxDeferredCount();
+        if (!statement.getAttempt().isRestartable()) {
+            return blocking.getMaxDeferredCount();
+        }
+        return demand.candidateKeyBytes > MAX_SPARE_KEY_BYTES
+                ? 1
+                : statement.getSpareCandidateCount() + 2 * missingRowCount;
     }
 
     @Override

@@ -29,11 +29,18 @@ public final class RowClaims implements TransactionParticipant {
     /** Replay reads no more rows than this, so it could not use further ones. */
     private static final int MAX_SKIPPED_KEY_COUNT = 10_000;
 
+    /** An estimate of the heap that a claimed or a skipped row takes besides its key. */
+    private static final int ROW_OVERHEAD_BYTES = 160;
+
     private final RowIntents intents;
     private final RecordingTransaction transaction;
     private final List<byte[]> claimedKeys = new ArrayList<>();
     private final Set<byte[]> skippedKeys = new TreeSet<>(Arrays::compareUnsigned);
     private long skippedKeyBytes;
+
+    // The numbers of rows for which it has reserved heap. Later scans and attempts use that again.
+    private long claimCapacity;
+    private long skipCapacity;
 
     /** By step. */
     private final List<RowLockSet> unreservedLocks = new ArrayList<>();
@@ -58,6 +65,7 @@ public final class RowClaims implements TransactionParticipant {
     /** Records what replay needs to repeat one scan with SKIP LOCKED. */
     final class Scan {
         private final List<byte[]> scanSkippedKeys = new ArrayList<>();
+        private long skippedCount;
 
         RowLocker.Decision takeRow(List<RowLock> locks) {
             locks.forEach(lock -> transaction.recordRead(Read.Kind.CLAIM, lock.key()));
@@ -68,6 +76,11 @@ public final class RowClaims implements TransactionParticipant {
         boolean trySkipRow(List<RowLock> locks, Predicate<RowLock> isTaken) {
             for (RowLock lock : locks) {
                 if (isTaken.test(lock)) {
+                    // The scan's operator keeps as many keys.
+                    if (++skippedCount > skipCapacity && skipCapacity < RowLockSet.MAX_ROW_COUNT) {
+                        transaction.footprint.retainBytes(ROW_OVERHEAD_BYTES + lock.key().length);
+                        skipCapacity++;
+                    }
                     if (scanSkippedKeys.size() < MAX_SKIPPED_KEY_COUNT) {
                         scanSkippedKeys.add(lock.key());
                     }
@@ -123,6 +136,10 @@ public final class RowClaims implements TransactionParticipant {
     private RowLocker.Decision tryClaim(byte[] rowKey, boolean allowsDeferral) {
         if (transaction.isWritten(rowKey) || intents.isClaimedBy(rowKey, this)) {
             return RowLocker.Decision.TAKE;
+        }
+        if (claimedKeys.size() == claimCapacity) {
+            transaction.footprint.retainBytes(ROW_OVERHEAD_BYTES + rowKey.length);
+            claimCapacity++;
         }
         RowLocker.Decision decision = intents.tryClaim(rowKey, this, allowsDeferral);
         if (decision == RowLocker.Decision.TAKE) {

@@ -4,9 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.lock.RowLock;
+import dev.ordo.sql.lock.RowLockMode;
 import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.statemachine.lock.RowLockCertifier;
-import dev.ordo.statemachine.message.CommitRowLocks;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.client.ClientContext;
@@ -47,6 +48,11 @@ public final class RowLockParticipant implements TransactionParticipant {
         this.session = advisoryLocks.getSession();
         this.visibility = advisoryLocks.visibility;
         this.held = new HeldRowLocks(session);
+        advisoryLocks.waitPreparation = attempt -> {
+            if (attempt.isInStatementLoop() && getPolicy() == RowLockPolicy.WAIT) {
+                getStatementLocks(attempt).reserveEarlierLocks();
+            }
+        };
     }
 
     /** Returns the policy of client, or {@link RowLockPolicy#OFF} if clusterVersion has no row locks. */
@@ -61,13 +67,32 @@ public final class RowLockParticipant implements TransactionParticipant {
     /** Opens a scan with SKIP LOCKED that only claims its rows at this site. */
     public RowLocker.Selection openClaimSelection(StatementAttempt attempt) {
         return RowClaims.of(attempt.getRecording(), session.manager)
-                .openSelection(lock -> session.table.isLocked(lock) && !held.covers(lock), _ -> {});
+                .openSelection(
+                        lock -> session.table.isLocked(lock)
+                                && !held.covers(new RowLock(lock.key(), RowLockMode.KEY_SHARE)),
+                        _ -> {});
     }
 
     public RowLocker getLocker(StatementAttempt attempt) {
         if (getPolicy() == RowLockPolicy.OFF) {
-            return () -> openClaimSelection(attempt);
+            return new RowLocker() {
+                @Override
+                public Selection openSelection() {
+                    return openClaimSelection(attempt);
+                }
+
+                @Override
+                public void lockTable(int tableOid, RowLockMode mode, boolean isNowait) {
+                    if (session.manager.database.getClusterVersion() >= ClusterVersion.ROW_LOCKS) {
+                        getReservingLocker(attempt).lockTable(tableOid, mode, isNowait);
+                    }
+                }
+            };
         }
+        return getReservingLocker(attempt);
+    }
+
+    private RowLocker getReservingLocker(StatementAttempt attempt) {
         if (attempt.isStreaming()) {
             held.restartIdleTime();
             return new StatementLocks(session, held, attempt);
@@ -92,7 +117,7 @@ public final class RowLockParticipant implements TransactionParticipant {
     public void lockUnreservedRows(StatementAttempt attempt) {
         RowClaims.of(attempt.getRecording(), session.manager)
                 .takeUnreservedLocks()
-                .forEach(lock -> getOperationLocks(attempt).lockRow(lock, false));
+                .forEach(lock -> getOperationLocks(attempt).addLock(lock, false));
     }
 
     /** Makes attempt, which is not that of a statement, lock the rows that it has changed. */
@@ -230,18 +255,10 @@ public final class RowLockParticipant implements TransactionParticipant {
     public void prepareCommit(CommitBuilder commit) {
         checkHeld();
         held.setBusy(true);
-        commit.setRowLocks(getPolicy() == RowLockPolicy.OFF, session.id, held.listTickets(), getYielding());
+        commit.setRowLocks(getPolicy() == RowLockPolicy.OFF, session.id, held.listTickets());
         if (weakLocks != null) {
             commit.setWeakLockTickets(List.copyOf(weakLocks.getTickets()));
         }
-    }
-
-    /** Only a transaction that has chosen to wait, or to leave contended rows to others, is postponed for a short batch. */
-    private CommitRowLocks.Yielding getYielding() {
-        if (getPolicy() == RowLockPolicy.WAIT) {
-            return CommitRowLocks.Yielding.FOR_ALL_ROWS;
-        }
-        return held.hasSkipLockedScan ? CommitRowLocks.Yielding.FOR_UPDATED_ROWS : CommitRowLocks.Yielding.NEVER;
     }
 
     @Override

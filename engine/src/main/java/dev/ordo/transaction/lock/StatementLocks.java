@@ -5,14 +5,18 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.table.RowChanges;
+import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.sql.lock.RowLockMode;
 import dev.ordo.sql.lock.RowLocker;
 import dev.ordo.statemachine.lock.LockKeys;
 import dev.ordo.statemachine.lock.RowLockCertifier;
+import dev.ordo.statemachine.message.BatchQuery;
+import dev.ordo.statemachine.message.CommitRowLocks;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.RowLockRequest;
 import dev.ordo.storage.BlockingMode;
@@ -23,6 +27,7 @@ import dev.ordo.transaction.record.StatementAttempt;
 import dev.ordo.transaction.retry.StatementAbort;
 import dev.ordo.transaction.retry.StatementRestart;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,8 +57,12 @@ final class StatementLocks implements RowLocker {
     private RowLockSet grantedLocks = new RowLockSet();
     private int grantCount;
 
-    /** The rows that another transaction held at the position of a request. */
-    private final RowLockSet refusedLocks = new RowLockSet();
+    private final RefusedLocks refusedLocks = new RefusedLocks();
+
+    /** Null unless the grant is a short batch. */
+    private @Nullable BatchQuery shortBatch;
+
+    private boolean hasRequestedNewKey;
 
     private PassedRows passedRows = new PassedRows();
 
@@ -97,36 +106,84 @@ final class StatementLocks implements RowLocker {
         }
         attempt = next;
         lockedWriteCount = 0;
+        refusedLocks.beginAttempt();
         demand = new LockDemand();
     }
 
     @Override
     public void lockRow(RowLock lock, boolean isNowait) {
         checkWritable();
+        lockEarlierWrites();
+        if (!isPrivateRow(lock)) {
+            addLock(lock, isNowait);
+        }
+        // PostgreSQL would have taken these at the write, where NOWAIT does not apply.
+        listOwnRowLocks(lock).forEach(ownLock -> addLock(ownLock, false));
+        reserveIfStreaming();
+    }
+
+    @Override
+    public void lockTable(int tableOid, RowLockMode mode, boolean isNowait) {
+        if (!(attempt.getRecording().loadCommittedCatalog().findObject(tableOid) instanceof Table table)) {
+            return;
+        }
+        reserves = true;
+        lockEarlierWrites();
+        // The holders of its rows may insert until they have ended, so the rows come first.
+        byte[] tableKey = TableLayout.encodePrefix(table.storageId());
+        for (RowLock lock : List.of(
+                new RowLock(tableKey, mode), new RowLock(LockKeys.getInsertionKey(tableKey), RowLockMode.SHARE))) {
+            demand.awaitedKeys.add(ByteBuffer.wrap(lock.key()));
+            addLock(lock, isNowait);
+        }
+        reserveIfStreaming();
+    }
+
+    private List<RowLock> listOwnRowLocks(RowLock lock) {
+        RecordingTransaction recording = attempt.getRecording();
+        return OwnRowLocks.isOwnRow(recording, lock.key())
+                ? OwnRowLocks.of(recording).listLocks(lock.key(), attempt)
+                : List.of();
+    }
+
+    private void lockEarlierWrites() {
         if (waits && attempt.isInStatementLoop()) {
             lockRowsWrittenSince(Math.clamp(
                     lockedWriteCount,
                     attempt.getWriteStart(),
                     attempt.getRecording().getWriteCount())); // Locks are taken in the order of execution.
         }
-        addLock(lock, isNowait);
     }
 
-    private void addLock(RowLock lock, boolean isNowait) {
-        if (isHeldAlready(lock)) {
+    void addLock(RowLock lock, boolean isNowait) {
+        if (held.covers(lock)) {
             return;
         }
         if (!grantedLocks.covers(lock)) {
-            boolean failsAtOnce = hasPassedBarrier && !reserves && (isNowait || !waits);
-            if (refusedLocks.covers(lock) || (failsAtOnce && isLockedByOther(lock))) {
+            boolean mayWait = !isNowait && (waits || demand.awaitedKeys.contains(ByteBuffer.wrap(lock.key())));
+            if (mayWait && !demand.selections.isEmpty()) {
+                demand.dependentLocks.addOrEscalate(lock);
+                return;
+            }
+            if (!mayWait
+                    && !demand.locks.covers(lock)
+                    && (refusedLocks.tryRefuse(lock, this::isLockedByOther)
+                            || (hasPassedBarrier && !reserves && isLockedByOther(lock)))) {
                 throw createRefusal(lock.key(), isNowait);
             }
-            demand.hasMissingLock = true;
+            if (isNewKey(lock.key())) {
+                demand.lacksNewKey = true;
+            } else {
+                demand.lacksStoredKey = true;
+            }
             if (reserves) {
                 attempt.expectRestart();
             }
         }
         demand.addLock(lock, isNowait);
+    }
+
+    private void reserveIfStreaming() {
         if (attempt.isStreaming()) {
             completeAttempt();
         }
@@ -141,9 +198,12 @@ final class StatementLocks implements RowLocker {
                 if (!isHeldAlready(lock)) {
                     claims.addUnreservedLock(lock);
                 }
+                listOwnRowLocks(lock).stream()
+                        .filter(ownLock -> !held.covers(ownLock))
+                        .forEach(claims::addUnreservedLock);
             });
         }
-        held.hasSkipLockedScan = true;
+        lockEarlierWrites();
         RowClaims.Scan scan = claims.openScan();
         if (demand.hasBoundedScan) {
             throw createRestart(Futures.DONE); // This scan might reuse what an operator has buffered of that one.
@@ -155,6 +215,10 @@ final class StatementLocks implements RowLocker {
         demand.hasBoundedScan = bounds != null;
         return new ReservingSelection(
                 this, scan, new BlockingSelection(this, scan, session.client.takeFetchDemand()), bounds);
+    }
+
+    LockDemand getDemand() {
+        return demand;
     }
 
     StatementAttempt getAttempt() {
@@ -180,20 +244,42 @@ final class StatementLocks implements RowLocker {
                     RowLockCertifier.findRequiredLock(write, recording.getSnapshot(), attempt.getMode(), changes);
             if (lock != null) {
                 addLock(lock, false);
+            } else if (write.value() != null && write.getStorageId() >= 0) {
+                awaitInsertion(write.key());
             }
         });
         lockedWriteCount = recording.getWriteCount();
     }
 
-    /** Returns whether an earlier statement has reserved lock, or the transaction has inserted its row or created its table. */
+    /** An insertion takes a lock only to wait for a holder that this site knows. */
+    private void awaitInsertion(byte[] key) {
+        if (!session.table.hasRowLocks()) {
+            return;
+        }
+        RowLock insertion = RowLockCertifier.createInsertionLock(key);
+        if (grantedLocks.covers(insertion) || isLockedByOther(insertion)) {
+            addLock(insertion, false);
+        }
+        if (session.table.isKeyLockedByOther(key, CommitRowLocks.NO_SESSION_ID) && isNewKey(key)) {
+            addLock(new RowLock(key, RowLockMode.UPDATE), false);
+        }
+    }
+
+    /** Returns whether the order need not choose the row of lock: an earlier statement has reserved it, or it is not committed. */
     boolean isHeldAlready(RowLock lock) {
-        RecordingTransaction recording = attempt.getRecording();
-        return held.covers(lock)
-                || (recording.hasStructuralWrites()
-                        && !RowChanges.of(recording.loadCommittedCatalog()).isRowKey(lock.key()))
-                || (recording.isWritten(lock.key())
-                        && !LockKeys.isTableKey(lock.key())
-                        && recording.getSnapshot().get(lock.key(), attempt.getMode()) == null);
+        return held.covers(lock) || isPrivateRow(lock);
+    }
+
+    private boolean isPrivateRow(RowLock lock) {
+        return OwnRowLocks.isOwnRow(attempt.getRecording(), lock.key()) && !isStored(lock.key());
+    }
+
+    private boolean isNewKey(byte[] key) {
+        return attempt.getRecording().isWritten(key) && !LockKeys.isTableKey(key) && !isStored(key);
+    }
+
+    private boolean isStored(byte[] key) {
+        return attempt.getRecording().getSnapshot().get(key, attempt.getMode()) != null;
     }
 
     boolean isReserved(RowLock lock) {
@@ -222,7 +308,9 @@ final class StatementLocks implements RowLocker {
         }
 
         return grantCount > 0
-                && (keepsSnapshot || session.table.getReleaseSeqno(lock.key(), false) > firstSnapshotSeqno)
+                && (keepsSnapshot
+                        || session.table.getReleaseSeqno(lock.key(), false) > firstSnapshotSeqno
+                        || session.table.isAwaited(lock))
                 && !isReserved(lock)
                 && passedRows.covers(lock);
     }
@@ -261,7 +349,10 @@ final class StatementLocks implements RowLocker {
         if (grant != null && !session.table.isGranted(grant.ticket())) {
             throw new StatementAbort(RowLockCertifier.createLostLocksError());
         }
-        restartIfUnreserved();
+        // With a clock, each attempt would insert other keys.
+        if (!(hasRequestedNewKey && !demand.lacksStoredKey && demand.selections.isEmpty())) {
+            restartIfUnreserved();
+        }
         if (!demand.isReserved() && reserves) {
             reserveNow();
         } else if (!demand.isReserved()) {
@@ -295,7 +386,8 @@ final class StatementLocks implements RowLocker {
         if (attempt.isRestartable()) {
             checkTimeout();
             awaitBatchPermit();
-            request = demand.createRequest(attempt, session.client, waits);
+            request = demand.createRequest(attempt, session.client, waits, shortBatch);
+            hasRequestedNewKey |= demand.lacksNewKey;
             wait = submitRequest(request, grant == null ? List.of() : List.of(grant.ticket()));
 
             if (waits) {
@@ -305,10 +397,23 @@ final class StatementLocks implements RowLocker {
         }
     }
 
+    /** Call it before a wait for an advisory lock. A statement whose row locks wait gets those first, so that it keeps its order of locks. */
+    void reserveEarlierLocks() {
+        if (waits && attempt.isRestartable()) {
+            lockEarlierWrites();
+            if (grantCount < FINAL_GRANT_COUNT
+                    || demand.locks.listLocks().stream().anyMatch(this::isLockedByOther)) {
+                restartIfUnreserved();
+            }
+        }
+    }
+
     /** No wait bounds a statement that keeps losing its candidates. */
     private void checkTimeout() {
         long timeoutNanos = session.getTimeoutNanos(LockSession.DEFAULT_TIMEOUT);
-        if (grantCount >= FINAL_GRANT_COUNT && session.manager.scheduler.getNanoTime() - startNanos > timeoutNanos) {
+        if (grantCount >= FINAL_GRANT_COUNT
+                && !demand.selections.isEmpty()
+                && session.manager.scheduler.getNanoTime() - startNanos > timeoutNanos) {
             throw new StatementAbort(LockWait.createTimeoutError("free rows", timeoutNanos));
         }
     }
@@ -324,7 +429,7 @@ final class StatementLocks implements RowLocker {
         int rowCount = demand.selections.stream()
                 .mapToInt(ReservingSelection::getMissingRowCount)
                 .sum();
-        if (waits && demand.hasMissingLock) {
+        if (waits && demand.hasMissingLock()) {
             releaseBatchPermit();
         } else if (batchPermit == null && rowCount >= BatchPermits.MIN_ROW_COUNT) {
             batchPermit = session.manager.batchPermits.requestPermit(
@@ -358,11 +463,11 @@ final class StatementLocks implements RowLocker {
                 session.manager,
                 ticket,
                 "a row lock",
-                startNanos,
+                session.manager.scheduler.getNanoTime(),
                 session.getTimeoutNanos(LockSession.DEFAULT_TIMEOUT));
         Message message = new Message.AcquireRowLocks(ticket, session.id, replacedTickets, rows);
         try {
-            return hasGrant() || held.getGrantCount() > 0
+            return hasGrant() || held.getGrantCount() > 0 || session.holdsAdvisoryLocks.getAsBoolean()
                     ? session.manager.submitRequest(newWait, message)
                     : session.manager.submitFirstRequest(newWait, message);
         } catch (SqlException e) {
@@ -392,8 +497,10 @@ final class StatementLocks implements RowLocker {
             byte[] conflictKey =
                     answered == null ? null : answered.answer.resultNow().conflictKey();
             if (conflictKey != null) {
-                refusedLocks.addLock(new RowLock(conflictKey, RowLockMode.UPDATE));
-            } else {
+                requireNonNull(request).locks().stream()
+                        .filter(lock -> Arrays.equals(lock.key(), conflictKey))
+                        .forEach(refusedLocks::addLock);
+            } else if (answered != null) {
                 setGrant(null); // A request that has waited has replaced it.
             }
             keepsSnapshot = false;
@@ -416,6 +523,10 @@ final class StatementLocks implements RowLocker {
                         session.manager.scheduler.getNanoTime());
             }
             grantCount++;
+            BatchQuery query = request.batchQuery();
+            shortBatch = query != null && (query.isShort() || !granted.hasAllChoices())
+                    ? new BatchQuery(query.invocation(), query.timestamp(), true)
+                    : null;
             grantedRange = hasExaminedAllRows ? null : demand.findSufficientRange(locks);
             if (batchPermit != null && granted.hasAllChoices()) {
                 releaseBatchPermit();
@@ -427,6 +538,9 @@ final class StatementLocks implements RowLocker {
     }
 
     private void setGrant(HeldRowLocks.@Nullable Grant newGrant) {
+        if (grant != null) {
+            session.releaseTickets(List.of(grant.ticket())); // Normally, the order has already ended it.
+        }
         grant = newGrant;
         grantedLocks = new RowLockSet(newGrant == null ? List.of() : newGrant.locks());
     }
@@ -434,7 +548,7 @@ final class StatementLocks implements RowLocker {
     /** Reserves the rows of an attempt that cannot run again, and so fails if one of them has changed. */
     private void reserveNow() {
         demand.requireTakenRows();
-        RowLockRequest rows = demand.createRequest(attempt, session.client, waits);
+        RowLockRequest rows = demand.createRequest(attempt, session.client, waits, null);
         LockWait.Answer answer = awaitGrant(rows);
         byte[] conflictKey = answer.conflictKey();
         if (conflictKey != null) {
@@ -488,9 +602,11 @@ final class StatementLocks implements RowLocker {
     /** A routine can handle the error of NOWAIT, so replay could not repeat its result. */
     private RuntimeException createRefusal(byte[] key, boolean isNowait) {
         attempt.disableReplay("another transaction held one of its row locks");
-        String message = "could not obtain lock on row in relation \"%s\""
-                .formatted(RowChanges.of(attempt.getRecording().loadCommittedCatalog())
-                        .getTableName(key));
+        String message = "could not obtain lock on %srelation \"%s\""
+                .formatted(
+                        demand.awaitedKeys.contains(ByteBuffer.wrap(key)) ? "" : "row in ",
+                        RowChanges.of(attempt.getRecording().loadCommittedCatalog())
+                                .getTableName(LockKeys.getDataKey(key)));
         return isNowait
                 ? new SqlException(SqlState.LOCK_NOT_AVAILABLE, message)
                 : new StatementAbort(new SqlException(SqlState.SERIALIZATION_FAILURE, message)

@@ -80,14 +80,19 @@ public final class CommitBuilder {
     }
 
     /** Sets the row locks that the session must still hold, and that end with the transaction. */
-    public void setRowLocks(boolean isOff, long sessionId, List<Long> tickets, CommitRowLocks.Yielding yielding) {
+    public void setRowLocks(boolean isOff, long sessionId, List<Long> tickets) {
         rowLocks = new CommitRowLocks(
                 isOff,
                 tickets.isEmpty() ? CommitRowLocks.NO_SESSION_ID : sessionId,
                 tickets,
                 rowLocks.unreservedLocks(),
                 rowLocks.skippedKeys(),
-                yielding);
+                rowLocks.yielding());
+    }
+
+    /** Makes the commit yield to the short batches to which it would add a match. */
+    public void enableYielding() {
+        rowLocks = rowLocks.withYielding(CommitRowLocks.Yielding.FOR_ALL_ROWS);
     }
 
     /** Sets the locks that end with the transaction, but that it need not hold any more. */

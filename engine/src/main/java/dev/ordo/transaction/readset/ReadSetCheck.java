@@ -22,7 +22,8 @@ public final class ReadSetCheck {
     private static final Comparator<Read> READ_ORDER = Comparator.<Read, byte[]>comparing(
                     Read::key, Arrays::compareUnsigned)
             .thenComparing(read -> read.kind() == Read.Kind.WATCHED_RANGE ? Read.Kind.RANGE : read.kind())
-            .thenComparing((left, right) -> Arrays.compareUnsigned(left.end(), right.end()));
+            .thenComparing((left, right) -> Arrays.compareUnsigned(left.end(), right.end()))
+            .thenComparing(Read::ignoresDeletions);
 
     private final RecordingTransaction transaction;
     private final List<Read> recordedReads;
@@ -66,6 +67,7 @@ public final class ReadSetCheck {
                 && Iterables.any(
                         sentReads,
                         range -> range.kind() == Read.Kind.RANGE
+                                && (part.ignoresDeletions() || !range.ignoresDeletions())
                                 && Arrays.compareUnsigned(range.key(), part.key()) <= 0
                                 && Arrays.compareUnsigned(part.end(), range.end()) <= 0);
     }

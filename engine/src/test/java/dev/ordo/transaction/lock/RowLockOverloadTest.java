@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,6 +32,7 @@ class RowLockOverloadTest {
     private final VirtualCluster cluster = new VirtualCluster(3);
     private final Multiset<String> outcomes = TreeMultiset.create();
     private RowLockPolicy rowLockPolicy = RowLockPolicy.FAIL;
+    private String lockStatement = "SELECT is_paid FROM orders WHERE id = $1 FOR UPDATE";
     private int paymentCount;
 
     @BeforeEach
@@ -55,6 +57,15 @@ class RowLockOverloadTest {
         assertThat(outcomes.count("paid")).isGreaterThan(CAPACITY_PER_SECOND * 10 * 85 / 100);
     }
 
+    @Test
+    void overloadRefusesNoHolderOfAnAdvisoryLock() {
+        lockStatement = "SELECT pg_advisory_xact_lock($1)";
+        offerPayments(1500, 300, 5);
+        cluster.runUntil(() -> outcomes.size() == paymentCount);
+
+        assertThat(outcomes.elementSet()).containsExactly("SELECT 53000", "paid");
+    }
+
     private void offerPayments(int paymentsPerSecond, int gatewayMillis, int durationSeconds) {
         for (int index = 0; index < paymentsPerSecond * durationSeconds; index++) {
             startPayment(Duration.ofMillis(gatewayMillis));
@@ -73,11 +84,7 @@ class RowLockOverloadTest {
                 failure -> outcomes.add("COMMIT " + ((SqlException) Throwables.getRootCause(failure)).code()));
         Runnable update =
                 () -> startStatement(client, "UPDATE orders SET is_paid = true WHERE id = $1", orderId, commit);
-        startStatement(
-                client,
-                "SELECT is_paid FROM orders WHERE id = $1 FOR UPDATE",
-                orderId,
-                () -> cluster.schedule(gatewayTime.toNanos(), update));
+        startStatement(client, lockStatement, orderId, () -> cluster.schedule(gatewayTime.toNanos(), update));
     }
 
     /** Runs continuation once the statement has succeeded, or else records its error. */

@@ -3,6 +3,7 @@ package dev.ordo.transaction.lock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.transaction.client.RowLockPolicy;
 import java.time.Duration;
@@ -50,6 +51,9 @@ class ShortBatchTest extends ClusterLockFixture {
             FAIL | (trip, id) WHERE sold = 0 | CLAIM; FREE
             FAIL | (trip, id)                | CLAIM; FREE
             FAIL | (trip, sold, id)          | CLAIM; FREE
+            FAIL | (trip, id)                | FREE
+            FAIL | (trip, id)                | CLAIM; INSERT INTO seats VALUES (61, 0, 1)
+            FAIL | (id) WHERE sold = 9       | INSERT INTO seats VALUES (61, 0, 1)
             """)
     void yieldingCommitFollowsTheWorker(RowLockPolicy policy, String index, String statements) {
         TestClient worker = startWorker(index);
@@ -64,8 +68,7 @@ class ShortBatchTest extends ClusterLockFixture {
     @CsvSource(delimiter = '|', textBlock = """
             WAIT | true  | UPDATE seats SET sold = 2 WHERE id = 3
             WAIT | true  | INSERT INTO seats VALUES (61, 0, 2), (62, 1, 1)
-            FAIL | false | FREE
-            FAIL | false | CLAIM; INSERT INTO seats VALUES (61, 0, 1)
+            FAIL | true  | INSERT INTO seats VALUES (61, 0, 2), (62, 1, 1)
             OFF  | false | CLAIM; FREE
             """)
     void otherCommitsAreNotDelayed(RowLockPolicy policy, boolean workerCommits, String statements) {
@@ -84,6 +87,27 @@ class ShortBatchTest extends ClusterLockFixture {
 
         assertThat(cluster.await(startProducer(RowLockPolicy.WAIT, "FREE"))).isPositive();
         assertThat(TestClient.catchError(worker::commit).code()).isEqualTo("40001");
+    }
+
+    @Test
+    void yieldingCommitIsNotSubmittedAgainWhileTheBatchLasts() {
+        startWorker("(trip, id)");
+        long commitCount = countMessages(Message.Commit.class);
+
+        assertThat(cluster.await(startProducer(RowLockPolicy.FAIL, "FREE"))).isPositive();
+
+        assertThat(countMessages(Message.Commit.class) - commitCount).isEqualTo(2);
+    }
+
+    @Test
+    void workerWithoutRowLocksDelaysNobody() {
+        TestClient worker = startWorker("(trip, id)");
+        worker.rollback();
+        cluster.settle();
+        worker.rowLockPolicy = RowLockPolicy.OFF;
+        assertThat(TestClient.readRows(worker.execute(LOCK_BATCH, 1))).containsExactly("1", "2");
+
+        assertThat(startProducer(RowLockPolicy.FAIL, "FREE")).isCompleted();
     }
 
     @Test

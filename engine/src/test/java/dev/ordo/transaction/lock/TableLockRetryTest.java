@@ -16,12 +16,13 @@ class TableLockRetryTest {
     @ParameterizedTest
     @ValueSource(strings = {"SELECT sell_seat()", "DO 'BEGIN PERFORM sell_seat(); END'"})
     void autocommitStatementWithATableLockIsRetried(String statement) throws Exception {
-        client.run("CREATE TABLE seats AS SELECT 0 AS sold");
+        client.run("CREATE TABLE seats AS SELECT 1 AS sold");
+        client.run("CREATE TABLE orders AS SELECT 0 AS seat_count");
         client.run(
-                "CREATE FUNCTION sell_seat() RETURNS void LANGUAGE plpgsql AS 'BEGIN LOCK seats; UPDATE seats SET sold = sold + 1; END'");
+                "CREATE FUNCTION sell_seat() RETURNS void LANGUAGE plpgsql AS 'BEGIN LOCK seats; UPDATE seats SET sold = sold + (TABLE orders); END'");
 
         client.queryOnWorker(statement);
-        remoteClient.run("UPDATE seats SET sold = 10");
+        remoteClient.run("UPDATE orders SET seat_count = 10");
         assertThat(client.commitWithRetries(true)).isInstanceOf(CommitResult.Certified.class);
         assertThat(client.run("TABLE seats")).containsExactly("11");
     }

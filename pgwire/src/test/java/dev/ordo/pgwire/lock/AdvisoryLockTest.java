@@ -44,7 +44,7 @@ class AdvisoryLockTest extends ServerFixture {
         client.queryRows(lock);
         assertThat(otherClient.query(lock)).contains(expectedResponse);
 
-        otherClient.queryRows("ROLLBACK; UPDATE seats SET sold = 5");
+        otherClient.queryRows("ROLLBACK");
         client.queryRows("COMMIT");
         assertThat(otherClient.query(lock)).contains("C:LOCK TABLE");
     }

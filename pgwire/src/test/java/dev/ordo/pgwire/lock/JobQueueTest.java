@@ -31,7 +31,7 @@ class JobQueueTest extends ServerFixture {
     }
 
     @Test
-    void shortBatchCommitsAlthoughAJobWasAdded() throws IOException {
+    void shortBatchThatOutlastsTheYieldingOfANewJobCommits() throws IOException {
         assertThat(client.queryRows("BEGIN; " + LOCK_BATCH)).containsExactly("2", "3");
         otherClient.queryRows(ADD_MATCH);
         assertStillFails("E:40001", this::assertBatchCommits);
@@ -81,7 +81,8 @@ class JobQueueTest extends ServerFixture {
         assertThat(client.queryRows("BEGIN; DECLARE batch CURSOR FOR " + LOCK_BATCH + "; FETCH ALL batch"))
                 .containsExactly("2", "3");
         otherClient.queryRows("INSERT INTO jobs VALUES (4, 'email', false)");
-        assertStillFails("E:40001", this::assertBatchCommits);
+
+        assertBatchCommits();
     }
 
     @ParameterizedTest

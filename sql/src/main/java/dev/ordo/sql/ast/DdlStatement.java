@@ -299,13 +299,19 @@ public sealed interface DdlStatement extends Statement {
      *
      * @param privileges upper-case names, of which the role needs one on each table; empty if it needs none
      * @param isExclusive whether it has one of the four lock modes that conflict with themselves, and with each other
+     * @param rowStrength null unless its lock mode excludes writes. It then locks all rows with this strength
      * @param waits false for NOWAIT
      */
     record Maintenance(
-            String commandTag, List<QualifiedName> tables, List<String> privileges, boolean isExclusive, boolean waits)
+            String commandTag,
+            List<QualifiedName> tables,
+            List<String> privileges,
+            boolean isExclusive,
+            Query.@Nullable LockStrength rowStrength,
+            boolean waits)
             implements DdlStatement {
         public Maintenance(String commandTag, List<QualifiedName> tables, List<String> privileges) {
-            this(commandTag, tables, privileges, false, true);
+            this(commandTag, tables, privileges, false, null, true);
         }
     }
 }

@@ -6,8 +6,10 @@ import dev.ordo.sql.ast.ColumnDefinition;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.TableConstraint;
 import dev.ordo.sql.bound.BoundStatement;
+import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ForeignKey;
@@ -22,9 +24,12 @@ import dev.ordo.sql.catalog.TableBuild;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.table.RowChanges;
+import dev.ordo.sql.lock.RowLocker;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -364,12 +369,43 @@ final class TableCommands {
         for (QualifiedName name : statement.tables()) {
             Relation relation = context.getRelation(name);
             context.access.checkSchemaUsage(relation);
-            if (!privileges.isEmpty()
-                    && privileges.stream().noneMatch(privilege -> context.access.hasPrivilege(relation, privilege))) {
-                context.access.checkPrivilege(relation, privileges.getFirst());
-            }
+            checkAnyPrivilege(context.access, relation, privileges);
             if (statement.isExclusive()) {
                 lockRelation(relation, statement.waits());
+            }
+            Query.LockStrength strength = statement.rowStrength();
+            if (strength != null) {
+                Set<Integer> lockedOids = new LinkedHashSet<>();
+                addLockedRelations(relation, privileges, lockedOids);
+                RowLocker locker = context.execution.getRowLocker();
+                lockedOids.forEach(oid -> locker.lockTable(oid, RowChanges.getLockMode(strength), !statement.waits()));
+            }
+        }
+    }
+
+    private static void checkAnyPrivilege(AccessControl access, Relation relation, List<Privilege> privileges) {
+        if (!privileges.isEmpty()
+                && privileges.stream().noneMatch(privilege -> access.hasPrivilege(relation, privilege))) {
+            access.checkPrivilege(relation, privileges.getFirst());
+        }
+    }
+
+    /** Adds relation, its partitions and the relations under a view to lockedOids. As in PostgreSQL, the view's owner needs privileges on those. */
+    private void addLockedRelations(Relation relation, List<Privilege> privileges, Set<Integer> lockedOids) {
+        Catalog catalog = context.getCatalog();
+        if (relation instanceof Table table) {
+            Partitions.listTree(catalog, table).forEach(member -> lockedOids.add(member.oid()));
+        } else if (relation instanceof View view && lockedOids.add(view.oid())) {
+            AccessControl access = view.isOptionOn(View.SECURITY_INVOKER)
+                    ? context.access
+                    : new AccessControl(catalog, catalog.getRole(view.header().ownerOid()));
+            for (var dependency : view.query().getDependencies()) {
+                if (catalog.findObject(dependency.oid()) instanceof Relation input
+                        && (input instanceof View
+                                || (input instanceof Table table && table.materialization() == null))) {
+                    checkAnyPrivilege(access, input, privileges);
+                    addLockedRelations(input, privileges, lockedOids);
+                }
             }
         }
     }

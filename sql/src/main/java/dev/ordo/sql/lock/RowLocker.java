@@ -73,5 +73,8 @@ public interface RowLocker {
     /** Locks a row that a query without SKIP LOCKED is about to return. */
     default void lockRow(RowLock lock, boolean isNowait) {}
 
+    /** Locks all rows of the table with tableOid in mode, and excludes insertions into it. It ignores an oid that no committed table has. */
+    default void lockTable(int tableOid, RowLockMode mode, boolean isNowait) {}
+
     Selection openSelection();
 }

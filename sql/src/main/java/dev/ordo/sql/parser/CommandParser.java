@@ -2,11 +2,13 @@ package dev.ordo.sql.parser;
 
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Dispatches the statements other than queries and data modifications, and parses the smallest of them. */
 final class CommandParser {
@@ -163,12 +165,24 @@ final class CommandParser {
         }
         boolean isShared =
                 tokens.isAt("in", "access", "share") || tokens.isAt("in", "row") || tokens.isAt("in", "share", "mode");
+        Query.LockStrength rowStrength = findRowStrength();
         if (tokens.accept("in")) {
             do {
                 tokens.expectAny("access", "row", "share", "update", "exclusive");
             } while (!tokens.accept("mode"));
         }
         return new DdlStatement.Maintenance(
-                "LOCK TABLE", tables, List.copyOf(privileges), !isShared, !tokens.accept("nowait"));
+                "LOCK TABLE", tables, List.copyOf(privileges), !isShared, rowStrength, !tokens.accept("nowait"));
+    }
+
+    /** Returns null unless the lock mode at the current token excludes writes. */
+    private Query.@Nullable LockStrength findRowStrength() {
+        if (tokens.isAt("in", "access", "share") || tokens.isAt("in", "row") || tokens.isAt("in", "share", "update")) {
+            return null;
+        }
+        if (tokens.isAt("in", "share")) {
+            return tokens.isAt("in", "share", "mode") ? Query.LockStrength.SHARE : Query.LockStrength.NO_KEY_UPDATE;
+        }
+        return Query.LockStrength.UPDATE;
     }
 }

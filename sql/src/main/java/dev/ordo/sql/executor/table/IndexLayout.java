@@ -198,9 +198,14 @@ public final class IndexLayout {
         }
     }
 
+    /** Returns whether no other row may have the key of the entry with entryValue. */
+    public static boolean isUniqueEntry(byte[] entryValue) {
+        return entryValue[0] == 0;
+    }
+
     /** Returns the key of the row that an entry of a secondary index refers to. */
     public static byte[] decodeRowKey(byte[] tablePrefix, byte[] entryKey, byte[] entryValue) {
-        boolean isInValue = entryValue[0] == 0;
+        boolean isInValue = isUniqueEntry(entryValue);
         byte[] source = isInValue ? entryValue : entryKey;
         int locatorLength = isInValue ? entryValue.length - 1 : new ByteReader(entryValue).readVarInt();
         byte[] rowKey = Arrays.copyOf(tablePrefix, tablePrefix.length + locatorLength);

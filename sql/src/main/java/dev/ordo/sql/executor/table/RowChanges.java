@@ -8,11 +8,11 @@ import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.lock.RowLockMode;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +25,16 @@ public final class RowChanges {
     private static final LoadingCache<Catalog, RowChanges> INSTANCES =
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(RowChanges::new);
 
-    private final Map<Integer, Table> tablesByStorageId;
+    /** By the storage id of their rows, and of each of their indexes. */
+    private final Map<Integer, Table> tablesByStorageId = new HashMap<>();
+
     private final Map<Integer, Columns> columnsByStorageId = new ConcurrentHashMap<>();
 
     private RowChanges(Catalog catalog) {
-        this.tablesByStorageId =
-                catalog.getObjects(Table.class).stream().collect(Collectors.toMap(Table::storageId, table -> table));
+        for (Table table : catalog.getObjects(Table.class)) {
+            tablesByStorageId.put(table.storageId(), table);
+            table.indexes().forEach(index -> tablesByStorageId.putIfAbsent(index.storageId(), table));
+        }
     }
 
     public static RowChanges of(Catalog catalog) {
@@ -42,13 +46,20 @@ public final class RowChanges {
         return findTable(key) != null;
     }
 
-    /** key must satisfy {@link #isRowKey}. */
+    /** key must belong to a table or an index. */
     public String getTableName(byte[] key) {
-        return Objects.requireNonNull(findTable(key)).name();
+        return Objects.requireNonNull(findOwner(key)).name();
+    }
+
+    /** Returns the table to whose rows or indexes key belongs, or null. */
+    public @Nullable Table findOwner(byte[] key) {
+        return tablesByStorageId.get(TableLayout.readStorageId(new ByteReader(key)));
     }
 
     private @Nullable Table findTable(byte[] key) {
-        return tablesByStorageId.get(TableLayout.readStorageId(new ByteReader(key)));
+        int storageId = TableLayout.readStorageId(new ByteReader(key));
+        Table table = tablesByStorageId.get(storageId);
+        return table != null && table.storageId() == storageId ? table : null;
     }
 
     /** Returns the mode for replacing oldValue, the row at key, by newValue, which is null for a deletion. */
@@ -93,11 +104,16 @@ public final class RowChanges {
     /** Returns the mode in which a locking clause locks the rows of table. SKIP LOCKED allocates rows, so it never shares them for escrow. */
     public static RowLockMode getLockMode(Table table, Query.LockStrength strength, Query.WaitPolicy waitPolicy) {
         boolean isEscrow = waitPolicy != Query.WaitPolicy.SKIP_LOCKED && hasEscrowColumn(table);
+        return isEscrow && strength != Query.LockStrength.KEY_SHARE ? RowLockMode.ESCROW : getLockMode(strength);
+    }
+
+    /** Returns the mode of strength for a table without escrow columns. */
+    public static RowLockMode getLockMode(Query.LockStrength strength) {
         return switch (strength) {
             case KEY_SHARE -> RowLockMode.KEY_SHARE;
-            case SHARE -> isEscrow ? RowLockMode.ESCROW : RowLockMode.SHARE;
-            case NO_KEY_UPDATE -> isEscrow ? RowLockMode.ESCROW : RowLockMode.NO_KEY_UPDATE;
-            case UPDATE -> isEscrow ? RowLockMode.ESCROW : RowLockMode.UPDATE;
+            case SHARE -> RowLockMode.SHARE;
+            case NO_KEY_UPDATE -> RowLockMode.NO_KEY_UPDATE;
+            case UPDATE -> RowLockMode.UPDATE;
         };
     }
 

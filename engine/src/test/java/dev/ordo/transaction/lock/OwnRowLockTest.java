@@ -1,0 +1,152 @@
+package dev.ordo.transaction.lock;
+
+import static dev.ordo.testkit.TestClient.catchError;
+import static dev.ordo.testkit.TestClient.readRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.transaction.client.RowLockPolicy;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A locking clause on a row that its own transaction has inserted, moved or rewritten. */
+class OwnRowLockTest extends ClusterLockFixture {
+    private static final String INSERT = "INSERT INTO payments (order_id) VALUES (7) ON CONFLICT DO NOTHING";
+    private static final String LOCK = "SELECT order_id FROM payments WHERE order_id = 7 FOR UPDATE";
+
+    @AfterEach
+    void assertSitesAgree() {
+        cluster.agreement.assertSitesAgree();
+    }
+
+    private void runSchemaChange(String... statements) {
+        TestClient client = cluster.connect(1);
+        for (String statement : statements) {
+            client.run(statement);
+        }
+        cluster.settle();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            order_id int PRIMARY KEY                                          | ''
+            order_id int PRIMARY KEY                                          | SKIP LOCKED
+            order_id int UNIQUE                                               | ''
+            id uuid PRIMARY KEY DEFAULT gen_random_uuid(), order_id int UNIQUE | ''
+            id uuid PRIMARY KEY DEFAULT gen_random_uuid(), order_id int UNIQUE | SKIP LOCKED
+            """)
+    void insertedKeyHasOneHolder(String columns, String option) {
+        runSchemaChange("CREATE TABLE payments (" + columns + ")");
+        TestClient holder = connect(1, RowLockPolicy.FAIL);
+        TestClient competitor = connect(2, RowLockPolicy.FAIL);
+        holder.execute(INSERT);
+        competitor.execute(INSERT);
+
+        assertThat(readRows(holder.execute(LOCK + " " + option))).containsExactly("7");
+        assertThat(catchError(() -> competitor.execute(LOCK + " " + option)))
+                .hasMessageContaining("could not obtain lock");
+        competitor.rollback();
+        assertThat(catchError(() -> competitor.run(INSERT))).hasMessageContaining("row lock");
+        assertThat(holder.commit()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PRIMARY KEY", "UNIQUE"})
+    void insertionWaitsForTheHolderOfItsKey(String constraint) {
+        runSchemaChange("CREATE TABLE payments (order_id int " + constraint + ")");
+        TestClient holder = connect(1, RowLockPolicy.WAIT);
+        TestClient waiter = connect(2, RowLockPolicy.WAIT);
+        holder.execute(INSERT);
+        holder.execute(LOCK);
+        cluster.settle();
+
+        startLocking(waiter, INSERT);
+        holder.commit();
+
+        assertThat(waiter.execute(INSERT).getRowCount()).isZero();
+        assertThat(readRows(waiter.execute(LOCK))).containsExactly("7");
+        waiter.execute("DELETE FROM payments");
+        assertThat(waiter.commit()).isPositive();
+    }
+
+    @Test
+    void waiterDoesNotReceiveAKeyThatItsPredecessorHasInserted() {
+        runSchemaChange("CREATE TABLE payments (order_id int PRIMARY KEY)");
+        TestClient holder = connect(1, RowLockPolicy.WAIT);
+        TestClient waiter = connect(2, RowLockPolicy.WAIT);
+        waiter.execute(INSERT);
+        holder.execute(INSERT);
+        holder.execute(LOCK);
+
+        startLocking(waiter, LOCK);
+        holder.commit();
+
+        assertThat(catchError(() -> waiter.execute(LOCK)).code()).isEqualTo("40001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE orders SET state = 1",
+                "UPDATE orders SET position = 2",
+                "WITH old AS (DELETE FROM orders RETURNING id) INSERT INTO orders SELECT id, 5, 5 FROM old",
+                "ALTER TABLE orders ADD token uuid DEFAULT gen_random_uuid()"
+            })
+    void movedRowHasOneHolder(String move) {
+        runSchemaChange(
+                "CREATE TABLE orders (id int, state int, position int, PRIMARY KEY (state, position)) PARTITION BY LIST (state)",
+                "CREATE TABLE new_orders PARTITION OF orders FOR VALUES IN (0)",
+                "CREATE TABLE other_orders PARTITION OF orders DEFAULT",
+                "INSERT INTO orders VALUES (1, 0, 1)");
+        String lock = "SELECT id FROM orders WHERE id = 1 FOR UPDATE";
+        TestClient holder = connect(1, RowLockPolicy.FAIL);
+        TestClient mover = connect(2, RowLockPolicy.FAIL);
+        holder.execute(lock);
+        mover.execute(move);
+        assertThat(catchError(() -> mover.execute(lock)).code()).isEqualTo("40001");
+        mover.rollback();
+        holder.rollback();
+        cluster.settle();
+
+        mover.execute(move);
+        assertThat(readRows(mover.execute(lock))).containsExactly("1");
+        assertThat(catchError(() -> holder.execute(lock)).code()).isEqualTo("40001");
+        assertThat(mover.commit()).isPositive();
+    }
+
+    @Test
+    void rowThatNoOtherTransactionCanReachNeedsNoRequest() {
+        runSchemaChange("CREATE TABLE payments (order_id int)");
+        TestClient client = connect(1, RowLockPolicy.FAIL);
+        client.execute(INSERT);
+        client.execute("CREATE TABLE copied_seats AS SELECT * FROM seats");
+
+        assertThat(readRows(client.execute(LOCK))).containsExactly("7");
+        assertThat(readRows(client.execute("SELECT FROM copied_seats FOR UPDATE")))
+                .hasSize(60);
+        assertThat(countMessages(Message.AcquireRowLocks.class)).isZero();
+    }
+
+    @Test
+    void routineThatDrawsANewKeyInEachAttemptEnds() {
+        runSchemaChange(
+                "CREATE TABLE payments (id float8 PRIMARY KEY DEFAULT extract(epoch FROM clock_timestamp()))", """
+                CREATE FUNCTION add_payment() RETURNS float8 LANGUAGE plpgsql AS $$ DECLARE new_id float8; BEGIN
+                    INSERT INTO payments DEFAULT VALUES RETURNING id INTO new_id;
+                    PERFORM FROM payments WHERE id = new_id FOR UPDATE;
+                    RETURN new_id;
+                END $$""");
+        TestClient client = connect(1, RowLockPolicy.FAIL);
+
+        String id = readRows(client.execute("SELECT add_payment()")).getFirst();
+
+        assertThat(countMessages(Message.AcquireRowLocks.class)).isEqualTo(2);
+        assertThat(catchError(() -> cluster.connect(2).run("INSERT INTO payments VALUES (" + id + ")")))
+                .hasMessageContaining("row lock");
+        assertThat(client.commit()).isPositive();
+    }
+}

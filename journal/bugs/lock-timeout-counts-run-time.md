@@ -1,0 +1,17 @@
+# `lock_timeout` counted a routine's run time
+
+Status: fixed
+
+Found by the independent test of locks at e16199f4.
+
+Symptom: a wait of 1 s got 55P03 with a timeout of 3 s, after the function had worked for 4 s.
+
+Cause: each wait counted from the statement's first lock.
+
+Fix: each request has its own timeout. Only a `SKIP LOCKED` that keeps losing its candidates is still bounded as a whole.
+
+Failed attempts: none.
+
+Cost: none.
+
+Test: `StatementLockTest.lockTimeoutAppliesToEachWait`.
