@@ -51,7 +51,8 @@ final class RepeatableStatement implements RepeatableWork {
         Transaction attempt = successor.get();
         latestNotices = new ArrayList<>();
         attempt.state.context.collectNotices(latestNotices);
-        latestResult = attempt.execute(call, BlockingMode.BLOCKING);
+        latestResult = attempt.state.context.client.runWithStatementTimeout(
+                () -> attempt.execute(call, BlockingMode.BLOCKING));
         return latestResult.isBuffered();
     }
 

@@ -163,9 +163,9 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     public void channelInactive(ChannelHandlerContext context) {
         isClosing = true;
         cancelIdleTimer();
-        if (state == State.ON_WORKER) {
-            session.cancel();
-        } else if (state != State.AWAITING_CALLBACK && state != State.CLOSED) {
+        if (state == State.ON_WORKER || state == State.AWAITING_CALLBACK) {
+            session.cancel(); // A wait for a lock would otherwise keep the session's other locks.
+        } else if (state != State.CLOSED) {
             closeSession();
         }
     }
@@ -299,7 +299,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     /** A commit's response is completed first, unless that depends on the client. */
     private boolean defersTermination(@Nullable Suspension suspension) {
         return suspension instanceof Suspension.Completion
-                || (suspension == null && session.hasSubmittedRequest())
+                || ((suspension == null || suspension instanceof Suspension.Worker) && session.hasSubmittedRequest())
                 || (session.isReportingCommit()
                         && (suspension == null
                                 ? reader.isFollowedBy('S') && reader.getBufferedLength() > Integer.BYTES

@@ -455,6 +455,17 @@ public final class SessionContext implements ClientContext {
         hasDeadline = settings.getValues().getStatementTimeoutNanos() > 0;
     }
 
+    @Override
+    public <T extends @Nullable Object> T runWithStatementTimeout(Supplier<T> action) {
+        boolean hadDeadline = hasDeadline;
+        resumeStatement();
+        try {
+            return action.get();
+        } finally {
+            hasDeadline = hadDeadline;
+        }
+    }
+
     public void endStatement() {
         hasDeadline = false;
     }

@@ -34,6 +34,11 @@ public interface ClientContext extends MemoryOwner {
         return action.get();
     }
 
+    /** Runs action, a repetition of the last statement, under what remains of its {@code statement_timeout}. */
+    default <T extends @Nullable Object> T runWithStatementTimeout(Supplier<T> action) {
+        return action.get();
+    }
+
     /** Returns the user whose sessions the current role may see and interrupt: the owner during {@link #runAsOwner}. */
     default String getEffectiveUserName() {
         return getUserName();

@@ -2,6 +2,7 @@ package dev.ordo.transaction.retry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.testkit.VirtualSession;
@@ -77,6 +78,16 @@ class SchemaChangeFairnessTest {
         cluster.runFor(Duration.ofSeconds(10));
 
         assertThat(result).isCompletedWithValue(List.of(SqlState.SERIALIZATION_FAILURE));
+    }
+
+    @Test
+    void setvalBesideTransactionBlocksAnswersLate() {
+        CompletableFuture<List<SqlState>> result = startStarvedQuery(SETVAL);
+        cluster.runFor(Duration.ofSeconds(3));
+
+        ExpectedFailure.assertStillFails(
+                "the answer after 3 s",
+                () -> assertThat(result).as("the answer after 3 s").isDone());
     }
 
     /** Its client also uses site 2, for which the answer must have time to wait. */
