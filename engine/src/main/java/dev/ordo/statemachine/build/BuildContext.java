@@ -10,6 +10,7 @@ import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
@@ -20,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class BuildContext implements ExecutionContext {
     /** Bounds the loops of a routine for one row. */
     private static final int MAX_ITERATION_COUNT = 100_000;
-
-    private static final int WORK_UNITS_PER_ROW = 256;
 
     private final BuildStage stage;
     private final Catalog catalog;
@@ -64,7 +63,7 @@ final class BuildContext implements ExecutionContext {
         if (iterationCount > MAX_ITERATION_COUNT) {
             throw ReplayDeniedException.forLimit("maxIterationCount", MAX_ITERATION_COUNT);
         }
-        meter.chargeWork((long) rowCount * WORK_UNITS_PER_ROW);
+        meter.chargeWork((long) rowCount * Execution.WORK_UNITS_PER_ROW);
     }
 
     @Override

@@ -48,7 +48,7 @@ public final class Execution extends ForwardingContext implements CatalogContext
 
     private static final int HASH_TABLE_THRESHOLD_FACTOR = 5;
 
-    private static final int WORK_UNITS_PER_ROW = 256;
+    public static final int WORK_UNITS_PER_ROW = 256;
 
     private record Caller(String roleName, @Nullable Caller outer) {}
 
@@ -68,6 +68,7 @@ public final class Execution extends ForwardingContext implements CatalogContext
     private @Nullable Caller callers;
 
     private boolean isWriteAllowed = true;
+    private boolean isWorkMetered;
     private int depth;
     private long memoryBytes;
     private long reservedBytes;
@@ -117,6 +118,7 @@ public final class Execution extends ForwardingContext implements CatalogContext
         this.catalogStore = catalogStore;
         this.transaction = transaction;
         this.isReplay = context.isReplay();
+        this.isWorkMetered = isReplay;
         this.catalog = catalogStore.load(transaction);
         context.checkRole(catalog);
         this.sessionRoleName = context.getRoleName();
@@ -439,10 +441,20 @@ public final class Execution extends ForwardingContext implements CatalogContext
 
     /** Charges the work of processing value once to the budget, if there is one. */
     public void chargeValue(@Nullable Object value) {
-        if (isReplay) {
+        if (isWorkMetered) {
             context.chargeBudget(WorkBudget.estimateWork(value));
+        }
+        if (isReplay) {
             context.chargeCost(ValueCosts.estimateCost(value));
         }
+    }
+
+    /** Starts a row of a build. The context is told of its work, and of its memory whatever earlier rows have reserved. */
+    public void beginMeteredRow() {
+        isWorkMetered = true;
+        memoryBytes = 0;
+        reservedBytes = 0;
+        reservedValueBytes = 0;
     }
 
     @Override

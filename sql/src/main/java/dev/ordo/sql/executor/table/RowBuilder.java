@@ -116,6 +116,7 @@ public final class RowBuilder {
     }
 
     private @Nullable Object @Nullable [] readRow(byte[] key, byte[] value) {
+        execution.beginMeteredRow();
         execution.chargeRows(1);
         @Nullable Object[] row = new Object[build.source().columns().size()];
         decoder.decode(key, value, row, execution);
