@@ -46,6 +46,7 @@ import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreWriter;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +104,9 @@ public final class StateMachine {
                 writer,
                 () -> smallestHeap.getByteCount(getOrderState().getConfiguration()),
                 record::getOrderedTimeMillis,
+                () -> record.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS
+                        ? record.getVoterClocks(getOrderState().getConfiguration())
+                        : Map.of(),
                 new ShortBatchEvaluator(sqlEngine, dictionary, writer));
         this.sqlEngine = sqlEngine;
         Replayer replayer = new Replayer(sqlEngine, dictionary, locks);

@@ -251,7 +251,11 @@ public final class BuildTable {
             }
             for (KeyRange range : build.header.replacedRanges()) {
                 Outcome conflict = rowLocks.findForbiddenWrite(
-                        commit, range.start(), range.end(), key -> materialization.findWrite(key, writer));
+                        commit,
+                        range.start(),
+                        range.end(),
+                        build.header.insertedStorageIds().contains(TableWatches.getStorageId(range.start())),
+                        key -> materialization.findWrite(key, writer));
                 if (conflict != null) {
                     return conflict;
                 }

@@ -13,7 +13,9 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine's scalar state. It is stored as one row with every published snapshot. */
@@ -142,6 +144,13 @@ public final class ClusterRecord {
     /** Returns the latest time that the clocks of a majority have reached. A minority of wrong clocks cannot move it. */
     public long getOrderedTimeMillis() {
         return orderedTimeMillis;
+    }
+
+    /** Returns the wall clock in the last lease of each voter, by its id. */
+    public Map<Integer, Long> getVoterClocks(Configuration configuration) {
+        return configuration.sites().stream()
+                .filter(Configuration.Site::isVoter)
+                .collect(Collectors.toMap(Configuration.Site::id, site -> wallClockMillisBySite[site.id()]));
     }
 
     public boolean isReplayEnabled() {

@@ -17,10 +17,12 @@ import dev.ordo.statemachine.message.RowLockRequest;
 import dev.ordo.storage.StoreWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -66,10 +68,11 @@ public final class LockTable {
             StoreWriter writer,
             LongSupplier smallestHeapBytes,
             LongSupplier orderedTimeMillis,
+            Supplier<Map<Integer, Long>> voterClocks,
             ShortBatches.Evaluator batchEvaluator) {
         this.writer = writer;
         this.queues = new LockQueues(writer);
-        this.absentSites = new AbsentSites(writer);
+        this.absentSites = new AbsentSites(writer, voterClocks);
         this.smallestHeapBytes = smallestHeapBytes;
         this.orderedTimeMillis = orderedTimeMillis;
         this.batchEvaluator = batchEvaluator;

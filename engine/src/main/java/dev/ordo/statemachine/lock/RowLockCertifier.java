@@ -95,14 +95,19 @@ public final class RowLockCertifier {
         return matchKey == null ? null : new Outcome.Conflict(matchKey, YIELD_REASON);
     }
 
-    /** As the other overload, for writes in one table that are too many to list. They lie in [start, end), and writeFinder finds each. */
+    /** As the other overload, for writes in one table that are too many to list. They lie in [start, end), and writeFinder finds each. With hasOnlyNewKeys, none changes a stored row. */
     public Outcome.@Nullable Conflict findForbiddenWrite(
-            Message.Commit commit, byte[] start, byte[] end, Function<byte[], @Nullable Write> writeFinder) {
+            Message.Commit commit,
+            byte[] start,
+            byte[] end,
+            boolean hasOnlyNewKeys,
+            Function<byte[], @Nullable Write> writeFinder) {
         if (!locks.hasRowLocks()) {
             return null;
         }
         long sessionId = commit.guards().rowLocks().sessionId();
-        if (locks.isLockedByOther(new RowLock(end, RowLockMode.UPDATE), sessionId)) {
+        if (locks.isLockedByOther(
+                hasOnlyNewKeys ? createInsertionLock(start) : new RowLock(end, RowLockMode.UPDATE), sessionId)) {
             return createConflict(start); // No row has the key end, so the whole table is locked.
         }
         Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);

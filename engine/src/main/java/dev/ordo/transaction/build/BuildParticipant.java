@@ -173,6 +173,7 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
                                     .distinct()
                                     .map(KeyRange::ofStorage)
                                     .toList(),
+                            List.of(),
                             List.of())
                     .encode());
             for (int start = 0; start < encoding.size(); start += OwnBuild.CHUNK_BYTES) {

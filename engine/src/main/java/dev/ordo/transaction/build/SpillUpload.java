@@ -8,6 +8,8 @@ import dev.ordo.bulk.KeyRange;
 import dev.ordo.coordinator.admission.CpuPacer;
 import dev.ordo.coordinator.build.OwnBuild;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.lock.RowLock;
+import dev.ordo.sql.lock.RowLockMode;
 import dev.ordo.statemachine.build.BuildHeader;
 import dev.ordo.statemachine.build.SpilledReads;
 import dev.ordo.statemachine.certification.Read;
@@ -16,7 +18,9 @@ import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.message.RowChecksum;
 import dev.ordo.statemachine.message.Step;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Cursor;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -62,7 +66,11 @@ final class SpillUpload {
                         transaction.getSnapshotSeqno(),
                         List.copyOf(Maps.filterKeys(reads.getSpansByStorageId(), isCertified::test)
                                 .values()),
-                        Lists.transform(spans, span -> new KeyRange(span.key(), requireNonNull(span.end()))))
+                        Lists.transform(spans, span -> new KeyRange(span.key(), requireNonNull(span.end()))),
+                        spans.stream()
+                                .filter(span -> hasOnlyNewKeys(span, writes))
+                                .map(Write::getStorageId)
+                                .toList())
                 .encode());
         reads.visitReads(read -> {
             if (isCertified.test(TableWatches.getStorageId(read.key()))) {
@@ -78,6 +86,28 @@ final class SpillUpload {
             });
         }
         sendChunk();
+    }
+
+    /** Returns true only if no write in span changes a stored row. It reads the writes only if a lock on their table would otherwise refuse them. */
+    private boolean hasOnlyNewKeys(Write span, SpilledWrites writes) {
+        if (transaction.initialClusterVersion < ClusterVersion.SECOND_CORRECTIONS) {
+            return false;
+        }
+        byte[] end = requireNonNull(span.end());
+        try (Cursor rows = new KeyRange(span.key(), end).scan(transaction.getSnapshot())) {
+            if (!rows.next()) {
+                return true;
+            }
+        }
+        if (!transaction.database.stateMachine.getLocks().isLocked(new RowLock(end, RowLockMode.UPDATE))) {
+            return false;
+        }
+        boolean[] changesRow = {false};
+        writes.visitNetWrites(span.getStorageId(), write -> {
+            changesRow[0] = changesRow[0] || transaction.getSnapshot().get(write.key(), BlockingMode.BLOCKING) != null;
+            CpuPacer.paceCurrentTask();
+        });
+        return !changesRow[0];
     }
 
     private void addBytes(int byteCount) {

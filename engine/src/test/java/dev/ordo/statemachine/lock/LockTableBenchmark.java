@@ -14,6 +14,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Prints the apply thread's CPU time for the row locks of one transaction, beside 40,000 other holders. It leaves out the store's put and delete. */
@@ -30,7 +31,7 @@ final class LockTableBenchmark {
                 StoreWriter.class,
                 (_, method, arguments) ->
                         method.getReturnType() == void.class ? null : method.invoke(store, arguments));
-        LockTable table = new LockTable(writer, () -> 1L << 30, () -> 0, null);
+        LockTable table = new LockTable(writer, () -> 1L << 30, () -> 0, Map::of, null);
         long ticket = 0;
         for (int round = 0; round < 5; round++) {
             long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();

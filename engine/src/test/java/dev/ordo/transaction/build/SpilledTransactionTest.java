@@ -13,6 +13,7 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.StreamCopy;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
+import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.statement.TransactionSavepoint;
 import java.util.Arrays;
 import org.junit.jupiter.api.AfterEach;
@@ -129,6 +130,42 @@ class SpilledTransactionTest {
                 .isEqualTo("40001");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | SELECT count(*) FROM (SELECT FROM events FOR SHARE) e | INSERT INTO events SELECT -id, 1, 0 FROM events
+            true  | SELECT count(*) FROM (SELECT FROM events FOR SHARE) e | INSERT INTO events SELECT id + 1, 1, 0 FROM events
+            false | SELECT count(*) FROM (SELECT FROM events FOR SHARE) e | UPDATE events SET speed = 1
+            false | LOCK events IN SHARE MODE                             | INSERT INTO events SELECT -id, 1, 0 FROM events
+            false | LOCK events IN SHARE MODE                             | INSERT INTO events SELECT id + 1, 1, 0 FROM events
+            """)
+    void lockOnAllRowsPermitsOnlyASpilledInsertion(boolean isCommitted, String lock, String statement) {
+        client.run("INSERT INTO events SELECT 2 * n, 1, 0 FROM generate_series(1, 20500) n");
+        cluster.settle();
+        other.execute(lock);
+
+        client.execute(statement);
+        uploadTransaction(cluster.connect(3));
+
+        if (isCommitted) {
+            assertThat(client.commit()).isPositive();
+        } else {
+            assertThat(catchError(client::commit)).hasMessageContaining("row lock");
+        }
+    }
+
+    @Test
+    void waitingUpdateLocksItsSpilledRows() {
+        client.run(INSERT, 1);
+        client.rowLockPolicy = RowLockPolicy.WAIT;
+        client.execute("UPDATE events SET speed = 1");
+
+        assertThat(catchError(() -> other.run("SELECT FROM events WHERE id = 1 FOR UPDATE NOWAIT"))
+                        .code())
+                .isEqualTo("55P03");
+        uploadTransaction();
+        assertThat(client.commit()).isPositive();
+    }
+
     @Test
     void loadsOfDisjointRangesBothCommit() {
         client.execute(INSERT, 1);
@@ -182,7 +219,11 @@ class SpilledTransactionTest {
     }
 
     private void uploadTransaction() {
+        uploadTransaction(other);
+    }
+
+    private void uploadTransaction(TestClient observer) {
         cluster.await(client.getTransaction().prepareCommit(BlockingMode.BLOCKING));
-        assertThat(other.run("SELECT work FROM ordo_builds")).containsExactly("large transaction");
+        assertThat(observer.run("SELECT work FROM ordo_builds")).containsExactly("large transaction");
     }
 }

@@ -12,9 +12,12 @@ import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.transaction.client.RowLockPolicy;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RowLocksAcrossSitesTest extends ClusterLockFixture {
@@ -92,6 +95,46 @@ class RowLocksAcrossSitesTest extends ClusterLockFixture {
         } else {
             assertThat(catchError(holder::commit)).hasMessageContaining("lost its row locks");
         }
+    }
+
+    @Test
+    void deadSiteLosesItsRowLocksBesideASlowClock() {
+        cluster.getSite(2).wallClockOffsetMicros = -120_000_000;
+        connect(3, RowLockPolicy.FAIL).execute(LOCK_FIRST_SEAT);
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.getSite(3).setCutOff(true);
+        cluster.orderEntry(new View(0, 1, List.of(1, 2), View.Reason.MEMBERS_CHANGED));
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(catchError(() -> cluster.connect(1).run("DELETE FROM seats WHERE id = 1"))
+                        .code())
+                .isEqualTo("40001");
+        cluster.getSite(2).restartAt(cluster.getSite(2).store.getPublishedSeqno());
+
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(readRows(connect(1, RowLockPolicy.FAIL).execute(LOCK_FIRST_SEAT)))
+                .containsExactly("0");
+        cluster.agreement.assertSitesAgree();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"bytea[], 6, true", "inet[], 6, true", "bytea[], 5, false"})
+    void escrowHoldersShareARowWithAnUnchangedArray(String type, int clusterVersion, boolean isCommitted) {
+        VirtualCluster versionedCluster = new VirtualCluster(3, clusterVersion);
+        TestClient first = versionedCluster.connect(1);
+        first.run("CREATE TABLE trains (id int PRIMARY KEY, sold int, tags %s DEFAULT '{10.0.0.1}')".formatted(type));
+        first.run("ALTER TABLE trains ALTER sold SET (escrow = unchecked)");
+        first.run("INSERT INTO trains VALUES (1, 0)");
+        first.execute("SELECT FROM trains FOR UPDATE");
+        versionedCluster.connect(1).execute("SELECT FROM trains FOR UPDATE");
+        assertThat(catchError(() -> versionedCluster.connect(1).run("UPDATE trains SET tags = '{10.0.0.2}'")))
+                .hasMessageContaining("row lock");
+
+        first.execute("UPDATE trains SET sold = sold + 1");
+        CompletableFuture<Long> commit = first.startCommit();
+        versionedCluster.settle();
+
+        assertThat(commit.state()).isEqualTo(isCommitted ? Future.State.SUCCESS : Future.State.FAILED);
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.lock.RowLockMode;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,10 @@ public final class RowChanges {
 
     private final Map<Integer, Columns> columnsByStorageId = new ConcurrentHashMap<>();
 
+    private final boolean hasVersion5Semantics;
+
     private RowChanges(Catalog catalog) {
+        this.hasVersion5Semantics = catalog.hasVersion5Semantics();
         for (Table table : catalog.getObjects(Table.class)) {
             tablesByStorageId.put(table.storageId(), table);
             table.indexes().forEach(index -> tablesByStorageId.putIfAbsent(index.storageId(), table));
@@ -76,12 +80,30 @@ public final class RowChanges {
         } catch (RuntimeException _) {
             return RowLockMode.UPDATE; // Another definition of the table has encoded newValue.
         }
-        if (TableLayout.haveDifference(columns.keyIndexes, oldRow, newRow)) {
+        if (haveDifference(columns.layout, columns.keyIndexes, oldRow, newRow)) {
             return RowLockMode.UPDATE;
         }
-        return columns.hasEscrow && !TableLayout.haveDifference(columns.plainIndexes, oldRow, newRow)
+        return columns.hasEscrow && !haveDifference(columns.layout, columns.plainIndexes, oldRow, newRow)
                 ? RowLockMode.ESCROW
                 : RowLockMode.NO_KEY_UPDATE;
+    }
+
+    /** Equal values may be unequal objects, as lists of byte arrays are, so their encodings decide. */
+    private boolean haveDifference(
+            TableLayout layout, int[] columnIndexes, @Nullable Object[] oldRow, @Nullable Object[] newRow) {
+        return TableLayout.haveDifference(columnIndexes, oldRow, newRow)
+                && (hasVersion5Semantics
+                        || !Arrays.equals(
+                                encodeColumns(layout, columnIndexes, oldRow),
+                                encodeColumns(layout, columnIndexes, newRow)));
+    }
+
+    private static byte[] encodeColumns(TableLayout layout, int[] columnIndexes, @Nullable Object[] row) {
+        @Nullable Object[] selected = new Object[row.length];
+        for (int index : columnIndexes) {
+            selected[index] = row[index];
+        }
+        return layout.encodeValue(selected);
     }
 
     /** As in PostgreSQL, the key columns are those that a foreign key could reference. A generated column follows its inputs. */
