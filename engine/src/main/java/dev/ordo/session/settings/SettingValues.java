@@ -150,12 +150,12 @@ public final class SettingValues {
         return new SettingValues(newValues, customValues, this);
     }
 
-    /** Returns these values with an application-defined setting, whose {@code name} is in lower case. */
     /** Returns the custom settings that are not empty. One that a transaction has defined is empty after it. */
     public SortedMap<String, String> listCustomValues() {
         return new TreeMap<>(Maps.filterValues(customValues, value -> !value.isEmpty()));
     }
 
+    /** Returns these values with an application-defined setting, whose {@code name} is in lower case. */
     SettingValues withCustom(String name, String value) {
         Map<String, String> newValues = new HashMap<>(customValues);
         newValues.put(name, value);

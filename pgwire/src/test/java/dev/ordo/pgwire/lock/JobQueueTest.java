@@ -31,6 +31,19 @@ class JobQueueTest extends ServerFixture {
     }
 
     @Test
+    void pipelineThatYieldsToTheBatchKeepsItsOrder() throws IOException {
+        assertThat(client.queryRows("BEGIN; " + LOCK_BATCH)).containsExactly("2", "3");
+
+        otherClient.add('Q', ADD_MATCH);
+        otherClient.add('Q', "INSERT INTO jobs VALUES (5, 'email', false)");
+        otherClient.add('Q', "UPDATE jobs SET kind = 'refund' WHERE id > 3").send();
+
+        assertThat(otherClient.readUntilReady()).contains("C:INSERT 0 1");
+        assertThat(otherClient.readUntilReady()).contains("C:INSERT 0 1");
+        assertThat(otherClient.readUntilReady()).contains("C:UPDATE 2");
+    }
+
+    @Test
     void shortBatchThatOutlastsTheYieldingOfANewJobCommits() throws IOException {
         assertThat(client.queryRows("BEGIN; " + LOCK_BATCH)).containsExactly("2", "3");
         otherClient.queryRows(ADD_MATCH);
