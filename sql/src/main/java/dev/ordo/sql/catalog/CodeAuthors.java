@@ -47,24 +47,6 @@ public final class CodeAuthors {
         return findRole(catalog, table, true);
     }
 
-    /**
-     * Returns searchPath without the schemas of caller, in which it could replace what the code of table names. Returns null if nothing has
-     * to be removed, as when caller has the privileges of role anyway.
-     */
-    public static @Nullable List<String> restrictSearchPath(
-            Catalog catalog, Table table, Role role, AccessControl caller, List<String> searchPath) {
-        if (caller.canActAs(role.oid())) {
-            return null;
-        }
-        List<String> trusted = searchPath.stream()
-                .filter(name -> {
-                    Schema schema = catalog.findSchema(name);
-                    return schema == null || schema.oid() == table.schemaOid() || !caller.canActAs(schema.ownerOid());
-                })
-                .toList();
-        return trusted.size() == searchPath.size() ? null : trusted;
-    }
-
     private static @Nullable Role findRole(Catalog catalog, Table table, boolean firesTriggers) {
         List<Table> tables = Stream.concat(
                         Partitions.listPathToRoot(catalog, table).stream().skip(1),
@@ -84,6 +66,9 @@ public final class CodeAuthors {
     private @Nullable Role findCommonRole(int ownerOid, List<Table> tables) {
         Set<Integer> authorOids = new LinkedHashSet<>();
         tables.forEach(table -> addAuthors(table, authorOids));
+        if (!authorOids.stream().allMatch(oid -> catalog.findObject(oid) instanceof Role)) {
+            return null; // The author of a trigger has been dropped.
+        }
         List<AccessControl> authors =
                 authorOids.stream().map(this::createAccess).toList();
         return Stream.concat(Stream.of(ownerOid), authorOids.stream())
@@ -109,6 +94,10 @@ public final class CodeAuthors {
             authorOids.add(table.header().ownerOid());
         }
         for (Trigger trigger : listTriggers(table, _ -> true)) {
+            if (trigger.authorOid() != 0) {
+                authorOids.add(trigger.authorOid());
+            }
+            // Neither a dump nor an earlier cluster version records the author.
             Stream.concat(
                             trigger.timing() == TriggerTiming.BEFORE ? Stream.of(trigger.routineOid()) : Stream.empty(),
                             Stream.ofNullable(trigger.condition())

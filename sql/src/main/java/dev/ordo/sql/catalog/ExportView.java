@@ -138,6 +138,7 @@ public final class ExportView {
                 null,
                 0,
                 List.of(),
-                true);
+                true,
+                0);
     }
 }

@@ -239,18 +239,6 @@ public record Table(
                 .toList();
     }
 
-    /** Returns whether a check, or the condition of an enabled trigger, calls a STABLE routine. */
-    public boolean hasStableConditions(Catalog catalog) {
-        return Stream.concat(
-                        checks.stream().map(CheckConstraint::condition),
-                        triggers.stream()
-                                .filter(Trigger::isEnabled)
-                                .flatMap(trigger -> Stream.ofNullable(trigger.condition())))
-                .flatMap(tree -> tree.getDependencies().stream())
-                .anyMatch(dependency -> catalog.findObject(dependency.oid()) instanceof Routine routine
-                        && routine.volatility() == Routine.Volatility.STABLE);
-    }
-
     /** Returns a copy in which {@code mapper} has replaced every stored expression but the conditions of triggers. */
     public Table mapExpressions(UnaryOperator<StoredTree> mapper) {
         return withColumns(columns.stream()

@@ -1,5 +1,6 @@
 package dev.ordo.sql.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columnIds the columns of UPDATE OF; empty if every UPDATE fires it
  * @param condition that of WHEN, in which a column is qualified by {@code old} or {@code new}
+ * @param authorOid the role that created it without owning the table, or 0
  */
 public record Trigger(
         int oid,
@@ -22,7 +24,8 @@ public record Trigger(
         @Nullable StoredTree condition,
         int routineOid,
         List<String> arguments,
-        boolean isEnabled) {
+        boolean isEnabled,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int authorOid) {
     /** Returns whether UPDATE OF or the condition names {@code column} of the trigger's {@code table}. */
     public boolean usesColumn(Table table, Column column) {
         return columnIds.contains(column.id()) || (condition != null && condition.dependsOn(table, column));
@@ -51,6 +54,7 @@ public record Trigger(
                 newCondition,
                 routineOid,
                 arguments,
-                newIsEnabled);
+                newIsEnabled,
+                authorOid);
     }
 }

@@ -333,7 +333,8 @@ record InheritedMembers(DdlContext context) {
                                 parent, trigger.condition(), partition, ExpressionKind.TRIGGER_CONDITION, Types.BOOL),
                 trigger.routineOid(),
                 trigger.arguments(),
-                (copy != null && keepsState) ? copy.isEnabled() : trigger.isEnabled())));
+                (copy != null && keepsState) ? copy.isEnabled() : trigger.isEnabled(),
+                trigger.authorOid())));
         linkMember(partitionOid, oid, trigger.oid());
     }
 

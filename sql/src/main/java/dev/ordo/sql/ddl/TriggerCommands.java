@@ -73,7 +73,11 @@ final class TriggerCommands {
                 condition,
                 function.oid(),
                 statement.arguments(),
-                true)));
+                true,
+                (context.access.canActAs(table.header().ownerOid())
+                                || context.getCatalog().hasVersion5Semantics())
+                        ? 0
+                        : context.access.getRole().oid())));
     }
 
     private Routine getFunction(QualifiedName name) {

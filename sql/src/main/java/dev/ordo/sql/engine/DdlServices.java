@@ -25,6 +25,7 @@ import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableBuild;
+import dev.ordo.sql.catalog.TrustedSearchPath;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -276,7 +277,7 @@ final class DdlServices implements DdlSupport {
         try {
             return execution.runAs(
                     role.name(),
-                    CodeAuthors.restrictSearchPath(catalog, table, role, caller, execution.getSearchPath()),
+                    new TrustedSearchPath(catalog, table, role).restrict(execution.getSearchPath(), caller),
                     true,
                     action);
         } catch (SqlException e) {

@@ -11,6 +11,7 @@ import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.ObjectNames;
 import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.Table;
@@ -50,6 +51,9 @@ public final class Execution extends ForwardingContext implements CatalogContext
 
     public static final int WORK_UNITS_PER_ROW = 256;
 
+    /** A referential action runs as role for callerName, which lacks the privileges of role. */
+    private record Delegation(Role role, String callerName) {}
+
     private record Caller(String roleName, @Nullable Caller outer) {}
 
     private final StatementRunner runner;
@@ -66,6 +70,8 @@ public final class Execution extends ForwardingContext implements CatalogContext
     private @Nullable List<String> searchPathOverride;
     /** The roles that roleOverride has replaced. An error may reach each of them. */
     private @Nullable Caller callers;
+
+    private @Nullable Delegation delegation;
 
     private boolean isWriteAllowed = true;
     private boolean isWorkMetered;
@@ -255,6 +261,42 @@ public final class Execution extends ForwardingContext implements CatalogContext
             isWriteAllowed = wasWriteAllowed;
             isMaintainingIndex = wasMaintainingIndex;
         }
+    }
+
+    /** Runs action, a referential action that will change to role, so that {@link #findInvokerName} knows who has caused it. */
+    public <T> T runDelegated(Role role, Supplier<T> action) {
+        if (isVersion5Replay()) {
+            return action.get();
+        }
+        Delegation outer = delegation;
+        boolean isCallerDelegated = outer != null && outer.role.name().equals(getRoleName());
+        if (isCallerDelegated || !getAccessControl().canActAs(role.oid())) {
+            delegation = new Delegation(role, (outer != null && isCallerDelegated) ? outer.callerName : getRoleName());
+        }
+        try {
+            return action.get();
+        } finally {
+            delegation = outer;
+        }
+    }
+
+    /**
+     * Returns the role for routine, which is not SECURITY DEFINER, or null for the current one. A referential action lends its role only
+     * to the routines of owners that have its privileges. Any other runs as it does in the caller's own statements.
+     */
+    public @Nullable String findInvokerName(Routine routine) {
+        Delegation current = delegation;
+        int ownerOid = routine.header().ownerOid();
+        if (current == null
+                || ownerOid == current.role.oid()
+                || !current.role.name().equals(getRoleName())
+                || new AccessControl(catalog, catalog.getRole(ownerOid)).canActAs(current.role.oid())) {
+            return null;
+        }
+        if (catalog.hasVersion5Semantics()) {
+            denyReplay("a referential action with the code of another role");
+        }
+        return current.callerName;
     }
 
     /** Returns whether this is a replay that must give the result of cluster version 5. A first execution is free to differ. */

@@ -199,12 +199,6 @@ final class CompilerContext extends PlanningContext {
         return environment.getPartitionTree(table);
     }
 
-    /** Returns whether the writers of table need a snapshot for the STABLE routines in their checks and trigger conditions. */
-    boolean hasStableConditions(Table table) {
-        return table.hasStableConditions(catalog)
-                || (table.isPartitioned() && getPartitionTree(table).hasStableConditions());
-    }
-
     Scalar readTableOid(LogicalPlan.TableRows rows) {
         referencedSlots.set(rows.getKeySlot());
         return new TableOid(

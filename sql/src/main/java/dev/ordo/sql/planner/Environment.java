@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What plans depend on: one version of the catalog and the site's built-in objects. Thread-safe. */
 public final class Environment {
+    private record ConditionsKey(int tableOid, boolean includesChecks) {}
+
     private final Catalog catalog;
     private final FunctionRegistry functions;
     private final SiteObjects siteObjects;
@@ -30,6 +32,7 @@ public final class Environment {
     private final Map<Table, TableWriter> writers = Collections.synchronizedMap(new IdentityHashMap<>());
 
     private final Map<Integer, PartitionTree> partitionTreesByOid = new ConcurrentHashMap<>();
+    private final Map<ConditionsKey, StableConditions> stableConditions = new ConcurrentHashMap<>();
     private final Supplier<Map<Integer, Table>> tablesByDeferrableStorageId =
             Suppliers.memoize(this::indexDeferrableKeys);
 
@@ -72,6 +75,12 @@ public final class Environment {
                 root.oid(),
                 _ -> new PartitionTree(
                         catalog, root, table -> TableCompiler.compileRouter(this, table, root), this::getWriter));
+    }
+
+    StableConditions getStableConditions(Table table, boolean includesChecks) {
+        return stableConditions.computeIfAbsent(
+                new ConditionsKey(table.oid(), includesChecks),
+                _ -> StableConditions.classify(catalog, table, includesChecks));
     }
 
     private Map<Integer, Table> indexDeferrableKeys() {

@@ -80,6 +80,7 @@ final class InsertCompiler {
 
     CompiledQuery compile() {
         modification.relation.checkPrivilege(Privilege.INSERT);
+        modification.isolateConditions(true);
         TableTriggers.Selection triggers = modification.selectTriggers(TriggerEvent.INSERT, Set.of());
         int tableScanCount = context.tableScanCount;
         BoundQuery source = insert.source();

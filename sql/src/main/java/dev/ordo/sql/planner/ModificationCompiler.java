@@ -90,7 +90,6 @@ final class ModificationCompiler {
                 : TableCompiler.compileWriter(context.environment, definition, table, true);
         context.needsSnapshot |=
                 table.isPartitioned() && context.getPartitionTree(definition).hasBeforeTriggers();
-        context.needsSnapshot |= !context.catalog.hasVersion5Semantics() && context.hasStableConditions(definition);
         context.isModifying = true;
         context.isWriting = true;
     }
@@ -104,6 +103,16 @@ final class ModificationCompiler {
                 table.isPartitioned() ? new PartitionedTarget(context.getPartitionTree(rows.table)) : null,
                 checks,
                 context.referencedSlots.get(rows.getKeySlot()));
+    }
+
+    /** Gives the statement a snapshot if a STABLE routine in a trigger condition, or in a check if it writesRows, could see its changes. */
+    void isolateConditions(boolean writesRows) {
+        if (!context.catalog.hasVersion5Semantics()) {
+            StableConditions conditions = context.environment.getStableConditions(relation.table, writesRows);
+            context.needsSnapshot |= conditions == StableConditions.MAY_READ_TARGET;
+            context.stableCallCount +=
+                    conditions == StableConditions.NONE ? 0 : 1; // A volatile routine may write the other tables.
+        }
     }
 
     void markTargetRead() {
@@ -123,6 +132,7 @@ final class ModificationCompiler {
 
     CompiledQuery compileUpdate(BoundStatement.Update update) {
         relation.checkPrivilege(Privilege.UPDATE);
+        isolateConditions(true);
         FromCompiler.From from = joinTarget(update.from());
         ExpressionCompiler expressions = new ExpressionCompiler(context, from.createScope(outerScope));
         LogicalPlan source = from.source().filter(expressions.compileConjuncts(update.where()));
@@ -169,6 +179,7 @@ final class ModificationCompiler {
 
     CompiledQuery compileDelete(BoundStatement.Delete delete) {
         relation.checkPrivilege(Privilege.DELETE);
+        isolateConditions(false);
         TableTriggers.Selection triggers = selectTriggers(TriggerEvent.DELETE, Set.of());
         FromCompiler.From from = joinTarget(delete.using());
         ExpressionCompiler expressions = new ExpressionCompiler(context, from.createScope(outerScope));

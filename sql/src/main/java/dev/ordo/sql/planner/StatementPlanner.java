@@ -343,7 +343,8 @@ public final class StatementPlanner {
                 scope == RowInserter.Scope.ALL ? writer.selectTriggers(TriggerEvent.INSERT, Set.of()) : null,
                 table.isPartitioned() ? createRouter(definition, scope, execution) : null,
                 scope == RowInserter.Scope.ALL,
-                context.stableCallCount > 0 || context.hasStableConditions(definition),
+                context.stableCallCount > 0
+                        || context.environment.getStableConditions(definition, true) != StableConditions.NONE,
                 execution);
     }
 

@@ -138,7 +138,7 @@ public final class CompiledRoutine {
     public @Nullable Object call(SqlType resultType, @Nullable Object[] arguments, Execution execution) {
         String roleName = routine.isSecurityDefiner()
                 ? execution.getCatalog().getRole(routine.header().ownerOid()).name()
-                : null;
+                : execution.findInvokerName(routine);
         try {
             return execution.<@Nullable Object>runAs(
                     roleName,

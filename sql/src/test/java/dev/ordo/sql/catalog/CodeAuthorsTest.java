@@ -128,6 +128,57 @@ class CodeAuthorsTest {
         assertThat(getError("DELETE FROM trips")).hasMessage("original as ordo");
     }
 
+    @Test
+    void referentialActionIgnoresNamesakesInASharedSchema() {
+        database.executeScript("""
+                CREATE SCHEMA shared;
+                GRANT USAGE, CREATE ON SCHEMA shared TO app;
+                CREATE TABLE bookings (trip int REFERENCES trips ON DELETE CASCADE);
+                INSERT INTO bookings VALUES (1);
+                CREATE TABLE refunds (trip int);
+                CREATE FUNCTION refund() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO refunds VALUES (OLD.trip); RETURN OLD; END $$;
+                CREATE TRIGGER refund BEFORE DELETE ON bookings FOR EACH ROW EXECUTE FUNCTION refund();
+                SET role = app;
+                CREATE TABLE shared.refunds (trip int);
+                SET search_path = shared, public;
+                DELETE FROM trips""");
+        assertThat(database.query("TABLE shared.refunds")).isEmpty();
+    }
+
+    @Test
+    void referentialActionRunsAnOverloadOfTheCallerAsTheCaller() {
+        database.executeScript("""
+                CREATE TABLE bookings (trip int REFERENCES trips ON DELETE CASCADE);
+                INSERT INTO bookings VALUES (1);
+                CREATE FUNCTION describe_caller(bigint) RETURNS text RETURN 'original';
+                CREATE FUNCTION report() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE '%', describe_caller(1); END $$;
+                CREATE TRIGGER report BEFORE DELETE ON bookings FOR EACH ROW EXECUTE FUNCTION report();
+                SET role = app;
+                CREATE FUNCTION describe_caller(int) RETURNS text RETURN 'overload as ' || current_user""");
+        assertThat(getError("DELETE FROM trips")).hasMessage("overload as app");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET role = app; ALTER FUNCTION report_role OWNER TO staff",
+                "REVOKE TRIGGER ON bookings FROM app",
+                "ALTER FUNCTION report_role OWNER TO ordo"
+            })
+    void triggerKeepsItsAuthor(String change) {
+        database.executeScript("""
+                CREATE ROLE staff;
+                GRANT staff TO app;
+                GRANT CREATE ON SCHEMA public TO staff;
+                CREATE TABLE bookings (trip int REFERENCES trips ON DELETE CASCADE);
+                INSERT INTO bookings VALUES (1);
+                GRANT TRIGGER ON bookings TO app;
+                SET role = app;""" + REPORTING_TRIGGER_FUNCTION);
+        database.execute("CREATE TRIGGER report BEFORE DELETE ON bookings FOR EACH ROW EXECUTE FUNCTION report_role()");
+        database.executeScript("SET role = ordo; " + change + "; SET role = app");
+        assertThat(getError("DELETE FROM trips")).hasMessage("role=app");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"DELETE FROM trips", "SELECT clear_trips()"})
     void errorShowsNoRowToCallerUnderPolicy(String statement) {

@@ -41,7 +41,6 @@ public final class PartitionTree {
     private final Map<Integer, Leaf> leavesByStorageId = new HashMap<>();
     private final List<Table> layouts = new ArrayList<>();
     private boolean hasBeforeTriggers;
-    private boolean hasStableConditions;
 
     public PartitionTree(
             Catalog catalog,
@@ -71,7 +70,6 @@ public final class PartitionTree {
                 return layouts.size() - 1;
             });
             leavesByStorageId.put(table.storageId(), new Leaf(aligned, layoutIndex));
-            hasStableConditions |= table.hasStableConditions(catalog);
             hasBeforeTriggers |= table.triggers().stream()
                     .anyMatch(trigger -> trigger.timing() == DdlStatement.TriggerTiming.BEFORE);
         }
@@ -114,11 +112,6 @@ public final class PartitionTree {
 
     PartitionRouter getRouter(Table table) {
         return Objects.requireNonNull(routersByOid.get(table.oid()));
-    }
-
-    /** Returns whether {@link Table#hasStableConditions} holds for a leaf. */
-    public boolean hasStableConditions() {
-        return hasStableConditions;
     }
 
     public boolean hasBeforeTriggers() {

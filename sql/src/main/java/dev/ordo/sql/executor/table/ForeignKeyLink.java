@@ -3,7 +3,6 @@ package dev.ordo.sql.executor.table;
 import com.google.common.base.Suppliers;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
-import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CodeAuthors;
 import dev.ordo.sql.catalog.ForeignKey;
@@ -12,6 +11,7 @@ import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.RowSecurity;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TrustedSearchPath;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -28,8 +28,10 @@ import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -93,6 +95,7 @@ public final class ForeignKeyLink {
     private final String childCondition;
     private final Supplier<Boolean> actionCallsRoutines;
     private final Supplier<Optional<Role>> actionRole;
+    private final Map<Integer, TrustedSearchPath> searchPathsByRoleOid = new ConcurrentHashMap<>();
 
     public ForeignKeyLink(Catalog catalog, ForeignKey key, Table child, Table parent) {
         this.key = key;
@@ -418,36 +421,40 @@ public final class ForeignKeyLink {
         // The names in a function's body resolve as in the statement that caused the action.
         boolean needsSearchPath =
                 child.isPartitioned() || !child.triggers().isEmpty() || (isAction && actionCallsRoutines.get());
-        Role role = owner;
-        List<String> searchPath = needsSearchPath ? null : List.of();
-        if (!execution.isVersion5Replay()) {
-            // Without a role that suits all authors, the code runs as it does in the caller's own statements.
-            AccessControl caller = execution.getAccessControl();
-            role = isAction || child.partition() != null ? actionRole.get().orElse(caller.getRole()) : owner;
-            searchPath = needsSearchPath
-                    ? CodeAuthors.restrictSearchPath(catalog, child, role, caller, execution.getSearchPath())
-                    : searchPath;
-            if (catalog.hasVersion5Semantics()
-                    && (role.oid() != owner.oid() || (needsSearchPath && searchPath != null))) {
-                execution.denyReplay("a referential action with the code of another role");
-            }
+        // Without a role that suits all authors, the code runs as it does in the caller's own statements.
+        Role role = !execution.isVersion5Replay() && (isAction || child.partition() != null)
+                ? actionRole.get().orElseGet(() -> execution.getAccessControl().getRole())
+                : owner;
+        List<String> searchPath = needsSearchPath ? restrictSearchPath(role, execution) : List.of();
+        if (catalog.hasVersion5Semantics() && (role.oid() != owner.oid() || (needsSearchPath && searchPath != null))) {
+            execution.denyReplay("a referential action with the code of another role");
         }
         String roleName = role.oid() == owner.oid() ? null : role.name();
+        Supplier<Long> statement = () -> execution.runAs(
+                owner.name(),
+                searchPath,
+                true,
+                () -> execution.runNested(ACTION_DEPTH, () -> {
+                    StatementPlan plan = RowSecurity.of(child).isForced()
+                            ? execution.getRunner().getPlanWithoutPolicies(text, types, execution)
+                            : execution.getRunner().getPlan(text, types, execution);
+                    return execution.runAs(roleName, null, true, () -> plan.countRows(parameters, execution));
+                }));
         execution.triggerDepth++; // In PostgreSQL, a referential action is a trigger itself.
         try {
-            return execution.runAs(
-                    owner.name(),
-                    searchPath,
-                    true,
-                    () -> execution.runNested(ACTION_DEPTH, () -> {
-                        StatementPlan plan = RowSecurity.of(child).isForced()
-                                ? execution.getRunner().getPlanWithoutPolicies(text, types, execution)
-                                : execution.getRunner().getPlan(text, types, execution);
-                        return execution.runAs(roleName, null, true, () -> plan.countRows(parameters, execution));
-                    }));
+            return needsSearchPath ? execution.runDelegated(role, statement) : statement.get();
         } finally {
             execution.triggerDepth--;
         }
+    }
+
+    /** Returns null to keep the current search path. */
+    private @Nullable List<String> restrictSearchPath(Role role, Execution execution) {
+        return execution.isVersion5Replay()
+                ? null
+                : searchPathsByRoleOid
+                        .computeIfAbsent(role.oid(), _ -> new TrustedSearchPath(catalog, child, role))
+                        .restrict(execution.getSearchPath(), execution.getAccessControl());
     }
 
     private SqlException createMissingParent(@Nullable Object[] values, Execution execution) {
