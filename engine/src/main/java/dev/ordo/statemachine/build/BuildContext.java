@@ -77,6 +77,11 @@ final class BuildContext implements ExecutionContext {
     }
 
     @Override
+    public void reserveWorkingMemory(long byteCount) {
+        meter.reserveWorkingMemory(byteCount);
+    }
+
+    @Override
     public void reportObjectUse(List<Integer> oids) {
         for (int oid : oids) {
             if (catalog.findObject(oid) instanceof Relation relation) {

@@ -8,11 +8,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxWork in the units of {@link dev.ordo.sql.type.WorkBudget}
  * @param maxMemoryBytes the limit of its reservations and its entries
+ * @param maxWorkingBytes the limit for decoding it, or for planning a statement of a routine
  * @param maxEntryBytes the limit of the key and value of an entry
  * @param maxRowBytes the limit that is checked before a row is encoded
  * @param maxLocalRowBytes above this size, only a site with a larger heap can encode a row
  */
-record RowLimits(long maxWork, long maxMemoryBytes, long maxEntryBytes, long maxRowBytes, long maxLocalRowBytes) {
+record RowLimits(
+        long maxWork,
+        long maxMemoryBytes,
+        long maxWorkingBytes,
+        long maxEntryBytes,
+        long maxRowBytes,
+        long maxLocalRowBytes) {
     /** Stops the site. It must not abort what another site may have committed, and could not read that row from a copy either. */
     static final class HeapShortageException extends IllegalStateException {
         HeapShortageException(String message) {
@@ -20,8 +27,8 @@ record RowLimits(long maxWork, long maxMemoryBytes, long maxEntryBytes, long max
         }
     }
 
-    static final RowLimits STANDARD =
-            new RowLimits(1L << 28, 64L << 20, RowSizes.MAX_ROW_BYTES, RowSizes.MAX_ROW_BYTES, Long.MAX_VALUE);
+    static final RowLimits STANDARD = new RowLimits(
+            1L << 28, 64L << 20, 96L << 20, RowSizes.MAX_ROW_BYTES, RowSizes.MAX_ROW_BYTES, Long.MAX_VALUE);
 
     /** A row is in the heap at least this many times on its way to a file. */
     private static final int MIN_COPY_COUNT = 3;
@@ -29,6 +36,7 @@ record RowLimits(long maxWork, long maxMemoryBytes, long maxEntryBytes, long max
     /** Returns the limits of a commit at cluster version 5, which has none. It refuses only a row that has exhausted the heap of every site. */
     static RowLimits ofVersion5(long largestHeapBytes, long localHeapBytes) {
         return new RowLimits(
+                Long.MAX_VALUE,
                 Long.MAX_VALUE,
                 Long.MAX_VALUE,
                 Long.MAX_VALUE,

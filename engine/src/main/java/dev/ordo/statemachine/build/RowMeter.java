@@ -2,6 +2,7 @@ package dev.ordo.statemachine.build;
 
 import dev.ordo.sql.codec.RowSizes;
 import dev.ordo.sql.error.ReplayDeniedException;
+import java.util.concurrent.Semaphore;
 
 /** Counts the work and the memory of one row through all stages of a build. Used by one thread. */
 final class RowMeter {
@@ -12,6 +13,12 @@ final class RowMeter {
         }
     }
 
+    private static final long MIN_LARGE_ROW_BYTES = 8 << 20;
+
+    /** Of all threads of all builds, only its holder has a row that takes more. */
+    private static final Semaphore LARGE_ROW_PERMIT = new Semaphore(1, true);
+
+    private boolean holdsPermit;
     private RowLimits limits = RowLimits.STANDARD;
     private long allowance;
     private long work;
@@ -22,6 +29,14 @@ final class RowMeter {
         allowance = rowAllowance;
         work = 0;
         memoryBytes = 0;
+    }
+
+    /** Call it after each {@link #beginRow}, also if the row has failed. */
+    void endRow() {
+        if (holdsPermit) {
+            holdsPermit = false;
+            LARGE_ROW_PERMIT.release();
+        }
     }
 
     RowLimits getLimits() {
@@ -46,6 +61,21 @@ final class RowMeter {
         memoryBytes += byteCount;
         if (memoryBytes > limits.maxMemoryBytes()) {
             throw ReplayDeniedException.forLimit("maxMemoryBytes", limits.maxMemoryBytes());
+        }
+        awaitMemory(memoryBytes);
+    }
+
+    void reserveWorkingMemory(long byteCount) {
+        if (byteCount > limits.maxWorkingBytes()) {
+            throw ReplayDeniedException.forLimit("maxWorkingBytes", limits.maxWorkingBytes());
+        }
+        awaitMemory(byteCount);
+    }
+
+    private void awaitMemory(long byteCount) {
+        if (byteCount > MIN_LARGE_ROW_BYTES && !holdsPermit) {
+            LARGE_ROW_PERMIT.acquireUninterruptibly();
+            holdsPermit = true;
         }
     }
 

@@ -128,6 +128,8 @@ final class RowPipeline {
             }
         } catch (RuntimeException | StackOverflowError e) {
             throw createRowError(e);
+        } finally {
+            meter.endRow();
         }
     }
 
@@ -154,6 +156,7 @@ final class RowPipeline {
             return createRowError(e);
         } finally {
             context.isDescribingKey = false;
+            meter.endRow();
         }
     }
 
@@ -192,6 +195,8 @@ final class RowPipeline {
             throw e;
         } catch (RuntimeException | StackOverflowError e) {
             throw createRowError(e);
+        } finally {
+            meter.endRow();
         }
         return entries;
     }

@@ -39,6 +39,7 @@ final class QueryCompiler {
             RangeScope outerScope,
             QueryPosition position,
             Function<RangeScope, CompiledQuery> bodyCompiler) {
+        context.budget.chargeSlotSets();
         return context.budget.descend(PlanningBudget.QUERY_DEPTH, () -> {
             if (statement.with() == null) {
                 return bodyCompiler.apply(outerScope);

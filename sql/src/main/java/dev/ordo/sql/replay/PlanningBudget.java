@@ -21,6 +21,7 @@ public final class PlanningBudget {
     private static final int MAX_STEPS = 4_000_000;
     private static final int SLOTS_PER_STEP = 4;
     private static final int BYTES_PER_STEP = 128;
+    private static final int SLOT_SETS_PER_QUERY = 4;
     private static final int RESERVATION_STEP_BYTES = 128 << 10;
     private static final long MAX_FOLDING_WORK = 4 << 20;
 
@@ -102,6 +103,11 @@ public final class PlanningBudget {
             reservedBytes = estimateHeapBytes();
             memoryReservation.accept(reservedBytes);
         }
+    }
+
+    /** Accounts for the sets of slots that the plan of one query retains. Each is as long as the highest slot so far. */
+    public void chargeSlotSets() {
+        valueBytes += (long) SLOT_SETS_PER_QUERY * slotCount / Byte.SIZE;
     }
 
     /** Charges a fraction of a step for a reference to a value that exists already. */
