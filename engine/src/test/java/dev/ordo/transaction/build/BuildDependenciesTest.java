@@ -126,4 +126,32 @@ class BuildDependenciesTest {
 
         assertThat(catchError(client::commit).code()).isIn("40001", "23503");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            6 | UPDATE orders SET status = 1    | DROP TABLE tickets_2020 | true
+            5 | UPDATE orders SET status = 1    | DROP TABLE tickets_2020 | false
+            6 | UPDATE orders SET status = 1    | CREATE TABLE tickets_2028 PARTITION OF tickets FOR VALUES IN (2028) | true
+            6 | DELETE FROM orders WHERE id = 2 \
+                | CREATE TABLE tickets_2028 PARTITION OF tickets FOR VALUES IN (2028); INSERT INTO tickets VALUES (2028, 2) | false
+            """)
+    void changeOfAPartitionWithAForeignKeyAbortsOnlyTheWritersThatItAffects(
+            int clusterVersion, String write, String concurrentChange, boolean commits) {
+        createSchema(clusterVersion, """
+                CREATE TABLE orders (id int PRIMARY KEY, status int);
+                CREATE TABLE tickets (year int, order_id int REFERENCES orders DEFERRABLE INITIALLY DEFERRED) PARTITION BY LIST (year);
+                CREATE TABLE tickets_2020 PARTITION OF tickets FOR VALUES IN (2020);
+                CREATE TABLE tickets_2027 PARTITION OF tickets FOR VALUES IN (2027);
+                INSERT INTO orders VALUES (1, 0), (2, 0)""");
+        client.execute(write);
+        client.execute("INSERT INTO tickets VALUES (2027, 1)");
+        Arrays.stream(concurrentChange.split(";")).forEach(other::execute);
+        other.commit();
+
+        if (commits) {
+            assertThat(client.commit()).isPositive();
+        } else {
+            assertThat(catchError(client::commit).code()).isEqualTo("40001");
+        }
+    }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the {@link CertificationKeys} that a schema change invalidates from the catalogs before and after it. */
@@ -38,7 +39,8 @@ public final class CatalogInvalidation {
         Set<ObjectIndex.Key> newLookups = listLookups(newObject);
         addLookups(oldLookups, newLookups, before);
         addLookups(newLookups, oldLookups, after);
-        for (ForeignKey key : Sets.symmetricDifference(listForeignKeys(oldObject), listForeignKeys(newObject))) {
+        for (ForeignKey key : Sets.symmetricDifference(
+                listForeignKeys(oldObject, newObject), listForeignKeys(newObject, oldObject))) {
             addTreeStorage(before.findObject(key.referencedTableOid()), CertificationKeys::ofWriteRules);
         }
         for (CatalogObject object : Arrays.asList(oldObject, newObject)) {
@@ -101,8 +103,17 @@ public final class CatalogInvalidation {
         return object == null ? Set.of() : Set.copyOf(ObjectIndex.listKeys(object));
     }
 
-    private static Set<ForeignKey> listForeignKeys(@Nullable CatalogObject object) {
-        return object instanceof Table table ? Set.copyOf(table.foreignKeys()) : Set.of();
+    private Set<ForeignKey> listForeignKeys(@Nullable CatalogObject object, @Nullable CatalogObject otherVersion) {
+        if (!(object instanceof Table table)) {
+            return Set.of();
+        }
+        // A new or dropped partition's copy of a key is no new rule: a writer of the referenced table searches the
+        // partitioned table.
+        return table.foreignKeys().stream()
+                .filter(key -> otherVersion != null
+                        || before.hasVersion5Semantics()
+                        || Partitions.findParentMemberOid(table, key.oid()) == 0)
+                .collect(Collectors.toSet());
     }
 
     /** Adds those of lookups, which find an object in catalog, whose results change. otherLookups find its other version. */
