@@ -9,13 +9,16 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.participant.CommitResult;
+import dev.ordo.transaction.retry.RetryPolicy;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The one loop that commits a transaction, and runs its work again after a conflict. One thread at a time uses it. */
 public final class CommitLoop {
     private final @Nullable RepeatableWork work;
+    private final long startNanos;
     private Transaction attempt;
     private int attemptCount = 1;
     private boolean isUpdate;
@@ -30,6 +33,7 @@ public final class CommitLoop {
     public CommitLoop(Transaction transaction, @Nullable RepeatableWork work) {
         this.attempt = transaction;
         this.work = work;
+        this.startNanos = work == null ? 0 : transaction.state.services.getNanoTime();
     }
 
     /** Returns a loop that repeats the transaction's own statements. With isAutocommit, their held result may change. */
@@ -50,7 +54,10 @@ public final class CommitLoop {
             if (commit != null) {
                 return commit;
             }
-            if (work == null || !getResult().isConflict() || !work.allowsRetry(attempt, attemptCount)) {
+            if (work == null
+                    || !getResult().isConflict()
+                    || !work.allowsRetry(attempt, attemptCount)
+                    || !allowsRetryAfterRowLock()) {
                 break;
             }
             if (mode == BlockingMode.NON_BLOCKING) {
@@ -136,6 +143,16 @@ public final class CommitLoop {
         }
         result = outcome.resultNow();
         return null;
+    }
+
+    /** Returns false once row locks have aborted the commit for as long as a statement is repeated. A schema change would keep its turn meanwhile. */
+    private boolean allowsRetryAfterRowLock() {
+        if (!(getResult() instanceof CommitResult.Aborted aborted
+                && RowLockParticipant.isLockConflict(aborted.error()))) {
+            return true;
+        }
+        return RetryPolicy.AUTOCOMMIT_STATEMENT.allowsRetry(
+                attemptCount, attempt.state.services.getNanoTime() - startNanos);
     }
 
     /** Returns null if the next attempt may begin now. */

@@ -23,6 +23,7 @@ import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import dev.ordo.transaction.statement.OriginContext;
 import dev.ordo.transaction.statement.Reexecution;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -192,7 +193,13 @@ final class CommitPreparation {
         }
         requireWorker(mode);
         state.executor.runAttempt(current, mode, () -> {
-            requireNonNull(state.context.findTableBuilds()).finishExecution();
+            BuildParticipant builds = requireNonNull(state.context.findTableBuilds());
+            builds.finishExecution();
+            List<Integer> rewrittenStorageIds = builds.listRewrittenStorageIds();
+            if (!rewrittenStorageIds.isEmpty()) {
+                state.context.getRowLocks().lockRewrittenTables(rewrittenStorageIds, current.getSnapshotSeqno());
+                builds.prepareSites();
+            }
             return true;
         });
         current.endStep(null, "it completes a build");

@@ -1,7 +1,5 @@
 package dev.ordo.coordinator.build;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.admission.WorkerWaits;
 import dev.ordo.coordinator.commit.Futures;
@@ -118,25 +116,28 @@ public final class OwnBuild {
         if (!hasSeals) {
             completePhase(
                     tableBuilds.stream()
-                            .filter(build ->
-                                    build.site.scheduler.getNanoTime() - build.startNanos >= MIN_SEALED_AGE_NANOS)
+                            .filter(build -> build.phase == BuildPhase.BUILDING
+                                    && build.site.scheduler.getNanoTime() - build.startNanos >= MIN_SEALED_AGE_NANOS)
                             .toList(),
                     BuildPhase.SEALING);
             return;
         }
-        for (int round = 1; round <= MAX_SEAL_COUNT; round++) {
+        for (int sealCount = 0; !areSealed(tableBuilds); sealCount++) {
+            if (sealCount == MAX_SEAL_COUNT) {
+                throw BuildTable.createBacklogError();
+            }
             tableBuilds.forEach(OwnBuild::createNextSeal);
             completePhase(tableBuilds, BuildPhase.SEALING);
-            long chargedWork = tableBuilds.stream()
-                    .mapToLong(build -> build.getLocalBuild().getChargedWork())
-                    .sum();
-            // The rest is for the writes until the commit is ordered.
-            if (chargedWork <= BuildSeal.MAX_COMMIT_WORK * 2 / 3
-                    && tableBuilds.stream().allMatch(OwnBuild::isAllowanceSufficient)) {
-                return;
-            }
         }
-        throw BuildTable.createBacklogError();
+    }
+
+    private static boolean areSealed(List<OwnBuild> builds) {
+        long chargedWork = builds.stream()
+                .mapToLong(build -> build.getLocalBuild().getChargedWork())
+                .sum();
+        // The rest is for the writes until the commit is ordered.
+        return chargedWork <= BuildSeal.MAX_COMMIT_WORK * 2 / 3
+                && builds.stream().allMatch(OwnBuild::isAllowanceSufficient);
     }
 
     private void createNextSeal() {
@@ -161,7 +162,9 @@ public final class OwnBuild {
     }
 
     private boolean isAllowanceSufficient() {
-        return getPeakWorkPerByte() <= requireNonNull(seal).workPerByte()
+        Message.UpdateBuild current = seal;
+        return current != null
+                && getPeakWorkPerByte() <= current.workPerByte()
                 && !getLocalBuild().getStatus().needsNewSeal();
     }
 

@@ -12,6 +12,8 @@ import dev.ordo.sql.ddl.SchemaChangeDriver;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.transaction.lock.RowLockParticipant;
+import dev.ordo.transaction.retry.RetryPolicy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +61,8 @@ public final class OnlineSchemaChange {
                     return suspension;
                 }
             } catch (SqlException e) {
-                if (isCommitting && e.state() == SqlState.SERIALIZATION_FAILURE) {
+                boolean isLockConflict = RowLockParticipant.isLockConflict(e);
+                if (isCommitting && e.state() == SqlState.SERIALIZATION_FAILURE && !isLockConflict) {
                     currentStep.findTicket().recordConflict();
                 }
                 if (isCommitting
@@ -73,6 +76,12 @@ public final class OnlineSchemaChange {
                     checkLockTimeout(e);
                     currentStep = new RepeatableDdl(context, false);
                     return Suspension.createOverloadDelay();
+                }
+                if (isLockConflict
+                        && !driver.hasPendingChange()
+                        && !RetryPolicy.AUTOCOMMIT_STATEMENT.allowsRetry(
+                                currentStep.getAttemptCountOnCatalog(), System.nanoTime() - startNanos)) {
+                    throw e;
                 }
                 driver.handleError(e);
                 if (e.state() == SqlState.QUERY_CANCELED) {

@@ -58,6 +58,10 @@ public final class RepeatableDdl implements RepeatableWork {
         recordAttempt(statementTexts, attempt);
     }
 
+    int getAttemptCountOnCatalog() {
+        return attemptCountOnCatalog;
+    }
+
     /** Returns the command tag with which the last statement of {@link #runAttempt} has committed. */
     String getCommandTag() {
         QueryResult result = requireNonNull(lastResult);

@@ -100,6 +100,15 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
         return tableOids.contains(tableOid);
     }
 
+    /** Returns the ids of the committed storage whose rows the builds replace. */
+    public List<Integer> listRewrittenStorageIds() {
+        return builds.stream()
+                .filter(build -> build.isRewrite)
+                .map(build -> build.stages.getFirst().sourceStorageId())
+                .distinct()
+                .toList();
+    }
+
     /** Returns whether key belongs to the output of a build. */
     public boolean isOutput(byte[] key) {
         return findProducer(TableWatches.getStorageId(key)) != null;
@@ -192,6 +201,9 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
             throw e;
         }
         build.writeCount = transaction.getWriteCount();
+        build.isRewrite = definition.copiesRows()
+                && definition.source().oid() == definition.target().oid()
+                && (producer == null || producer.isRewrite);
         builds.add(build);
         tableOids.add(definition.source().oid());
         transaction.setStateView(OutputReader::new);
@@ -321,6 +333,11 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
         if (spill != null) {
             uploadSpill(spill);
         }
+        prepareSites();
+    }
+
+    /** Waits until the commit will find little left to do. It returns at once if an earlier call still suffices. */
+    public void prepareSites() {
         OwnBuild.prepareCommit(
                 Lists.transform(builds, build -> build.handle),
                 transaction.initialClusterVersion >= ClusterVersion.SECOND_CORRECTIONS);

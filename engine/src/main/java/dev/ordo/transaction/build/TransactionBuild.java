@@ -15,6 +15,9 @@ final class TransactionBuild {
     final Set<Integer> inputStorageIds;
     final List<Integer> outputStorageIds;
 
+    /** Whether its output replaces the table from which it is built. */
+    boolean isRewrite;
+
     /** A rollback to fewer writes undoes it. */
     int writeCount;
 

@@ -92,8 +92,11 @@ final class ConflictReport {
         }
         return new SqlException(
                         SqlState.SERIALIZATION_FAILURE,
-                        "could not serialize access due to a " + (isLocked ? "row lock on " : "concurrent update of ")
-                                + key.tableName() + (keys.canSeeKey(roleName, key) ? " at " + key.keyText() : ""))
+                        (isLocked
+                                        ? RowLockParticipant.CONFLICT_PREFIX
+                                        : "could not serialize access due to a concurrent update of ")
+                                + key.tableName()
+                                + (keys.canSeeKey(roleName, key) ? " at " + key.keyText() : ""))
                 .withDetail(detail.toString())
                 .withHint(hint)
                 .withTable(key.tableName());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.sql.lock.RowLockMode;
 import dev.ordo.sql.lock.RowLocker;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /** A transaction's row locks. The commit requires that it still holds them all, and releases them at its position in the order. */
 public final class RowLockParticipant implements TransactionParticipant {
     public static final String WAIT_HINT = "Retry the transaction, or set ordo.row_locks to wait.";
+
+    /** The start of the message of a commit that another session's lock has aborted. */
+    public static final String CONFLICT_PREFIX = "could not serialize access due to a row lock on ";
 
     /** The classes of the errors that no other version of a row would avoid. The state of RAISE is in none, whatever its ERRCODE. */
     private static final Set<String> FINAL_ERROR_CLASSES = Set.of("25", "40", "42", "53", "54", "55", "57");
@@ -58,6 +62,12 @@ public final class RowLockParticipant implements TransactionParticipant {
     /** Returns the policy of client, or {@link RowLockPolicy#OFF} if clusterVersion has no row locks. */
     public static RowLockPolicy getPolicy(ClientContext client, int clusterVersion) {
         return clusterVersion < ClusterVersion.ROW_LOCKS ? RowLockPolicy.OFF : client.getRowLockPolicy();
+    }
+
+    /** Returns whether error is that of a commit which another session's lock has aborted. */
+    public static boolean isLockConflict(SqlException error) {
+        return error.state() == SqlState.SERIALIZATION_FAILURE
+                && error.getMessage().startsWith(CONFLICT_PREFIX);
     }
 
     private RowLockPolicy getPolicy() {
@@ -125,6 +135,12 @@ public final class RowLockParticipant implements TransactionParticipant {
         if (getPolicy() == RowLockPolicy.WAIT) {
             getOperationLocks(attempt).lockWrittenRows();
         }
+    }
+
+    /** As {@link RewriteLocks#lockTables}. */
+    public void lockRewrittenTables(List<Integer> storageIds, long snapshotSeqno) {
+        held.setBusy(true);
+        new RewriteLocks(session, held).lockTables(storageIds, snapshotSeqno);
     }
 
     /** Call it before each attempt of a client's statement. */

@@ -21,6 +21,7 @@ import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.RowLockRequest;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.activity.SessionActivity;
+import dev.ordo.transaction.build.BuildParticipant;
 import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.record.StatementAttempt;
@@ -239,7 +240,13 @@ final class StatementLocks implements RowLocker {
     private void lockRowsWrittenSince(int writeIndex) {
         RecordingTransaction recording = attempt.getRecording();
         RowChanges changes = RowChanges.of(recording.loadCommittedCatalog());
+        BuildParticipant builds = recording.participants.find(BuildParticipant.class);
         recording.visitWrites(writeIndex, write -> {
+            if (write.end() != null
+                    && builds != null
+                    && builds.listRewrittenStorageIds().contains(write.getStorageId())) {
+                return; // Others write that table until the commit, which takes its lock.
+            }
             RowLock lock =
                     RowLockCertifier.findRequiredLock(write, recording.getSnapshot(), attempt.getMode(), changes);
             if (lock != null) {

@@ -102,6 +102,11 @@ public final class SchemaChangeDriver {
         }
     }
 
+    /** Returns whether a step has committed, which a failure must undo. */
+    public boolean hasPendingChange() {
+        return changeOid != 0;
+    }
+
     /** Returns whether failure only means that another online change of the table must end first. Repeat the statement then. */
     public boolean isBlockedByOtherChange(SqlException failure) {
         return (phase == Phase.START || phase == Phase.START_ONLINE)

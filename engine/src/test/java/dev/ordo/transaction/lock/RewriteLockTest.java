@@ -1,0 +1,84 @@
+package dev.ordo.transaction.lock;
+
+import static dev.ordo.testkit.TestClient.catchError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualSession;
+import dev.ordo.transaction.client.RowLockPolicy;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A migration that rewrites a table whose rows other sessions lock and write. */
+class RewriteLockTest extends ClusterLockFixture {
+    private static final String REWRITE = "ALTER TABLE seats ALTER sold TYPE numeric(12, 3)";
+
+    @ParameterizedTest
+    @EnumSource(RowLockPolicy.class)
+    void commitWaitsForAHolderAndHasItsChange(RowLockPolicy policy) {
+        TestClient migration = connect(1, policy);
+        TestClient holder = connect(2, RowLockPolicy.FAIL);
+        migration.execute(REWRITE);
+        holder.execute(LOCK_FIRST_SEAT);
+        holder.execute("UPDATE seats SET sold = 7 WHERE id = 1");
+        AtomicReference<CompletableFuture<Long>> sale = new AtomicReference<>();
+        cluster.schedule(Duration.ofSeconds(1).toNanos(), () -> sale.set(holder.startCommit()));
+
+        migration.commit();
+
+        assertThat(cluster.await(sale.get())).isPositive();
+        assertThat(migration.run("SELECT sold FROM seats WHERE id = 1")).containsExactly("7.000");
+    }
+
+    @Test
+    void waitingMigrationCommitsBesideWritersWithoutALock() {
+        TestClient migration = connect(1, RowLockPolicy.WAIT);
+        TestClient writer = connect(2, RowLockPolicy.FAIL);
+        migration.execute(REWRITE);
+        writer.run("UPDATE seats SET sold = 7 WHERE id = 1");
+        writer.run("INSERT INTO seats VALUES (0, 1)");
+
+        migration.commit();
+
+        assertThat(migration.run("SELECT sum(sold) FROM seats")).containsExactly("8.000");
+        assertThat(countMessages(Message.AcquireRowLocks.class)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 40001", "1000, 55P03"})
+    void waitForAnIdleHolderEndsAndLeavesNoLock(long lockTimeoutMillis, String errorCode) {
+        TestClient migration = connect(1, RowLockPolicy.FAIL);
+        TestClient holder = connect(2, RowLockPolicy.FAIL);
+        migration.lockTimeoutNanos = Duration.ofMillis(lockTimeoutMillis).toNanos();
+        holder.execute(LOCK_FIRST_SEAT);
+        migration.execute(REWRITE);
+
+        assertThat(catchError(migration::commit).code()).isEqualTo(errorCode);
+
+        cluster.settle();
+        assertThat(connect(3, RowLockPolicy.FAIL)
+                        .execute("SELECT FROM seats WHERE id = 2 FOR UPDATE")
+                        .getCommandTag())
+                .isEqualTo("SELECT 1");
+        assertThat(holder.commit()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {REWRITE, "TRUNCATE seats", "DROP TABLE seats"})
+    void schemaChangeOfALockedTableIsNotRepeatedForLong(String statement) {
+        connect(2, RowLockPolicy.FAIL).execute(LOCK_FIRST_SEAT);
+        try (VirtualSession migration = new VirtualSession(cluster, 1, "migration")) {
+            assertThat(catchError(() -> migration.queryRowsOnWorker(statement)).code())
+                    .isEqualTo("40001");
+        }
+
+        assertThat(countMessages(Message.Commit.class)).isLessThanOrEqualTo(1 + 5);
+    }
+}
