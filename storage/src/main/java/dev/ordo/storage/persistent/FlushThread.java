@@ -140,6 +140,9 @@ final class FlushThread implements Runnable {
             do {
                 LockSupport.parkNanos(DISK_FULL_RETRY_NANOS);
             } while (!stopping && !database.hasSpaceForFlush());
+            if (!stopping) {
+                database.rowWriter.checkResumable();
+            }
         }
         if (flusher.getFlushedSeqno() == previousSeqno) {
             return false;

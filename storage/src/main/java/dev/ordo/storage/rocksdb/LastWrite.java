@@ -50,6 +50,12 @@ final class LastWrite {
         }
     }
 
+    /** Returns whether the record exists, and was written before sequenceNumber. */
+    static boolean precedes(RocksDB db, ColumnFamilyHandle metadata, long sequenceNumber) throws RocksDBException {
+        byte[] record = db.get(metadata, KEY);
+        return record != null && ByteBuffer.wrap(record).getLong(Long.BYTES) + 1 < sequenceNumber;
+    }
+
     /** Returns whether nothing was written or ingested after the record. */
     static boolean isLatest(RocksDB db, ColumnFamilyHandle metadata, ReadOptions options) throws RocksDBException {
         byte[] record = db.get(metadata, options, KEY);

@@ -50,6 +50,7 @@ public final class RocksDatabase implements AutoCloseable {
     public final LoadSeqnos loadSeqnos = new LoadSeqnos();
     public final RowWriter rowWriter;
     final Path directory;
+    final RecoveryFilter recoveryFilter;
     private final RocksResources resources = new RocksResources();
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final BackgroundPacing pacing;
@@ -58,7 +59,8 @@ public final class RocksDatabase implements AutoCloseable {
 
     public RocksDatabase(Path directory, StoreOptions options, Access access) {
         this.directory = directory;
-        DBOptions databaseOptions = resources.createDatabaseOptions();
+        recoveryFilter = resources.register(new RecoveryFilter());
+        DBOptions databaseOptions = resources.createDatabaseOptions().setListeners(List.of(recoveryFilter));
         ColumnFamilyOptions rowOptions = resources.createRowOptions(options);
         List<ColumnFamilyDescriptor> descriptors = List.of(
                 new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, rowOptions),
@@ -75,6 +77,7 @@ public final class RocksDatabase implements AutoCloseable {
                     .setLevel0FileNumCompactionTrigger(pacing.level0CompactionFiles);
             if (access == Access.READ_WRITE) {
                 Files.createDirectories(directory);
+                FailedIngestion.rollBack(directory);
                 if (RocksFiles.estimateZstdBytes(directory)
                         > MIN_ZSTD_WRITE_BUFFER_COUNT * options.writeBufferBytes()) {
                     rowOptions.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);

@@ -1,6 +1,5 @@
 package dev.ordo.storage.rocksdb;
 
-import com.google.common.io.Files;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import dev.ordo.storage.StorageException;
@@ -9,8 +8,10 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 
 /** Inspects the files of a RocksDB directory without opening the database. */
@@ -25,14 +26,28 @@ public final class RocksFiles {
         return fileName.endsWith(".sst");
     }
 
+    /** Returns the files of the store in directory, in name order, without the temporary ones that a crash has left. */
+    public static List<Path> listStoreFiles(Path directory) throws IOException {
+        return MoreFiles.listFiles(directory).stream()
+                .filter(path -> !Files.isDirectory(path)
+                        && !path.getFileName().toString().startsWith(RowWriter.TEMPORARY_PREFIX))
+                .sorted()
+                .toList();
+    }
+
+    /** Returns the file that names the store's MANIFEST. */
+    static Path getCurrentFile(Path directory) {
+        return directory.resolve("CURRENT");
+    }
+
     /** Throws if CURRENT names no file. RocksDB reports that as an I/O error, and takes table files without CURRENT for garbage. */
     public static void checkManifestExists(Path directory) {
-        File currentFile = directory.resolve("CURRENT").toFile();
+        File currentFile = getCurrentFile(directory).toFile();
         try {
             boolean isMissing = currentFile.exists()
                     ? !new File(
                                     directory.toFile(),
-                                    Files.asCharSource(currentFile, StandardCharsets.ISO_8859_1)
+                                    com.google.common.io.Files.asCharSource(currentFile, StandardCharsets.ISO_8859_1)
                                             .read()
                                             .strip())
                             .isFile()

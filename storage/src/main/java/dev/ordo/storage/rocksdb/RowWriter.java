@@ -9,6 +9,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.ordo.storage.Keys;
 import dev.ordo.storage.RangeDeletion;
 import dev.ordo.storage.RowWrite;
+import dev.ordo.storage.StorageException;
 import dev.ordo.storage.table.RowFormat;
 import dev.ordo.storage.table.RowFragments;
 import java.io.File;
@@ -37,7 +38,7 @@ public final class RowWriter {
     /** The {@code files} of a bulk load, of which later ones override earlier ones, and the deletions that precede it. */
     public record Load(List<RangeDeletion> earlierDeletions, List<Path> files) {}
 
-    private static final String TEMPORARY_PREFIX = "temporary-";
+    static final String TEMPORARY_PREFIX = "temporary-";
 
     private final RocksDatabase database;
     private final StoreMetadata metadata;
@@ -115,6 +116,9 @@ public final class RowWriter {
             List<Load> loads, List<RangeDeletion> deletions, Iterable<RowWrite> writes, long seqno) {
         List<Path> files = new ArrayList<>();
         try {
+            if (!metadata.hasLastWrite()) {
+                flush(database.readFlushedSeqno()); // FailedIngestion needs that record.
+            }
             for (Load load : loads) {
                 writeDeletionsFile(load.earlierDeletions(), files);
                 for (Path file : load.files()) {
@@ -239,6 +243,17 @@ public final class RowWriter {
             }
         } catch (RocksDBException e) {
             throw database.createFailure("flush or compact", e);
+        }
+    }
+
+    /** Throws a failure that is no {@link StorageException#isDiskFull} if RocksDB has stopped, and will not resume by itself. */
+    public synchronized void checkResumable() {
+        try {
+            if (!database.recoveryFilter.isRecovering()) {
+                writeFormat(PLAIN_FORMAT_VERSION);
+            }
+        } catch (RocksDBException e) {
+            throw new StorageException("the store must be opened again: " + e.getMessage());
         }
     }
 

@@ -106,6 +106,10 @@ final class StoreMetadata {
         LastWrite.addToBatch(db, family, batch, seqno);
     }
 
+    boolean hasLastWrite() throws RocksDBException {
+        return db.get(family, LastWrite.KEY) != null;
+    }
+
     /** Returns the seqno of the state on disk. */
     long readFlushedSeqno() throws RocksDBException {
         try (ReadOptions persisted = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER)) {
