@@ -93,7 +93,7 @@ Of 40 schemas, this many failed with a planted bug:
 - Keys from the counter always fell back at first. The competitor has inserted the very key that the origin had read as absent, so the trace must account for that read too.
 - Partitioning by the first recently conflicted read put 29% of the commits into the chain of a customer that had collided once. By the hottest read it is 2%.
 - `(isUnique ? value : key).writeSuffix(...)` on two new objects gave impossible null pointer exceptions under JDK 25.0.3. The cause is inferred to be C2's
-  `ReduceAllocationMerges`, which sites now turn off. There is no reproduction in a test.
+  `ReduceAllocationMerges`, which sites now turn off. [A probe of a dozen lines](../bugs/offline-commands-keep-faulty-jit-pass.md) has since reproduced it.
 - Larger messages made a restarted site need 15 s instead of under 12 to catch up during an overload. Over twelve message sizes it took 7 to 15 s with 12% of
   headroom, and 7 to 12 s with 16%.
 - A latency peak after the onset of an overload grew to 2 s when windows grew by 1.6 instead of 2, presumably because the overload ended first. Counting the

@@ -60,6 +60,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -274,6 +275,16 @@ public final class Broadcast {
         delivery.handleApplied(seqno);
     }
 
+    /** Has the applied state kept if a checkpoint at checkpointSeqno mayLackEntries of the stable state, which it is given. */
+    public void protectStableEntries(long checkpointSeqno, Predicate<OrderState> mayLackEntries) {
+        beginEvent();
+        if (mayLackEntries.test(log.getStableState())) {
+            delivery.reportLostEntries(
+                    "the checkpoint at seqno=%d may lack entries that were stable here, up to stableSeqno=%d"
+                            .formatted(checkpointSeqno, log.getStableSeqno()));
+        }
+    }
+
     /**
      * Starts replacing the applied state by a peer's checkpoint, whose stored state is {@code checkpoint}. Delivery
      * stops, and entries that were delivered only optimistically are discarded. The log is reset unless it covers the
@@ -301,6 +312,14 @@ public final class Broadcast {
             delivery.requireStateTransfer("the checkpoint is older than the local log: seqno=%d, firstSeqno=%d"
                     .formatted(seqno, log.getFirstSeqno()));
         }
+    }
+
+    /**
+     * Lets {@link Configuration#getTieBreakerSet} form a quorum. Call it once no site can run release 0.4.0, whose sequencer
+     * accepts the removal of a third voter during a takeover.
+     */
+    public void enableTieBreakers() {
+        log.enableTieBreakers();
     }
 
     /** Hands the sequencer role over and declines it from now on. Keep driving until the status shows the change. */

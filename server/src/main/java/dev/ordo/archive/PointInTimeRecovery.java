@@ -1,31 +1,22 @@
 package dev.ordo.archive;
 
-import dev.ordo.engine.Engine;
-import dev.ordo.recovery.api.AdminFunction;
 import dev.ordo.recovery.backup.Backup;
-import dev.ordo.statemachine.StateMachine;
-import dev.ordo.statemachine.cluster.ReplicaTable;
+import dev.ordo.recovery.files.VerifiedReplay;
 import dev.ordo.statemachine.message.DecodedEntry;
-import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.StoreOptions;
 import dev.ordo.storage.persistent.RocksStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Applies archived entries to a copy of a backup, and checks the result against the state digests in the sites' leases. */
 public final class PointInTimeRecovery {
     private static final long CACHE_BYTES = 256 << 20;
-    private static final int REMEMBERED_DIGEST_COUNT = 4096;
 
     private final ArchiveReader archive;
-    private final LinkedHashMap<Long, Long> digestsBySeqno = new LinkedHashMap<>();
-    private long verifiedSeqno;
 
     private PointInTimeRecovery(ArchiveReader archive) {
         this.archive = archive;
@@ -71,11 +62,10 @@ public final class PointInTimeRecovery {
 
     private void applyThrough(Path storeDirectory, long lastSeqno) throws IOException {
         try (RocksStore store = RocksStore.openOffline(storeDirectory, StoreOptions.createDefault(CACHE_BYTES))) {
-            StateMachine machine = Engine.createOfflineStateMachine(store, AdminFunction.defineRefusingFunctions());
+            VerifiedReplay replay = new VerifiedReplay(store);
             for (long seqno = store.getPublishedSeqno() + 1; seqno <= lastSeqno; seqno++) {
-                applyEntry(machine, readEntry(seqno));
-                machine.publish();
-                store.advanceDurableLogSeqno(seqno);
+                applyEntry(replay, readEntry(seqno));
+                replay.storeEntries();
             }
         }
     }
@@ -83,9 +73,11 @@ public final class PointInTimeRecovery {
     /** Applies further entries, which are never published, until a digest that covers the stored state is confirmed. */
     private void verifyStore(Path storeDirectory) throws IOException {
         try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(CACHE_BYTES))) {
-            StateMachine machine = Engine.createOfflineStateMachine(store, AdminFunction.defineRefusingFunctions());
-            for (long seqno = store.getPublishedSeqno() + 1; verifiedSeqno < store.getPublishedSeqno(); seqno++) {
-                applyEntry(machine, readEntry(seqno));
+            VerifiedReplay replay = new VerifiedReplay(store);
+            for (long seqno = store.getPublishedSeqno() + 1;
+                    replay.getVerifiedSeqno() < store.getPublishedSeqno();
+                    seqno++) {
+                applyEntry(replay, readEntry(seqno));
             }
         }
     }
@@ -94,24 +86,11 @@ public final class PointInTimeRecovery {
         return new DecodedEntry(archive.readEntry(seqno));
     }
 
-    private void applyEntry(StateMachine machine, DecodedEntry entry) throws IOException {
+    private static void applyEntry(VerifiedReplay replay, DecodedEntry entry) throws IOException {
         try {
-            machine.apply(entry);
+            replay.applyEntry(entry);
         } catch (AssertionError error) {
             throw new IOException("the archive does not continue this backup: " + error.getMessage(), error);
-        }
-        for (Message message : entry.getMessages()) {
-            if (message instanceof Message.Lease lease && !ReplicaTable.isReplicaId(entry.getOriginId())) {
-                digestsBySeqno.put(entry.getSeqno(), entry.getStateDigest());
-                if (Objects.equals(digestsBySeqno.get(lease.digestSeqno()), lease.digest())) {
-                    verifiedSeqno = Math.max(verifiedSeqno, lease.digestSeqno());
-                }
-                if (digestsBySeqno.size() > REMEMBERED_DIGEST_COUNT
-                        && digestsBySeqno.pollFirstEntry().getKey() > verifiedSeqno) {
-                    throw new IOException(
-                            "the recovered state differs from every site's before seqno=" + entry.getSeqno());
-                }
-            }
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.ordo.recovery;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.engine.Engine;
@@ -16,6 +17,7 @@ import dev.ordo.recovery.files.Lineage;
 import dev.ordo.recovery.files.SkippedEntries;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.recovery.files.StoredOrderState;
+import dev.ordo.recovery.files.ViewHistory;
 import dev.ordo.recovery.startup.QuarantinedLog;
 import dev.ordo.recovery.transfer.Donor;
 import dev.ordo.recovery.transfer.Joiner;
@@ -66,6 +68,7 @@ public final class Recovery implements AutoCloseable {
     private final RecoveryHost host;
     private final StoreDirectories directories;
     private final TransferSettings transferSettings;
+    private final ViewHistory views;
     private final Joiner joiner;
     private final Verifier verifier;
     private final MembershipAdministration membership;
@@ -85,6 +88,7 @@ public final class Recovery implements AutoCloseable {
         this.host = host;
         this.directories = new StoreDirectories(configuration.getDataDirectory());
         this.transferSettings = TransferSettings.createDefault(configuration.get(Setting.TRANSFER_RATE));
+        this.views = ViewHistory.readFrom(directories.getStore(), configuration.getClusterId());
         this.joiner = new Joiner(
                 host,
                 transport,
@@ -181,11 +185,17 @@ public final class Recovery implements AutoCloseable {
         backupSchedule.ifPresent(BackupSchedule::start);
     }
 
+    /** Records published entries, without I/O. */
+    public void recordApplied(List<Entry> entries) {
+        views.recordApplied(entries);
+    }
+
     private void runTimers() {
         try {
             while (true) {
                 Thread.sleep(TransferPacer.INTERVAL);
                 donor.adjustRate(host.takeCommitLatencyNanos());
+                views.saveChanges(directories.getStore());
                 PasswordReset.applyPendingRequest(configuration, Objects.requireNonNull(engine));
             }
         } catch (InterruptedException _) {
@@ -271,6 +281,7 @@ public final class Recovery implements AutoCloseable {
     public void close() {
         timerThread.interrupt();
         Uninterruptibles.joinUninterruptibly(timerThread);
+        views.saveChanges(directories.getStore());
         backupSchedule.ifPresent(BackupSchedule::close);
         joiner.close();
         verifier.close();
@@ -317,6 +328,7 @@ public final class Recovery implements AutoCloseable {
         public OrderState createCheckpoint(Path directory) throws IOException {
             store.createCheckpoint(directory);
             Lineage.writeOrigin(directory, repair.getLineageSiteId());
+            views.writeTo(directory);
             OrderState state = StoredOrderState.readState(directory);
             // The log has that entry with its messages, and the joiner has no record of the skip.
             if (new SkippedEntries(directories.dataDirectory()).hasEntryAfter(state)) {

@@ -34,6 +34,7 @@ import dev.ordo.server.status.SiteMetrics;
 import dev.ordo.server.status.SiteStatus;
 import dev.ordo.session.ClientSessionFactory;
 import dev.ordo.statemachine.cluster.ReplicaTable;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.persistent.RocksStore;
 import dev.ordo.transport.Transport;
 import java.io.File;
@@ -80,6 +81,7 @@ final class Site implements Node, SiteMonitor.Source {
 
     private final PgServer clientListener;
     private volatile @Nullable String storeFailure;
+    private volatile boolean areTieBreakersEnabled;
 
     /**
      * Starts the site.
@@ -194,6 +196,8 @@ final class Site implements Node, SiteMonitor.Source {
                             entries,
                             engine.getClusterVersion(),
                             protocolThread.getStatus().participation() == BroadcastStatus.Participation.ACTIVE);
+                    enableTieBreakers();
+                    recovery.recordApplied(entries);
                     cluster.handlePublished(entries);
                     appliedLog.appendEntries(entries);
                 },
@@ -227,6 +231,7 @@ final class Site implements Node, SiteMonitor.Source {
             pipeline.flush();
             network.getTransport().flush();
         });
+        enableTieBreakers();
         logStore.start();
         closer.register(new DiskSpaceTasks(
                 configuration,
@@ -296,6 +301,13 @@ final class Site implements Node, SiteMonitor.Source {
                 PgServerConfig.DEFAULT_UPLOAD_TIMEOUT,
                 configuration.getSecurityFiles().readMonitorPassword().getBytes(StandardCharsets.UTF_8),
                 configuration.get(Setting.CLIENT_ACCESS_RULES));
+    }
+
+    private void enableTieBreakers() {
+        if (!areTieBreakersEnabled && engine.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS) {
+            areTieBreakersEnabled = true;
+            protocolThread.post(Broadcast::enableTieBreakers);
+        }
     }
 
     private long findHighestAppliedSeqno() {

@@ -13,9 +13,11 @@ import dev.ordo.server.status.SiteMetrics;
 import dev.ordo.statemachine.cluster.ReplicaTable;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
 
@@ -171,6 +173,16 @@ final class SiteCluster implements Cluster, RecoveryHost {
     @Override
     public long takeCommitLatencyNanos() {
         return commitNanos.getIntervalHistogram().getValueAtPercentile(50);
+    }
+
+    @Override
+    public CompletableFuture<Void> protectStableEntries(long checkpointSeqno, Predicate<OrderState> mayLackEntries) {
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+        protocolThread.post(core -> {
+            core.protectStableEntries(checkpointSeqno, mayLackEntries);
+            completion.complete(null);
+        });
+        return completion;
     }
 
     @Override

@@ -12,6 +12,8 @@ import dev.ordo.recovery.api.RecoveryHost;
 import dev.ordo.recovery.transfer.RecoveryConsent;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +85,11 @@ class ForcedRecoveryTest implements RecoveryHost {
     @Override
     public long takeCommitLatencyNanos() {
         return 0;
+    }
+
+    @Override
+    public CompletableFuture<Void> protectStableEntries(long checkpointSeqno, Predicate<OrderState> mayLackEntries) {
+        return CompletableFuture.completedFuture(null);
     }
 
     @Override

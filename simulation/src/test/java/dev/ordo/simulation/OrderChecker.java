@@ -159,9 +159,17 @@ final class OrderChecker {
     }
 
     private static boolean isMajority(Set<Integer> siteIds, Configuration configuration) {
+        Configuration.Takeover takeover = configuration.takeover();
+        return isMajorityWithout(0, siteIds, configuration)
+                || (takeover != null
+                        && isMajorityWithout(takeover.predecessorId(), siteIds, configuration)
+                        && isMajorityWithout(takeover.successorId(), siteIds, configuration));
+    }
+
+    private static boolean isMajorityWithout(int omittedId, Set<Integer> siteIds, Configuration configuration) {
         int balance = 0;
         for (Configuration.Site site : configuration.sites()) {
-            balance += site.isVoter() ? (siteIds.contains(site.id()) ? 1 : -1) : 0;
+            balance += site.isVoter() && site.id() != omittedId ? (siteIds.contains(site.id()) ? 1 : -1) : 0;
         }
         return balance > 0;
     }

@@ -80,6 +80,38 @@ class StandbySimulationTest {
         awaitVoters(1, 2, 3);
     }
 
+    @ParameterizedTest
+    @EnumSource(Ordering.class)
+    void otherVotersCommitWheneverStandbyFailsInTakeover(Ordering ordering) {
+        for (int delayMillis = 0; delayMillis < 200; delayMillis += 10) {
+            scenario = Scenario.start(1, OPTIONS.withSettings(OPTIONS.settings().withOrdering(ordering)));
+            scenario.cluster.crash(2, 0);
+            scenario.waitUntil("the takeover begins", () -> getConfiguration().takeover() != null);
+            scenario.loop.runFor(delayMillis * SECOND / 1000);
+
+            assertThat(scenario.measureWorstLatencyMillis(() -> scenario.cluster.crash(STANDBY_2, 0), 4 * SECOND, 1, 3))
+                    .isLessThan(3000);
+        }
+    }
+
+    @Test
+    void otherVotersElectSequencerWhileBothSitesOfTakeoverVote() {
+        scenario.cluster.crash(2, 0);
+        scenario.waitUntil(
+                "the standby is promoted",
+                () -> scenario.getStatus(3)
+                        .configuration()
+                        .findSite(STANDBY_2)
+                        .orElseThrow()
+                        .isVoter());
+        scenario.cluster.crash(STANDBY_2, 0);
+        scenario.cluster.crash(1, 0);
+        scenario.cluster.start(1);
+
+        scenario.awaitActive(1, 3);
+        scenario.waitUntil("the takeover ends", () -> getConfiguration().takeover() == null);
+    }
+
     @Test
     void partitionBetweenThePairMovesNoVote() {
         scenario.network.cutOneWay(2, STANDBY_2);

@@ -143,6 +143,18 @@ public record Configuration(
         return voters;
     }
 
+    /**
+     * Returns the voters besides the two of a takeover, while both of those vote and the voters are an even number. Otherwise it
+     * returns none. Half of all voters, taken from these, are a majority both before and after the takeover.
+     */
+    public long getTieBreakerSet() {
+        long voters = getVoterSet();
+        long pair = takeover == null
+                ? SiteSet.EMPTY
+                : voters & (SiteSet.of(takeover.predecessorId()) | SiteSet.of(takeover.successorId()));
+        return Long.bitCount(pair) == 2 && Long.bitCount(voters) % 2 == 0 ? voters & ~pair : SiteSet.EMPTY;
+    }
+
     /** Returns all sites as a {@link SiteSet}. */
     public long getSiteSet() {
         long siteSet = SiteSet.EMPTY;

@@ -2,6 +2,7 @@ package dev.ordo.broadcast.entry;
 
 import dev.ordo.broadcast.wire.WireReader;
 import dev.ordo.broadcast.wire.WireWriter;
+import java.util.Arrays;
 
 /**
  * The broadcast's replicated state at one seqno: the configuration, and each site's incarnation and last counter. It is
@@ -108,6 +109,10 @@ public final class OrderState {
             }
         }
         return seqno >= earlier.seqno && configuration.version() >= earlier.configuration.version();
+    }
+
+    public boolean hasSameIncarnations(OrderState other) {
+        return Arrays.equals(incarnations, other.incarnations);
     }
 
     /** Returns an independent copy. */

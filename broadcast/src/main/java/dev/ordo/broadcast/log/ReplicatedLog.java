@@ -37,6 +37,8 @@ public final class ReplicatedLog {
     private OrderState stableState;
     private OrderState lastState;
     private long voterSet;
+    private long tieBreakerSet;
+    private boolean areTieBreakersEnabled;
     private long siteSet;
     private long stableSiteSet;
     /** False at an empty site, whose log has no starting point until it knows a checkpoint. */
@@ -119,8 +121,19 @@ public final class ReplicatedLog {
         return siteSet | stableSiteSet;
     }
 
+    public void enableTieBreakers() {
+        areTieBreakersEnabled = true;
+        updateSiteSets();
+    }
+
+    /** Returns {@link Configuration#getTieBreakerSet} once that is enabled, and none before. */
+    public long getTieBreakerSet() {
+        return tieBreakerSet;
+    }
+
     public boolean isMajority(long sites) {
-        return SiteSet.isMajority(sites, voterSet);
+        return SiteSet.isMajority(sites, voterSet)
+                || 2 * Long.bitCount(sites & tieBreakerSet) >= Long.bitCount(voterSet);
     }
 
     /** Returns whether the buffers have room for a new entry. */
@@ -272,6 +285,7 @@ public final class ReplicatedLog {
 
     private void updateSiteSets() {
         voterSet = getConfiguration().getVoterSet();
+        tieBreakerSet = areTieBreakersEnabled ? getConfiguration().getTieBreakerSet() : SiteSet.EMPTY;
         siteSet = getConfiguration().getSiteSet();
         stableSiteSet = stableState.getConfiguration().getSiteSet();
     }

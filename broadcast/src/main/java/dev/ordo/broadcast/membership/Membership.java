@@ -92,7 +92,9 @@ public final class Membership {
     /** Orders an operator's change, unless it is outdated or would leave no working majority. */
     public void handleConfigurationRequest(Configuration configuration) {
         long voterSet = configuration.getVoterSet();
+        // A majority of the next configuration would not have to intersect a quorum of tie breakers.
         if (!canChangeConfiguration()
+                || log.getConfiguration().getTieBreakerSet() != SiteSet.EMPTY
                 || configuration.version() != log.getConfiguration().version() + 1
                 || (voterSet & ~log.getVoterSet()) != SiteSet.EMPTY
                 || Long.bitCount(log.getVoterSet() & ~voterSet) > 1

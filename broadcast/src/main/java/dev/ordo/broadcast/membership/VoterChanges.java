@@ -28,6 +28,9 @@ final class VoterChanges {
     private final long[] presentNanos = new long[Configuration.MAX_SITE_ID + 1];
 
     private long takeoverStartNanos;
+    /** The successor's ack of this seqno shows that it has worked since the takeover began. */
+    private long takeoverSeqno;
+
     private long takeoverTimeoutNanos = Long.MAX_VALUE;
 
     VoterChanges(LocalSite site, Peers peers, ReplicatedLog log, Placement placement) {
@@ -55,6 +58,7 @@ final class VoterChanges {
         }
         if (!isSequencer || log.getConfiguration().takeover() == null) {
             takeoverStartNanos = site.getNowNanos();
+            takeoverSeqno = log.getLastSeqno() + 1;
         }
     }
 
@@ -93,7 +97,7 @@ final class VoterChanges {
             Site demoted = canAck(predecessor) && !canAck(successor) ? successor : predecessor;
             return requireMajority(current.endTakeover(demoted.asStandby()));
         }
-        if (hasCaughtUp(successor)) {
+        if (hasCaughtUp(successor) && peers.get(successor.id()).ack.seqno() >= takeoverSeqno) {
             // The promotion comes first: with one voter less, fewer lost disks would need a forced recovery.
             return requireMajority(current.replaceSite(successor.asVoter()));
         }

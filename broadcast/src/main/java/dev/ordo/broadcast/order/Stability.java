@@ -73,14 +73,17 @@ public final class Stability {
             outbox.replaceAck(ack);
         }
         if (log.getStableSeqno() < log.getLastSeqno()) {
-            countAcks();
+            int voterCount = Long.bitCount(log.getVoterSet());
+            countAcks(log.getVoterSet(), voterCount / 2 + 1);
+            if (log.getTieBreakerSet() != SiteSet.EMPTY) {
+                countAcks(log.getTieBreakerSet(), voterCount / 2);
+            }
         }
     }
 
     /** Counts only the acks of the last entry's view: acks of different views never add up. */
-    private void countAcks() {
+    private void countAcks(long voterSet, int quorumSize) {
         long view = log.getLastView();
-        long voterSet = log.getVoterSet();
         int ackCount = 0;
         for (long remaining = voterSet; remaining != SiteSet.EMPTY; remaining &= remaining - 1) {
             int voterId = Long.numberOfTrailingZeros(remaining);
@@ -89,7 +92,6 @@ public final class Stability {
                 ackedSeqnos[ackCount++] = position.seqno();
             }
         }
-        int quorumSize = Long.bitCount(voterSet) / 2 + 1;
         if (ackCount >= quorumSize) {
             Arrays.sort(ackedSeqnos, 0, ackCount);
             log.markStable(Math.min(ackedSeqnos[ackCount - quorumSize], log.getLastSeqno()));

@@ -34,7 +34,7 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(
             names = "--stale",
             description =
-                    "Needs no majority, and takes the commits that the site has applied. With --config, it omits the log.")
+                    "Needs no majority, and takes the commits that the site has applied. With --config, it accepts a log that may lack the last commits.")
     boolean isStale;
 
     @Option(

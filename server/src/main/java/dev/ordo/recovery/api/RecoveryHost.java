@@ -4,6 +4,8 @@ import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.site.BroadcastStatus;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** What recovery needs from the running site. Any thread may call these methods, and none of them blocks. */
 public interface RecoveryHost {
@@ -12,6 +14,9 @@ public interface RecoveryHost {
 
     /** Returns the median of this site's commit latency since the last call, or 0 if nothing committed. */
     long takeCommitLatencyNanos();
+
+    /** Calls {@link dev.ordo.broadcast.Broadcast#protectStableEntries} on the broadcast's thread, and then completes. */
+    CompletableFuture<Void> protectStableEntries(long checkpointSeqno, Predicate<OrderState> mayLackEntries);
 
     /** Calls {@link dev.ordo.broadcast.Broadcast#beginStateTransfer} on the broadcast's thread. */
     void beginStateTransfer(OrderState checkpoint);

@@ -16,7 +16,6 @@ import dev.ordo.recovery.files.StoredOrderState;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.PrivateFiles;
 import dev.ordo.statemachine.StateMachine;
-import dev.ordo.storage.StorageException;
 import dev.ordo.storage.persistent.RocksStore;
 import dev.ordo.storage.persistent.StoreFiles;
 import dev.ordo.storage.platform.ThreadPriority;
@@ -35,12 +34,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A directory with the whole state at one seqno: a checkpoint in {@code store}, and {@code backup.json}, which lists its
  * files. The manifest is written last, so a directory without one is not a backup.
  */
 public final class Backup {
+    private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
     private static final int FORMAT_VERSION = 1;
     private static final String MANIFEST_FILE = "backup.json";
     private static final String STORE_DIRECTORY = "store";
@@ -93,14 +95,19 @@ public final class Backup {
         }
     }
 
-    /** Makes the closed store a backup in the new {@code directory}, unverified. One that does not open gets no manifest. */
+    /** Makes the closed store a backup in the new {@code directory}, unverified. One that cannot be read gets no manifest. */
     public static void moveStoreInto(Path directory, Path store) throws IOException {
         PrivateFiles.createDirectories(directory);
         Lineage.clearOrigin(store);
+        Manifest manifest = null;
         try {
-            new Backup(directory, describeStore(store)).writeManifest();
-        } catch (StorageException _) {
+            manifest = describeStore(store);
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("The rows in directory={} get no manifest, since they are damaged: {}", directory, e.toString());
             StateFile.syncPath(directory.resolveSibling("."));
+        }
+        if (manifest != null) {
+            new Backup(directory, manifest).writeManifest();
         }
         StoreDirectories.moveDurably(store, directory.resolve(STORE_DIRECTORY));
     }

@@ -35,6 +35,9 @@ public final class AppliedEntryFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(AppliedEntryFile.class);
     private static final long SEALED = 0;
 
+    /** No run has published an entry after position. A crash leaves the file unsealed. */
+    public record Bound(Position position, boolean isSealed) {}
+
     public final Path file;
     private Position position = Position.NONE;
     private boolean isSealed = true;
@@ -61,21 +64,35 @@ public final class AppliedEntryFile {
     public synchronized void startRun(Path volatileFile, List<LogWatermark.Mark> marks) throws IOException {
         this.volatileFile = volatileFile;
         marks.forEach(mark -> raisePosition(mark.applied()));
-        try {
-            if (Files.exists(file)) {
-                ByteBuffer content = ByteBuffer.wrap(StateFile.read(file).bytes());
-                raisePosition(new Position(content.getLong(), content.getLong()));
-                long token = content.hasRemaining() ? content.getLong() : SEALED;
-                if (token != SEALED) {
-                    isBoundUnknown = !adoptVolatilePosition(volatileFile, token);
-                }
-            }
-        } catch (CorruptionException _) {
-            isBoundUnknown = true;
+        Bound bound = readBound(volatileFile);
+        isBoundUnknown = bound == null;
+        if (bound != null) {
+            raisePosition(bound.position());
         }
         if (!isBoundUnknown) {
             StateFile.writePortable(file, encodeContent(SEALED));
         }
+    }
+
+    public static Path resolveVolatileFile(Path volatileWatermarkFile) {
+        return Path.of(volatileWatermarkFile + "-applied");
+    }
+
+    /** Returns what the earlier runs have recorded, or null if that is lost. It writes nothing. */
+    public @Nullable Bound readBound(Path volatileFile) throws IOException {
+        if (!Files.exists(file)) {
+            return new Bound(Position.NONE, false);
+        }
+        ByteBuffer content;
+        try {
+            content = ByteBuffer.wrap(StateFile.read(file).bytes());
+        } catch (CorruptionException _) {
+            return null;
+        }
+        Position durablePosition = new Position(content.getLong(), content.getLong());
+        long token = content.hasRemaining() ? content.getLong() : SEALED;
+        Position lastPosition = token == SEALED ? durablePosition : readVolatilePosition(volatileFile, token);
+        return lastPosition == null ? null : new Bound(lastPosition, token == SEALED);
     }
 
     public synchronized void setIncarnation(long incarnation) {
@@ -144,21 +161,20 @@ public final class AppliedEntryFile {
         }
     }
 
-    /** Returns false if path is unreadable, or lacks token. */
-    private boolean adoptVolatilePosition(Path path, long token) {
+    /** Returns null if path is unreadable, or lacks token. */
+    private @Nullable Position readVolatilePosition(Path path, long token) {
         try {
             if (Files.getOwner(path, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(file))) {
                 ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
                 Position recordedPosition = new Position(content.getLong(), content.getLong());
                 if (content.getLong() == token) {
-                    raisePosition(recordedPosition);
-                    return true;
+                    return recordedPosition;
                 }
             }
         } catch (IOException | BufferUnderflowException exception) {
             LOGGER.debug("Cannot read file={}: {}", path, exception.toString());
         }
-        return false;
+        return null;
     }
 
     private void raisePosition(Position candidate) {

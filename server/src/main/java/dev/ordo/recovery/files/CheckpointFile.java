@@ -41,7 +41,7 @@ public record CheckpointFile(String name, long sizeBytes, String fingerprint) {
     /** Describes the files in {@code directory}, in name order. */
     public static List<CheckpointFile> describeDirectory(Path directory) throws IOException {
         List<CheckpointFile> files = new ArrayList<>();
-        for (Path file : listDirectory(directory)) {
+        for (Path file : RocksFiles.listStoreFiles(directory)) {
             files.add(describeFile(file, file.getFileName().toString()));
         }
         return files;

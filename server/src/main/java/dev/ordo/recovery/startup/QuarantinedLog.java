@@ -179,7 +179,7 @@ public final class QuarantinedLog {
      */
     void restoreEntries() throws IOException {
         try {
-            if (!hasEntriesMissingFromLog()) {
+            if (!hasEntriesMissingFromLog(directories.getStore())) {
                 return;
             }
             // First, because the disk must be suspect before its store has entries that may not be stable.
@@ -196,16 +196,16 @@ public final class QuarantinedLog {
         StoreDirectories.deleteRecursively(directories.discardLog(directory));
     }
 
-    /** Returns the directory of the log that continues a stopped site's store. */
-    Path selectLogDirectory() throws IOException {
-        return hasEntriesMissingFromLog() ? directory : directories.getLog();
+    /** Returns the directory of the log that continues storeCopy, a copy of a stopped site's store. */
+    Path selectLogDirectory(Path storeCopy) throws IOException {
+        return hasEntriesMissingFromLog(storeCopy) ? directory : directories.getLog();
     }
 
-    private boolean hasEntriesMissingFromLog() throws IOException {
+    private boolean hasEntriesMissingFromLog(Path store) throws IOException {
         if (!Files.exists(directory)) {
             return false;
         }
-        long firstSeqno = StoreFiles.readSeqno(directories.getStore()) + 1;
+        long firstSeqno = StoreFiles.readSeqno(store) + 1;
         AtomicReference<byte[]> lastRecord = new AtomicReference<>();
         LogReader.readRecords(directory, firstSeqno, lastRecord::set);
         byte[] record = lastRecord.get();

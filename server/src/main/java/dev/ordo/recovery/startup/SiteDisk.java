@@ -97,7 +97,7 @@ public final class SiteDisk {
         Path volatileFile = VolatileWatermark.resolveFile(configuration);
         volatileWatermark = closer.register(new VolatileWatermark(
                 volatileFile, plan.vote(), evidence.log().lastPosition(), plan.lastWriteVerdict()));
-        appliedEntry.startRun(Path.of(volatileFile + "-applied"), marks);
+        appliedEntry.startRun(AppliedEntryFile.resolveVolatileFile(volatileFile), marks);
         watermark = new LogWatermark(directory.getWatermarkDirectory(), plan.durablePosition(), watermarkThreadFactory);
         closer.register(cleanStop::recordStop);
         closer.register(watermark::close);

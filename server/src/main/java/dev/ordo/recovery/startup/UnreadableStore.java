@@ -4,10 +4,10 @@ import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.log.Vote;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
-import dev.ordo.recovery.files.CheckpointFile;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.storage.StorageException;
+import dev.ordo.storage.rocksdb.RocksFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -58,7 +58,7 @@ public final class UnreadableStore {
                     || mustKeepQuarantine()) {
                 return false;
             }
-            for (Path file : CheckpointFile.listDirectory(directories.getStore())) {
+            for (Path file : RocksFiles.listStoreFiles(directories.getStore())) {
                 Files.copy(file, OutputStream.nullOutputStream());
             }
             return true;

@@ -3,10 +3,12 @@ package dev.ordo.recovery.transfer;
 import static dev.ordo.recovery.transfer.TransferChannel.CHUNK_BYTES;
 
 import com.google.common.base.Ticker;
+import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.recovery.files.CheckpointFile;
 import dev.ordo.recovery.files.StoreDirectories;
+import dev.ordo.recovery.files.ViewHistory;
 import dev.ordo.recovery.transfer.TransferMessage.KeepAlive;
 import dev.ordo.recovery.transfer.TransferMessage.Manifest;
 import dev.ordo.recovery.transfer.TransferMessage.OpenCheckpoint;
@@ -127,7 +129,10 @@ public final class Donor implements BulkTransport.Handler {
         try {
             Files.createDirectories(checkpointsDirectory);
             OrderState state = source.createCheckpoint(directory);
-            Manifest manifest = new Manifest(checkpointId, state.encode(), CheckpointFile.describeDirectory(directory));
+            Manifest manifest = new Manifest(
+                    checkpointId,
+                    Bytes.concat(state.encode(), ViewHistory.readBytes(directory)),
+                    CheckpointFile.describeDirectory(directory));
             if (isReplica) {
                 replicaLogRetention.beginCopy(
                         manifest.files().stream()

@@ -7,6 +7,7 @@ import dev.ordo.recovery.api.RecoveryHost;
 import dev.ordo.recovery.files.CheckpointFile;
 import dev.ordo.recovery.files.Lineage;
 import dev.ordo.recovery.files.StoreDirectories;
+import dev.ordo.recovery.files.ViewHistory;
 import dev.ordo.recovery.transfer.TransferMessage.KeepAlive;
 import dev.ordo.recovery.transfer.TransferMessage.Manifest;
 import dev.ordo.recovery.transfer.TransferMessage.OpenCheckpoint;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -111,6 +113,10 @@ public final class Joiner implements AutoCloseable {
     }
 
     private boolean attemptTransfer() throws InterruptedException {
+        if (Files.exists(directories.getReceived())) { // Only the sync after its rename has failed.
+            host.requestRestart("a checkpoint was copied");
+            return true;
+        }
         Optional<Integer> donor = host.selectDonor();
         if (donor.isEmpty()) {
             return false;
@@ -136,7 +142,8 @@ public final class Joiner implements AutoCloseable {
 
     private void copyCheckpoint(TransferChannel control, Manifest manifest) throws IOException, InterruptedException {
         OrderState state = OrderState.decode(manifest.orderState());
-        host.protectLostCommits(state);
+        byte[] views = Arrays.copyOfRange(manifest.orderState(), state.encode().length, manifest.orderState().length);
+        host.protectLostCommits(state, ViewHistory.decode(views));
         Path incoming = directories.getIncoming();
         long totalBytes = CheckpointFile.sumSizes(manifest.files());
         try (CheckpointDownload download =

@@ -1,6 +1,7 @@
 package dev.ordo.recovery.transfer;
 
 import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.recovery.files.ViewHistory;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -17,7 +18,7 @@ interface JoinerHost {
     boolean isStoreDispensable();
 
     /** Quarantines the store if it may hold commits that checkpoint lacks. Called before the store can be deleted. */
-    default void protectLostCommits(OrderState checkpoint) throws IOException {}
+    void protectLostCommits(OrderState checkpoint, ViewHistory views) throws IOException, InterruptedException;
 
     /** Announces the checkpoint whose copy begins. */
     default void beginStateTransfer(OrderState checkpoint) {}

@@ -3,6 +3,7 @@ package dev.ordo.recovery.transfer;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.recovery.files.StoreDirectories;
+import dev.ordo.recovery.files.ViewHistory;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.transport.BulkTransport;
@@ -99,7 +100,7 @@ public final class ReplicaTransfer implements AutoCloseable {
 
         /** Without the forced view's entry, nothing shows where the two histories part. */
         @Override
-        public void protectLostCommits(OrderState checkpoint) throws IOException {
+        public void protectLostCommits(OrderState checkpoint, ViewHistory views) throws IOException {
             OrderState applied = appliedState.get();
             if (applied != null
                     && Entry.getGeneration(applied.getView()) != Entry.getGeneration(checkpoint.getView())) {

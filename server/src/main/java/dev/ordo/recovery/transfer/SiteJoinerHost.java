@@ -4,8 +4,13 @@ import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.recovery.api.RecoveryHost;
+import dev.ordo.recovery.files.ViewHistory;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** Chooses a site's donors by the broadcast's status, and lets the broadcast collect the log during the copy. */
 final class SiteJoinerHost implements JoinerHost {
@@ -38,6 +43,16 @@ final class SiteJoinerHost implements JoinerHost {
     @Override
     public void recordFailure(int donorId) {
         selector.recordFailure(donorId, System.nanoTime());
+    }
+
+    @Override
+    public void protectLostCommits(OrderState checkpoint, ViewHistory views) throws IOException, InterruptedException {
+        try {
+            host.protectStableEntries(checkpoint.getSeqno(), stable -> views.mayLackEntries(checkpoint, stable))
+                    .get(settings.timeout().toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            throw new IOException("the checkpoint is not compared with this site's entries yet", e);
+        }
     }
 
     @Override

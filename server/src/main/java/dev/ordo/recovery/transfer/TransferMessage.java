@@ -23,7 +23,7 @@ public sealed interface TransferMessage {
     /** Asks for a new checkpoint. The donor answers with its {@link Manifest}. */
     record OpenCheckpoint() implements TransferMessage {}
 
-    /** The content of a checkpoint; {@code orderState} is the encoded order state at its seqno. */
+    /** The content of a checkpoint; {@code orderState} is the encoded order state at its seqno, followed by its history of views, if it has one. */
     record Manifest(String checkpointId, byte[] orderState, List<CheckpointFile> files) implements TransferMessage {}
 
     /** Echoed by a donor that still vouches for its checkpoint. */

@@ -28,11 +28,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +104,17 @@ class StateTransferTest {
     void copiesFromTheNearestSiteThatIsNotTheSequencer() throws IOException {
         startJoiner(4).checkInstalled();
         assertThat(servingSiteIds).containsExactly(2);
+    }
+
+    @Test
+    void installsCopyWhoseRenameWasNotSynced() throws IOException {
+        TestJoiner joiner = createJoiner(4);
+        donorStores.getFirst().createCheckpoint(getDirectories(4).getReceived());
+
+        joiner.joiner.requireTransfer("test");
+
+        joiner.checkInstalled();
+        assertThat(servingSiteIds).isEmpty();
     }
 
     @Test
@@ -363,6 +376,12 @@ class StateTransferTest {
         @Override
         public long takeCommitLatencyNanos() {
             return 0;
+        }
+
+        @Override
+        public CompletableFuture<Void> protectStableEntries(
+                long checkpointSeqno, Predicate<OrderState> mayLackEntries) {
+            return CompletableFuture.completedFuture(null);
         }
 
         @Override
