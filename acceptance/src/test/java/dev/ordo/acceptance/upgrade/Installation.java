@@ -22,6 +22,7 @@ record Installation(Path launcher, Path libraryDirectory) {
     static final String COMMIT_OF_0_1_0 = "601185d";
     static final String COMMIT_OF_0_2_0 = "13a8d40";
     static final String COMMIT_OF_0_3_0 = "ad6e011f";
+    static final String COMMIT_OF_0_4_0 = "e16199f4";
 
     private static final Path PROJECT_ROOT = Path.of("..").toAbsolutePath();
     private static final int MISSING_COMMIT_EXIT_CODE = 3;

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Processes of earlier releases hand over to this one under conflicting load, and every acknowledged sale stays. */
@@ -70,9 +71,10 @@ class ReleaseUpgradeTest {
         load.checkSales(cluster);
     }
 
-    @Test
-    void upgradesOneSiteAtATime() throws Exception {
-        startUnderLoad(Installation.COMMIT_OF_0_3_0);
+    @ParameterizedTest
+    @ValueSource(strings = {Installation.COMMIT_OF_0_3_0, Installation.COMMIT_OF_0_4_0})
+    void upgradesOneSiteAtATime(String commit) throws Exception {
+        startUnderLoad(commit);
         restartInTurn(current, List.of(1, 2));
         assertThatThrownBy(() -> cluster.execute(1, "SELECT ordo_finalize_upgrade()"))
                 .hasMessageContaining("not all sites");
@@ -82,9 +84,10 @@ class ReleaseUpgradeTest {
         finalizeAndCheck();
     }
 
-    @Test
-    void rollsBackWithTheDefinitionsThatNewSitesHaveStored() throws Exception {
-        startUnderLoad(Installation.COMMIT_OF_0_3_0);
+    @ParameterizedTest
+    @ValueSource(strings = {Installation.COMMIT_OF_0_3_0, Installation.COMMIT_OF_0_4_0})
+    void rollsBackWithTheDefinitionsThatNewSitesHaveStored(String commit) throws Exception {
+        startUnderLoad(commit);
         restartInTurn(current, SITE_IDS);
         cluster.execute(1, "CREATE VIEW first_sales AS SELECT * FROM sales WHERE seat = 1");
         cluster.execute(2, "ALTER TABLE trips ADD name text DEFAULT upper('night train')");
@@ -98,8 +101,39 @@ class ReleaseUpgradeTest {
                 .containsExactly("NIGHT TRAIN", "NIGHT TRAIN");
     }
 
+    @Test
+    void mixedClusterAgreesOnBuildsPartitionsAndLocks() throws Exception {
+        startUnderLoad(Installation.COMMIT_OF_0_4_0);
+        restartInTurn(current, List.of(1, 2));
+        for (int site : List.of(1, 3)) {
+            for (String statement : List.of(
+                    "CREATE TABLE jobs_%1$d (id int PRIMARY KEY, worker int) PARTITION BY RANGE (id)",
+                    "CREATE TABLE other_jobs_%1$d PARTITION OF jobs_%1$d DEFAULT",
+                    "INSERT INTO jobs_%1$d SELECT generate_series(1, 5000)",
+                    "CREATE TABLE later_jobs_%1$d PARTITION OF jobs_%1$d FOR VALUES FROM (10000) TO (20000)",
+                    "ALTER TABLE jobs_%1$d ALTER worker TYPE bigint",
+                    "CREATE INDEX ON jobs_%1$d (worker)",
+                    "BEGIN; UPDATE jobs_%1$d SET id = id + 10000 WHERE id IN (SELECT id FROM jobs_%1$d ORDER BY id LIMIT 5 FOR UPDATE SKIP LOCKED); COMMIT")) {
+                cluster.execute(site, statement.formatted(site));
+            }
+        }
+        restartInTurn(previous, List.of(1, 2));
+        load.checkSales(cluster);
+        for (int site : SITE_IDS) {
+            assertThat(cluster.execute(
+                            site, "SELECT count(*) FROM (TABLE later_jobs_1 UNION ALL TABLE later_jobs_3) moved"))
+                    .containsExactly("10");
+        }
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {Installation.COMMIT_OF_0_1_0, Installation.COMMIT_OF_0_2_0, Installation.COMMIT_OF_0_3_0})
+    @ValueSource(
+            strings = {
+                Installation.COMMIT_OF_0_1_0,
+                Installation.COMMIT_OF_0_2_0,
+                Installation.COMMIT_OF_0_3_0,
+                Installation.COMMIT_OF_0_4_0
+            })
     void startsOnUnappliedLogsAfterACrashOfAllSites(String commit) throws Exception {
         startUnderLoad(commit);
         long seqno = commitAndGetSeqno();
@@ -111,9 +145,10 @@ class ReleaseUpgradeTest {
         finalizeAndCheck();
     }
 
-    @Test
-    void startsOnLogsThatSpanTheFinalization() throws Exception {
-        startUnderLoad(Installation.COMMIT_OF_0_3_0);
+    @ParameterizedTest
+    @ValueSource(strings = {Installation.COMMIT_OF_0_3_0, Installation.COMMIT_OF_0_4_0})
+    void startsOnLogsThatSpanTheFinalization(String commit) throws Exception {
+        startUnderLoad(commit);
         cluster.killSites();
         cluster.startSites(current, SITE_IDS);
         load.waitForSales();
@@ -125,13 +160,13 @@ class ReleaseUpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void restoresABackupWithItsArchive(boolean spansFinalization) throws Exception {
+    @CsvSource({
+        Installation.COMMIT_OF_0_3_0 + ", false", Installation.COMMIT_OF_0_3_0 + ", true",
+        Installation.COMMIT_OF_0_4_0 + ", false", Installation.COMMIT_OF_0_4_0 + ", true"
+    })
+    void restoresABackupWithItsArchive(String commit, boolean spansFinalization) throws Exception {
         Path archiveDirectory = Files.createDirectory(directory.resolve("archive"));
-        startUnderLoad(
-                Installation.COMMIT_OF_0_3_0,
-                "--set=archive.directory=" + archiveDirectory,
-                "--set=backup.directory=" + directory);
+        startUnderLoad(commit, "--set=archive.directory=" + archiveDirectory, "--set=backup.directory=" + directory);
         Path backupDirectory = directory.resolve("backup");
         cluster.execute(1, "SELECT ordo_backup('backup')");
         if (spansFinalization) {
