@@ -8,9 +8,9 @@ Symptom: it got 42883 halfway.
 
 Cause: each of its transactions planned the CALL again before it continued.
 
-Fix: a suspended call, also a nested one, keeps the plan that has started it.
+Fix: a suspended call, also a nested one, falls back to the plan that has started it.
 
-Failed attempts: none.
+Failed attempts: always using that plan, which kept [an enum's former labels](procedure-keeps-enum-labels.md) in the result.
 
 Cost: none.
 

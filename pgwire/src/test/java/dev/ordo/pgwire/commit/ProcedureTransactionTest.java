@@ -180,6 +180,26 @@ class ProcedureTransactionTest extends ServerFixture {
     }
 
     @Test
+    void variablesAndResultsGetTheCurrentLabelsOfTheirEnum() throws IOException {
+        client.queryRows("""
+                CREATE TYPE class AS ENUM ('first', 'second'); CREATE TABLE fares (class class);
+                CREATE PROCEDURE migrate(new_label text, INOUT output class) LANGUAGE plpgsql AS $$ DECLARE sold class; BEGIN
+                    EXECUTE format('ALTER TYPE class RENAME VALUE ''first'' TO %L', 'former ' || new_label);
+                    ALTER TYPE class ADD VALUE 'first'; EXECUTE format('ALTER TYPE class ADD VALUE %L', new_label);
+                    COMMIT;
+                    sold := 'first';
+                    INSERT INTO fares VALUES (sold);
+                    output := new_label;
+                END $$""");
+
+        assertThat(client.queryRows("CALL migrate('sleeper', NULL)")).containsExactly("sleeper");
+        client.queryRows(
+                "DO $$ DECLARE added class; BEGIN CALL migrate('dining', added); INSERT INTO fares VALUES (added); END $$");
+        assertThat(client.queryRows("SELECT class FROM fares"))
+                .containsExactlyInAnyOrder("former dining", "first", "dining");
+    }
+
+    @Test
     void callCommitsIfItsSyncArrivesLater() throws IOException {
         client.pipeline("CALL add_notes($1, 0)", "1").send();
         for (int index = 0; index < 20; index++) {

@@ -11,6 +11,7 @@ import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.codec.RowOutput;
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.PlanVersion;
 import dev.ordo.sql.executor.StatementPlan;
@@ -180,10 +181,20 @@ final class CachedStatement implements PreparedSql {
             return new Planned(getDescribedPlan(execution), execution);
         }
         DescribedPlan plan = progress.start != null && progress.callPlan instanceof DescribedPlan started
-                ? started
+                ? getResumedPlan(started, execution)
                 : getDescribedPlan(execution);
         progress.callPlan = plan;
         return new Planned(plan, execution);
+    }
+
+    /** Prefers the current plan of a suspended CALL, whose result has the current labels of its enums. */
+    private DescribedPlan getResumedPlan(DescribedPlan started, Execution execution) {
+        try {
+            DescribedPlan current = getDescribedPlan(execution);
+            return current.version.plan().hasSameColumns(started.version.plan()) ? current : started;
+        } catch (SqlException _) {
+            return started;
+        }
     }
 
     @Override

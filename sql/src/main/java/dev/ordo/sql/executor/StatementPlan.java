@@ -6,6 +6,7 @@ import dev.ordo.sql.codec.RowOutput;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.keyspace.RowFilter;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An executable statement, valid for one catalog, role and search path. Immutable. */
@@ -13,6 +14,13 @@ public interface StatementPlan {
     /** Returns the result columns, or null if the statement has no result set. */
     @Nullable
     List<ResultColumn> getColumns();
+
+    /** Returns whether a client would get the same description of both results. */
+    default boolean hasSameColumns(StatementPlan other) {
+        return ResultColumn.haveSameDescription(
+                Objects.requireNonNullElse(getColumns(), List.of()),
+                Objects.requireNonNullElse(other.getColumns(), List.of()));
+    }
 
     /** Returns whether the statement cannot write. */
     boolean isReadOnly();

@@ -27,7 +27,7 @@ final class EmbeddedSql {
             List<SqlType> variableTypes,
             @Nullable SqlType rowType) {}
 
-    /** A suspended call continues with the plan that has started it, since its name may denote another procedure by now. */
+    /** A suspended call keeps the plan that has started it, since its name may denote another procedure by now, or none. */
     private record StartedCall(CachedPlan plan, ProcedureCalls.Continuation rest)
             implements ProcedureCalls.Continuation {
         @Override
@@ -65,13 +65,23 @@ final class EmbeddedSql {
     /** Runs the statement and keeps up to maxRowCount of its rows. */
     QueryRows run(Activation activation, long maxRowCount) {
         CachedPlan cached = activation.execution.getProcedureCalls().suspendedCall instanceof StartedCall started
-                ? started.plan
+                ? getResumedPlan(started.plan, activation)
                 : getPlan(activation);
         try {
             return QueryRows.collect(
                     cached.version.plan(), cached.rowType, activation.values, maxRowCount, false, activation.execution);
         } catch (TransactionEnd end) {
             throw end.wrapCall(call -> new StartedCall(cached, call));
+        }
+    }
+
+    /** Prefers the current plan, whose result has the current labels of its enums. */
+    private CachedPlan getResumedPlan(CachedPlan started, Activation activation) {
+        try {
+            CachedPlan current = getPlan(activation);
+            return current.version.plan().hasSameColumns(started.version.plan()) ? current : started;
+        } catch (SqlException _) {
+            return started;
         }
     }
 

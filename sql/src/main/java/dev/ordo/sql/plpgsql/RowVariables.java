@@ -9,15 +9,18 @@ import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.trace.TracedValue;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Gives the variables of a row type the current columns of their relation, after DDL during the call. */
+/** Gives the variables of a row type the current columns of their relation, and those of an enum its current labels, after DDL during the call. */
 final class RowVariables {
     /** A variable, and the version of the relation whose columns it has. */
     record RowVariable(Variable variable, Relation relation) {}
@@ -66,6 +69,7 @@ final class RowVariables {
         if (!hasCatalogChanged()) {
             return;
         }
+        refreshLabels();
         for (RowVariable row : variables.values()) {
             Relation current = findChangedRelation(row);
             if (current != null) {
@@ -78,6 +82,33 @@ final class RowVariables {
                 }
             }
         }
+    }
+
+    /** The value of an enum stays valid, but its type holds the labels. */
+    private void refreshLabels() {
+        List<SqlType> types = activation.types;
+        for (int index = 0; index < types.size(); index++) {
+            SqlType current = applyCurrentLabels(types.get(index));
+            if (!variables.containsKey(index) && !current.equals(types.get(index))) {
+                types = new ArrayList<>(types);
+                types.set(index, current);
+            }
+        }
+        activation.types = types;
+    }
+
+    private SqlType applyCurrentLabels(SqlType type) {
+        if (type.scalarType().kind() == TypeKind.ENUM) {
+            return Objects.requireNonNullElse(activation.execution.getCatalog().findType(type.oid()), type);
+        }
+        if (type.kind() != TypeKind.RECORD) {
+            return type;
+        }
+        List<SqlType.Field> fields = type.fields().stream()
+                .map(field -> new SqlType.Field(
+                        field.name(), applyCurrentLabels(field.type()), field.relationOid(), field.columnId()))
+                .toList();
+        return fields.equals(type.fields()) ? type : SqlType.createRecord(fields);
     }
 
     /** Gives variable, whose value is about to be replaced, the current columns. */
