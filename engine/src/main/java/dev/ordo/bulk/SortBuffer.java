@@ -23,7 +23,7 @@ final class SortBuffer {
             offsets = Arrays.copyOf(offsets, 2 * entryCount);
         }
         offsets[entryCount++] = data.size();
-        data.writeShort(entry.key().length)
+        data.writeShort(Shorts.checkedCast(entry.key().length))
                 .writeBytes(entry.key())
                 .writeSizedBytes(entry.value())
                 .writeVarLong(entry.seqno());

@@ -219,4 +219,18 @@ class BuildLimitsTest {
         assertThat(other.run("SELECT count(*) FROM ordo_builds")).containsExactly("0");
         client.commit();
     }
+
+    @ParameterizedTest
+    @ValueSource(ints = {9000, 40_000, 70_000})
+    void referenceThatIsLongerThanAnyKeyHasNoParent(int byteCount) {
+        createDocuments(ClusterVersion.SUPPORTED);
+        client.run("CREATE TABLE bodies (body text PRIMARY KEY)");
+        client.run("INSERT INTO bodies VALUES ('x')");
+        client.run("UPDATE documents SET body = repeat('x', %d) WHERE id = 7".formatted(byteCount));
+
+        SqlException error =
+                catchError(() -> client.execute("ALTER TABLE documents ADD FOREIGN KEY (body) REFERENCES bodies"));
+
+        assertThat(error.code()).isEqualTo("23503");
+    }
 }

@@ -11,6 +11,7 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableBuild;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
@@ -156,6 +157,9 @@ public final class RowBuilder {
         }
         for (ForeignKeyLink link : foreignKeys) {
             byte[] parentKey = link.findParentKey(row.slots, execution);
+            if (parentKey != null && parentKey.length > KeyCodec.MAX_KEY_BYTES) {
+                throw requireNonNull(link.findMissingKeyError(parentKey, execution)); // No index has so long a key.
+            }
             if (parentKey != null) {
                 output.accept(
                         Bytes.concat(getReferencePrefix(parentKey), key),
