@@ -16,6 +16,8 @@ public interface TableBuilds {
      */
     boolean tryRunBuild(TableBuild build, Catalog catalog, ExecutionContext context);
 
+    MemberScans getMemberScans();
+
     /** Returns the number of keys that the last build writes at the commit, or nothing if other transactions are changing it. */
     OptionalLong certifyKeyCount();
 }

@@ -9,6 +9,7 @@ import dev.ordo.coordinator.build.BuildCoordinator;
 import dev.ordo.coordinator.build.BuildRunner;
 import dev.ordo.coordinator.build.OwnBuild;
 import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.MemberScans;
 import dev.ordo.sql.TableBuilds;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogDependencies;
@@ -55,6 +56,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +76,7 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
     private final BuildCoordinator coordinator;
     private final ClientContext client;
     private final RandomGenerator random;
+    private final Supplier<MemberScans> memberScans;
     private final List<TransactionBuild> builds = new CopyOnWriteArrayList<>();
 
     /** The tables and indexes on all of whose rows a result depends, without a recorded read. */
@@ -88,7 +91,9 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
             RecordingTransaction transaction,
             BuildCoordinator coordinator,
             ClientContext client,
-            RandomGenerator random) {
+            RandomGenerator random,
+            Supplier<MemberScans> memberScans) {
+        this.memberScans = memberScans;
         this.transaction = transaction;
         this.coordinator = coordinator;
         this.client = client;
@@ -231,6 +236,11 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
                 context.getStatementTimestamp(),
                 new UUID(random.nextLong(), random.nextLong()),
                 ownWrites);
+    }
+
+    @Override
+    public MemberScans getMemberScans() {
+        return memberScans.get();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.ordo.transaction.readset;
 
+import com.google.common.collect.Sets;
+import dev.ordo.sql.MemberScans;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogCodec;
 import dev.ordo.sql.catalog.Index;
@@ -10,6 +12,7 @@ import dev.ordo.sql.engine.NewMembers;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
+import dev.ordo.sql.executor.table.RowChanges;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.TableWatches;
@@ -34,7 +37,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * A transaction's scans that only build an index or validate a constraint. They leave the read set, and the commit checks and
  * indexes the rows that have changed instead, so that a migration commits on a table that is being written.
  */
-public final class BackfillScans implements TransactionParticipant {
+public final class BackfillScans implements TransactionParticipant, MemberScans {
     private static final int MAX_MESSAGE_BYTES = 256 << 10;
 
     /** The scans of the tables whose definitions exceed this total are certified. */
@@ -96,6 +101,43 @@ public final class BackfillScans implements TransactionParticipant {
                         .add(new Scan(memberOid, readStart, reads.size(), transaction.getWriteCount()));
             }
         }
+    }
+
+    @Override
+    public List<Integer> listReplaceableMembers(Table table) {
+        List<Scan> scans = scansByTableOid.get(table.oid());
+        if (scans == null
+                || transaction.findSpill() != null
+                || !scans.stream().allMatch(scan -> scan.isMemberOf(table))) {
+            return List.of();
+        }
+        // A build sees the transaction's writes up to now, and the scans have seen those up to their own time.
+        RowChanges committed = RowChanges.of(transaction.loadCommittedCatalog());
+        AtomicBoolean hasChangedRows = new AtomicBoolean();
+        transaction.visitWrites(scans.getFirst().writeCount(), write -> {
+            if (committed.isRowKey(write.key())) {
+                hasChangedRows.set(true);
+            }
+        });
+        Set<Integer> indexStorageIds = scans.stream()
+                .flatMap(scan -> table.findMember(scan.memberOid()) instanceof Index index
+                        ? Stream.of(index.storageId())
+                        : Stream.empty())
+                .collect(Collectors.toSet());
+        return hasChangedRows.get()
+                        || transaction.readSet.listReadsExcept(collectReadIndexes(List.of(table.oid()))).stream()
+                                .anyMatch(read -> indexStorageIds.contains(TableWatches.getStorageId(read.key())))
+                ? List.of()
+                : scans.stream().map(Scan::memberOid).distinct().toList();
+    }
+
+    @Override
+    public void dropScans(Table table) {
+        Set<Read> reads = Sets.newIdentityHashSet();
+        collectReadIndexes(List.of(table.oid())).stream()
+                .forEach(index -> reads.add(transaction.getReads().get(index)));
+        transaction.readSet.dropReads(0, reads::contains);
+        scansByTableOid.remove(table.oid());
     }
 
     private static boolean isTableScan(Read read, Table table) {

@@ -532,8 +532,12 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
         BuildParticipant known = recording.participants.find(BuildParticipant.class);
         return known != null
                 ? known
-                : recording.participants.add(
-                        new BuildParticipant(recording, environment.builds(), client, environment.random()));
+                : recording.participants.add(new BuildParticipant(
+                        recording,
+                        environment.builds(),
+                        client,
+                        environment.random(),
+                        () -> BackfillScans.of(recording, this)));
     }
 
     @Override

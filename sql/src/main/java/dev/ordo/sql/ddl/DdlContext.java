@@ -126,7 +126,12 @@ final class DdlContext {
 
     /** Has each site compute build. Returns false if the transaction must do the work instead. */
     boolean tryRunBuild(TableBuild build) {
-        if (!canBuildFrom(build.source(), build.copiesRows() ? 0 : MAX_TRANSACTIONAL_ROW_COUNT)) {
+        return tryRunBuild(build, build.copiesRows() ? 0 : MAX_TRANSACTIONAL_ROW_COUNT);
+    }
+
+    /** The same, unless its source stems from at most maxTransactionalRowCount committed rows. */
+    boolean tryRunBuild(TableBuild build, int maxTransactionalRowCount) {
+        if (!canBuildFrom(build.source(), maxTransactionalRowCount)) {
             return false;
         }
         BuildDependencies.recordLookups(this, build);

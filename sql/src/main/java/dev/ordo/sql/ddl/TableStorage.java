@@ -2,6 +2,7 @@ package dev.ordo.sql.ddl;
 
 import com.google.common.collect.Maps;
 import dev.ordo.sql.DdlSupport.RowExpression;
+import dev.ordo.sql.MemberScans;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CheckConstraint;
@@ -16,6 +17,7 @@ import dev.ordo.sql.catalog.TableMember;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -65,7 +67,7 @@ final class TableStorage {
             Table table, Table newDefinition, Map<Integer, StoredTree> conversions, @Nullable ConversionCheck check) {
         Table newTable = allocateStorage(newDefinition);
         if (context.canBuildFrom(table, check == null ? 0 : DdlContext.MAX_TRANSACTIONAL_ROW_COUNT)
-                && tryRewriteAtSites(table, keepIndexes(table, newTable, conversions), conversions, check)) {
+                && tryRewriteAtSites(table, newTable, conversions, check)) {
             return;
         }
         Map<Integer, RowExpression> expressions =
@@ -87,13 +89,20 @@ final class TableStorage {
     }
 
     private boolean tryRewriteAtSites(
-            Table table, Table newTable, Map<Integer, StoredTree> conversions, @Nullable ConversionCheck check) {
+            Table table, Table allocated, Map<Integer, StoredTree> conversions, @Nullable ConversionCheck check) {
+        MemberScans scans =
+                Objects.requireNonNull(context.execution.findTableBuilds()).getMemberScans();
+        List<Integer> scannedOids = scans.listReplaceableMembers(table);
+        Table newTable = keepIndexes(table, allocated, conversions, scannedOids);
         List<TableMember> members = new ArrayList<>(conversions.isEmpty() ? List.of() : listEnforcedChecks(newTable));
         newTable.indexes().stream()
                 .filter(index -> !table.hasStorage(index.storageId()))
                 .forEach(members::add);
         if (!context.tryRunBuild(TableBuild.ofCopy(table, newTable, members, conversions, null))) {
             return false;
+        }
+        if (!scannedOids.isEmpty() && tryCheckAtSites(table, scannedOids)) {
+            scans.dropScans(table);
         }
         context.editor.put(newTable);
         if (check != null) {
@@ -105,13 +114,37 @@ final class TableStorage {
         return true;
     }
 
+    /** Has the sites check the rows of table against the members with memberOids, which are those of {@link MemberScans}. */
+    private boolean tryCheckAtSites(Table table, List<Integer> memberOids) {
+        List<TableMember> members = new ArrayList<>();
+        List<Column> notNullColumns = new ArrayList<>();
+        for (int oid : memberOids) {
+            if (oid < 0) {
+                notNullColumns.add(table.getColumn(-oid));
+            } else {
+                TableMember member = Objects.requireNonNull(table.findMember(oid));
+                members.add(
+                        member instanceof Index index
+                                ? index.withNewEntries(context.editor.allocateStorageId())
+                                : member);
+            }
+        }
+        TableBuild build = TableBuild.ofMembers(table, members, notNullColumns);
+        boolean isBuilt = context.tryRunBuild(build, 0);
+        if (isBuilt) {
+            build.listOutputStorageIds().forEach(context.support::deleteStorage);
+        }
+        return isBuilt;
+    }
+
     /** Older rows are exempt from a check that is NOT VALID. */
     private static List<CheckConstraint> listEnforcedChecks(Table table) {
         return table.checks().stream().filter(CheckConstraint::isValidated).toList();
     }
 
-    /** Returns newTable with those indexes of table whose entries conversions leave as they are. */
-    private static Table keepIndexes(Table table, Table newTable, Map<Integer, StoredTree> conversions) {
+    /** Returns newTable with those indexes of table whose entries conversions leave as they are, except those with rebuiltOids. */
+    private static Table keepIndexes(
+            Table table, Table newTable, Map<Integer, StoredTree> conversions, List<Integer> rebuiltOids) {
         Predicate<Index> isUnaffected = index -> index.getExpressions().isEmpty()
                 && index.getColumnIds().stream().map(table::getColumnIndex).noneMatch(conversions::containsKey);
         Index clustered = table.findClusteredIndex();
@@ -128,7 +161,9 @@ final class TableStorage {
         }
         Table result = newTable;
         for (Index index : table.indexes()) {
-            result = !table.isClustered(index) && isUnaffected.test(index) ? result.withMember(index) : result;
+            result = !table.isClustered(index) && isUnaffected.test(index) && !rebuiltOids.contains(index.oid())
+                    ? result.withMember(index)
+                    : result;
         }
         return result;
     }
