@@ -2,12 +2,14 @@ package dev.ordo.release;
 
 import static dev.ordo.testkit.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.statemachine.catalog.CatalogCertifier;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +18,11 @@ class HiddenRoutineTest {
     private static final String INSERT_STATION = "INSERT INTO public.stations VALUES ('Zürich')";
 
     private static TestClient createStations(int clusterVersion) {
-        TestClient client = new VirtualCluster(1, clusterVersion).connect(1);
+        return createStations(new VirtualCluster(1, clusterVersion));
+    }
+
+    private static TestClient createStations(VirtualCluster cluster) {
+        TestClient client = cluster.connect(1);
         client.run(
                 "CREATE FUNCTION unaccent(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT replace($1, 'ü', 'ue'); $$");
         client.run(
@@ -49,6 +55,34 @@ class HiddenRoutineTest {
         client.run("ALTER FUNCTION unaccent OWNER TO tenant");
         client.searchPath = List.of();
         assertThat(catchError(() -> client.run(INSERT_STATION)).code()).isEqualTo("42725");
+    }
+
+    @Test
+    void routineOfAnotherSchemaChangesNoCallUnderAUsualSearchPath() {
+        TestClient client = createStations(6);
+        client.run("CREATE SCHEMA sales");
+        client.run("ALTER FUNCTION search_key SET SCHEMA sales");
+        client.searchPath = List.of("sales");
+        assertThat(client.run("SELECT search_key('ü')")).containsExactly("u");
+        client.searchPath = List.of();
+        assertThat(catchError(() -> client.run("SELECT sales.search_key('ü')")).code())
+                .isEqualTo("42725");
+    }
+
+    @Test
+    void finalizationRebuildsAnIndexThatHasKeysOfTheBuiltinFunction() {
+        VirtualCluster cluster = new VirtualCluster(1, 5);
+        TestClient client = createStations(cluster);
+        client.searchPath = List.of();
+        client.run(INSERT_STATION);
+        client.searchPath = List.of("public");
+
+        cluster.finalizeUpgrade();
+        await().atMost(Duration.ofMinutes(2)).pollInSameThread().until(() -> {
+            cluster.runFor(Duration.ofMillis(100));
+            return client.run("TABLE ordo_outdated_definitions").isEmpty();
+        });
+        assertThat(catchError(() -> client.run(INSERT_STATION)).code()).isEqualTo("23505");
     }
 
     @Test

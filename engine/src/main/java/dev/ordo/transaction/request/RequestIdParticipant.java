@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * and puts it into the commit.
  */
 public final class RequestIdParticipant implements TransactionParticipant {
-    private record Subject(String requestId, String roleName, long snapshotSeqno) {}
+    private record Subject(String requestId, String roleName, long snapshotSeqno, boolean isRoleFinal) {}
 
     private final LocalDatabase database;
     private final OrphanedRequests orphanedRequests;
@@ -102,10 +102,11 @@ public final class RequestIdParticipant implements TransactionParticipant {
         }
     }
 
-    /** Throws OD001 or OD002 if requestId has an outcome in snapshot, and 40001 if another attempt has fenced this one. */
-    public void checkUnused(@Nullable String requestId, Snapshot snapshot, BlockingMode mode) {
-        Subject subject =
-                requestId == null ? null : new Subject(requestId, client.getSessionRoleName(), snapshot.getSeqno());
+    /** Throws OD001 or OD002 if requestId has an outcome in snapshot, and 40001 if another attempt has fenced this one. Without isRoleFinal, SET ROLE may still follow. */
+    public void checkUnused(@Nullable String requestId, boolean isRoleFinal, Snapshot snapshot, BlockingMode mode) {
+        Subject subject = requestId == null
+                ? null
+                : new Subject(requestId, client.getSessionRoleName(), snapshot.getSeqno(), isRoleFinal);
         SqlException refusal = subject == null || subject.equals(checked) ? null : findRefusal(subject, snapshot, mode);
         if (refusal != null) {
             throw refusal;
@@ -137,7 +138,8 @@ public final class RequestIdParticipant implements TransactionParticipant {
                 keys.add(new RequestTable.OwnerKey(
                         RequestTable.createRequestKey(owner.name(), subject.requestId()),
                         owner.lastSeqno(),
-                        name.equals(subject.roleName())));
+                        name.equals(subject.roleName()),
+                        !subject.isRoleFinal() && userName.equals(subject.roleName())));
             }
         }
         SqlException refusal =

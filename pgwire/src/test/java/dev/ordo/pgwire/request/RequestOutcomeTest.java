@@ -99,6 +99,23 @@ class RequestOutcomeTest extends ServerFixture {
         assertThat(client.lastReport).containsEntry('D', "result=Ada");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT set_config('ordo.request_id', 'sale', true); SET LOCAL ROLE %s; ",
+                SET_ID + "SELECT set_config('role', '%s', true); ",
+                "SELECT set_config('ordo.request_id', 'sale', true), set_config('role', '%s', true); "
+            })
+    void roleMayFollowTheId(String settings) throws IOException {
+        createTenants();
+        String request = "ROLLBACK; BEGIN; " + settings
+                + "INSERT INTO bookings (passenger) VALUES ('Ada') RETURNING passenger; COMMIT";
+        assertThat(client.query(request.formatted("north"))).contains("C:COMMIT");
+        assertThat(client.query(request.formatted("south"))).contains("E:42501");
+        assertThat(client.query(request.formatted("north"))).contains("E:OD001");
+        assertThat(client.lastReport).containsEntry('D', "result=Ada");
+    }
+
     @Test
     void roleDoesNotSeeTheResultOfItsUser() throws IOException {
         createTenants();

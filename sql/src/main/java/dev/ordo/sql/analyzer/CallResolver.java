@@ -8,6 +8,7 @@ import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.FunctionId;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.ReachableRoutines;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.error.PostgresNames;
@@ -67,12 +68,10 @@ final class CallResolver {
         this.call = call;
         this.name = call.name().name();
         List<Routine> visibleRoutines = analyzer.catalog.getRoutines(call.name(), analyzer.context.searchPath());
-        this.routines = visibleRoutines.isEmpty()
-                        && call.name().schema() == null
-                        && !call.isWithinGroup()
-                        && takesPrecedenceOverBuiltin(name)
-                ? listRoutinesBesideCaller()
-                : visibleRoutines;
+        this.routines =
+                visibleRoutines.isEmpty() && call.name().schema() == null && ExtensionFunctions.NAMES.contains(name)
+                        ? listRoutinesBesideCaller()
+                        : visibleRoutines;
     }
 
     /** Applications define these names for servers without the extension or the syntax, and must keep their routines. */
@@ -81,8 +80,8 @@ final class CallResolver {
     }
 
     /**
-     * Returns the routines that a call in a quoted body denotes with a usual search path. Without them, a restore's empty path would
-     * select the built-in function, and an index would get other keys. Only code that the body's owner trusts is chosen.
+     * Returns the routines that a call in a quoted body denotes although the search path lacks them. Otherwise a restore's empty path
+     * would select the built-in function, and an index would get other keys.
      */
     private List<Routine> listRoutinesBesideCaller() {
         Catalog catalog = analyzer.catalog;
@@ -90,24 +89,23 @@ final class CallResolver {
         if (caller == null || caller.searchPath() != null || catalog.hasVersion5Semantics()) {
             return List.of();
         }
-        List<Routine> namesakes = catalog.getRoutines(
-                call.name(),
-                catalog.getDefinitionSearchPath(caller.schemaOid()).stream()
-                        .distinct()
-                        .toList());
-        for (Routine routine : namesakes) {
-            int ownerOid = routine.header().ownerOid();
-            if (ownerOid != caller.header().ownerOid()
-                    && !catalog.getRole(ownerOid).isSuperuser()) {
+        List<Routine> siblings = ReachableRoutines.listSiblingsOfBuiltin(caller, name, catalog);
+        if (siblings.isEmpty()
+                && analyzer.context.searchPath().stream()
+                        .allMatch(schema -> schema.isEmpty() || schema.equals("pg_catalog"))) {
+            List<Routine> namesakes =
+                    catalog.getRoutines(call.name(), catalog.getDefinitionSearchPath(caller.schemaOid()));
+            if (!namesakes.isEmpty()) {
                 throw SqlException.format(
                                 SqlState.AMBIGUOUS_FUNCTION,
                                 "function %s in the body of %s is not unique",
                                 name,
                                 caller.name())
-                        .withHint("Write pg_catalog.%s or %s.".formatted(name, catalog.getQualifiedName(routine)));
+                        .withHint("Write pg_catalog.%s or %s."
+                                .formatted(name, catalog.getQualifiedName(namesakes.getFirst())));
             }
         }
-        return namesakes;
+        return siblings;
     }
 
     /** Returns whether a user-defined routine has the name. */

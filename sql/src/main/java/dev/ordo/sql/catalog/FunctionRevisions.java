@@ -94,18 +94,19 @@ public final class FunctionRevisions {
 
     /**
      * Returns whether index may call a routine that a built-in function has hidden since its entries were computed. Release 0.4.0 added
-     * functions without rebuilding such indexes, so the finalization of cluster version 6 does that.
+     * functions without rebuilding such indexes, and let those of extensions hide a routine under some search paths. The finalization of cluster
+     * version 6 rebuilds them.
      */
     public static boolean mayCallHiddenRoutine(Index index, Catalog catalog) {
-        List<Routine> routines = ReachableRoutines.listForIndex(index, catalog);
         // A bound tree names its routine by oid. Only a quoted body resolves the name again.
-        return routines.stream()
-                .anyMatch(routine -> routine.findStandardBody(catalog) == null
-                        && ReachableRoutines.listFrom(List.of(routine), catalog).stream()
-                                .skip(1)
-                                .anyMatch(callee -> HIDING_FUNCTION_NAME
-                                        .matcher(callee.name())
-                                        .matches()));
+        return ReachableRoutines.listForIndex(index, catalog).stream()
+                .filter(routine -> routine.findStandardBody(catalog) == null)
+                .anyMatch(routine -> ReachableRoutines.listUnqualifiedWords(routine.body())
+                        .anyMatch(word -> HIDING_FUNCTION_NAME.matcher(word).matches()
+                                ? catalog.getObjects(Routine.class).stream()
+                                        .anyMatch(callee -> callee.name().equals(word))
+                                : !ReachableRoutines.listSiblingsOfBuiltin(routine, word, catalog)
+                                        .isEmpty()));
     }
 
     /** Returns whether index may have the entries of release 0.1.0, in which the time zone MSK was always UTC+3. */

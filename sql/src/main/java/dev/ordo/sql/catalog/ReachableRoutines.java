@@ -1,6 +1,8 @@
 package dev.ordo.sql.catalog;
 
 import com.google.common.base.Ascii;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.function.ExtensionFunctions;
 import dev.ordo.sql.function.FunctionRegistry;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -58,6 +60,24 @@ public final class ReachableRoutines {
                 .collect(Collectors.toSet());
     }
 
+    /**
+     * Returns the routines that take precedence over the extension's function called name in the quoted body of caller, under any search
+     * path: those of its own schema whose owner it trusts.
+     */
+    public static List<Routine> listSiblingsOfBuiltin(Routine caller, String name, Catalog catalog) {
+        if (caller.searchPath() != null || !ExtensionFunctions.NAMES.contains(name)) {
+            return List.of();
+        }
+        return catalog
+                .getRoutines(
+                        new QualifiedName(catalog.getSchema(caller.schemaOid()).name(), name), List.of())
+                .stream()
+                .filter(routine ->
+                        routine.header().ownerOid() == caller.header().ownerOid()
+                                || catalog.getRole(routine.header().ownerOid()).isSuperuser())
+                .toList();
+    }
+
     private static List<String> listWords(String name) {
         return WORD.matcher(Ascii.toLowerCase(name))
                 .results()
@@ -89,12 +109,23 @@ public final class ReachableRoutines {
                         .add(Schema.PG_CATALOG_OID));
         return routines.stream()
                 .filter(routine -> routine.searchPath() == null)
-                .map(routine -> Ascii.toLowerCase(routine.body()))
-                .flatMap(body -> WORD.matcher(body)
-                        .results()
-                        .filter(word -> !body.startsWith(".", word.start() - 1))
-                        .map(MatchResult::group))
-                .filter(word -> schemaOidsByName.getOrDefault(word, Set.of()).size() > 1)
+                .flatMap(routine -> listUnqualifiedWords(routine.body())
+                        // The built-in function is then no candidate.
+                        .filter(word ->
+                                schemaOidsByName.getOrDefault(word, Set.of()).size()
+                                        > (!catalog.hasVersion5Semantics()
+                                                        && !listSiblingsOfBuiltin(routine, word, catalog)
+                                                                .isEmpty()
+                                                ? 2
+                                                : 1)))
                 .findFirst();
+    }
+
+    static Stream<String> listUnqualifiedWords(String text) {
+        String body = Ascii.toLowerCase(text);
+        return WORD.matcher(body)
+                .results()
+                .filter(word -> !body.startsWith(".", word.start() - 1))
+                .map(MatchResult::group);
     }
 }
