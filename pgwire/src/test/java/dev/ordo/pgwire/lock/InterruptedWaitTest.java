@@ -64,7 +64,7 @@ class InterruptedWaitTest extends RowLockFixture {
         server.engine.messageListener = message -> {
             if (message instanceof Message.Commit commit && ChainLink.findLink(commit) != null) {
                 isSubmitted.countDown();
-                Uninterruptibles.awaitUninterruptibly(isTerminated, Duration.ofMinutes(1));
+                var _ = Uninterruptibles.awaitUninterruptibly(isTerminated, Duration.ofMinutes(1));
             }
         };
         client.add('Q', "UPDATE seats SET sold = 1 WHERE id = 1")
