@@ -12,10 +12,17 @@ class ValidStatementsTest extends ServerFixture {
     void shortQueryHoldsLargeValuesBelowAnotherOperator() throws IOException {
         client.queryRows("CREATE TABLE notes (id int PRIMARY KEY, trip int, body text)");
         client.queryRows("INSERT INTO notes SELECT g, g % 5, repeat(md5(g::text), 200) FROM generate_series(1, 200) g");
-        assertThat(
-                        client.queryRows(
-                                "SELECT count(*) FROM (SELECT DISTINCT trip FROM (SELECT * FROM notes ORDER BY body LIMIT 1000) s) d"))
-                .containsExactly("5");
+        for (int runIndex = 0; runIndex < 3; runIndex++) {
+            assertThat(
+                            client.queryRows(
+                                    "SELECT count(*) FROM (SELECT DISTINCT trip FROM notes WHERE body IN (SELECT body FROM notes WHERE trip > 0)) s"))
+                    .containsExactly("4");
+            assertThat(
+                            client.queryRows(
+                                    "SELECT length(max(previous)) FROM (SELECT trip, lag(body) OVER (ORDER BY id) AS previous FROM notes) s GROUP BY trip"))
+                    .hasSize(5)
+                    .containsOnly("6400");
+        }
     }
 
     @Test

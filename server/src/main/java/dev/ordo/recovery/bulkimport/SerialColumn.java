@@ -1,21 +1,25 @@
 package dev.ordo.recovery.bulkimport;
 
 import com.google.common.collect.Iterables;
+import com.google.common.math.DoubleMath;
+import com.google.common.primitives.Longs;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.bound.BoundExpression;
-import dev.ordo.sql.bound.Dependencies;
 import dev.ordo.sql.bound.Dependency;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An imported column whose default is a sequence. A schema has no sequence positions, so the values determine it. */
@@ -29,19 +33,36 @@ final class SerialColumn {
         this.sequence = sequence;
     }
 
-    /** Returns those of the importedColumns of table whose default is a plain call of nextval. A partition does not inherit an identity, so the
-     * defaults of its ancestors count too, and so do those of the partitions of table. */
-    static List<SerialColumn> listColumns(Catalog catalog, Table table, List<ResultColumn> importedColumns) {
+    /**
+     * Returns those of the importedColumns of table that take their values from a sequence. A partition does not inherit an identity, so the
+     * columns of its ancestors count too, and so do those of the partitions of table.
+     *
+     * @param progress receives a line for each sequence whose position the values do not tell
+     */
+    static List<SerialColumn> listColumns(
+            Catalog catalog, Table table, List<ResultColumn> importedColumns, Consumer<String> progress) {
         List<SerialColumn> columns = new ArrayList<>();
         for (int index = 0; index < importedColumns.size(); index++) {
+            String name = importedColumns.get(index).name();
             Set<Sequence> sequences = new LinkedHashSet<>();
+            Set<Sequence> operandSequences = new LinkedHashSet<>();
             for (Table member :
                     Iterables.concat(Partitions.listPathToRoot(catalog, table), Partitions.listTree(catalog, table))) {
-                addSequences(
-                        catalog,
-                        member.getColumn(importedColumns.get(index).name()).defaultValue(),
-                        sequences);
+                Column column = member.getColumn(name);
+                StoredTree defaultValue = column.defaultValue();
+                if (defaultValue == null) {
+                    sequences.addAll(catalog.getOwnedSequences(member.oid(), column.id()));
+                    continue;
+                }
+                for (Dependency dependency : defaultValue.getDependencies()) {
+                    if (catalog.findObject(dependency.oid()) instanceof Sequence sequence) {
+                        (isPlainNextval(defaultValue.decode(catalog)) ? sequences : operandSequences).add(sequence);
+                    }
+                }
             }
+            operandSequences.forEach(sequence -> progress.accept(
+                    "Call setval for the sequence %s after the restore: the values of %s.%s do not tell its position"
+                            .formatted(sequence.name(), table.name(), name)));
             for (Sequence sequence : sequences) {
                 columns.add(new SerialColumn(index, sequence));
             }
@@ -49,25 +70,30 @@ final class SerialColumn {
         return columns;
     }
 
-    private static void addSequences(Catalog catalog, @Nullable StoredTree defaultValue, Set<Sequence> sequences) {
-        Object value = defaultValue == null ? null : defaultValue.decode(catalog);
-        if ((value instanceof BoundExpression.Cast cast ? cast.operand() : value) instanceof BoundExpression.Call call
-                && call.function().name().equals("nextval")) {
-            for (Dependency dependency : Dependencies.of(call)) {
-                if (catalog.findObject(dependency.oid()) instanceof Sequence sequence) {
-                    sequences.add(sequence);
-                }
-            }
-        }
+    private static boolean isPlainNextval(Object expression) {
+        return expression instanceof BoundExpression.Cast cast
+                ? isPlainNextval(cast.operand())
+                : (expression instanceof BoundExpression.Call call
+                        && call.function().name().equals("nextval"));
     }
 
     void observeRow(@Nullable Object[] values) {
-        if (values[valueIndex] instanceof Long value
+        if (toInteger(values[valueIndex]) instanceof Long value
                 && value >= sequence.minValue()
                 && value <= sequence.maxValue()
                 && (lastValue == null || isAtOrAfter(value, lastValue))) {
             lastValue = value;
         }
+    }
+
+    /** Returns value as a {@link Long} if a sequence can have produced it, and otherwise null or value itself. */
+    private static @Nullable Object toInteger(@Nullable Object value) {
+        return switch (value) {
+            case BigDecimal number -> Longs.tryParse(number.stripTrailingZeros().toPlainString());
+            case Double number when DoubleMath.isMathematicalInteger(number) -> number.longValue();
+            case String text -> Longs.tryParse(text.strip());
+            case null, default -> value;
+        };
     }
 
     /** Makes the sequence continue after the observed values, unless it is past them. */

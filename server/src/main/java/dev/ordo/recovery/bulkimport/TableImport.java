@@ -115,7 +115,7 @@ final class TableImport {
         this.defersForeignKeys = leaves.stream()
                 .flatMap(leaf -> leaf.foreignKeys().stream())
                 .anyMatch(key -> incompleteOids.contains(key.referencedTableOid()));
-        this.serialColumns = SerialColumn.listColumns(catalog, table, columns);
+        this.serialColumns = SerialColumn.listColumns(catalog, table, columns, progress);
         List<String> columnNames = columns.stream().map(ResultColumn::name).toList();
         this.decoder = new CopyRowDecoder(table.name(), columns, CopyOptions.parse(copy.options(), columnNames, true));
         context.setDateOrder(dateOrder);

@@ -8,8 +8,10 @@ import com.google.common.io.ByteSource;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.DateOrder;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -76,6 +78,37 @@ class BulkImportTest {
         assertThat(error.context()).contains("line 2");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"numeric(12, 2)", "float8", "text", "char(5)"})
+    void sequenceContinuesAfterTheValuesOfAnyType(String type) {
+        String schema =
+                "CREATE SEQUENCE numbers; CREATE TABLE invoices (number %s DEFAULT nextval('numbers') CHECK (number::numeric < 4), note text)";
+        assertThatThrownBy(() -> BulkImport.createBackup(
+                        directory.resolve("backup"),
+                        ScramVerifier.create("password"),
+                        schema.formatted(type),
+                        List.of(createSource("invoices", "3\ta\n"), createSource("invoices (note)", "b\n")),
+                        _ -> {}))
+                .isInstanceOfSatisfying(
+                        SqlException.class, error -> assertThat(error.detail()).contains("(4"));
+    }
+
+    @Test
+    void namesASequenceThatItCannotAdvance() throws IOException {
+        List<String> lines = new ArrayList<>();
+        BulkImport.createBackup(
+                directory.resolve("backup"),
+                ScramVerifier.create("password"),
+                "CREATE SEQUENCE numbers; CREATE TABLE tickets (code text DEFAULT 'T-' || nextval('numbers'))",
+                List.of(createSource("tickets", "T-1\n")),
+                lines::add);
+        assertThat(lines).anyMatch(line -> line.startsWith("Call setval for the sequence numbers"));
+    }
+
+    private static BulkImport.Source createSource(String target, String data) {
+        return new BulkImport.Source(target, "", ByteSource.wrap(data.getBytes(StandardCharsets.UTF_8)));
+    }
+
     @Test
     void checksForeignKeys() {
         assertThat(failImport(SCHEMA, "stops", "1\n").code()).isEqualTo("23503");
@@ -101,7 +134,7 @@ class BulkImportTest {
 
     private SqlException failImport(String schema, String table, String data) {
         Path backup = directory.resolve("backup");
-        var source = new BulkImport.Source(table, "", ByteSource.wrap(data.getBytes(StandardCharsets.UTF_8)));
+        var source = createSource(table, data);
         SqlException failure = catchThrowableOfType(
                 SqlException.class,
                 () -> BulkImport.createBackup(
