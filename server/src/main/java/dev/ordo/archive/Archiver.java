@@ -45,6 +45,7 @@ public final class Archiver implements Closeable {
     private final CountDownLatch closeRequest = new CountDownLatch(1);
     private final Thread thread;
     private long nextSeqno;
+    private volatile long firstSeqno;
     private volatile long archivedSeqno;
 
     private volatile @Nullable String failure;
@@ -92,7 +93,7 @@ public final class Archiver implements Closeable {
         if (reason == null && lag.compareTo(STALL_TIMEOUT) > 0) {
             reason = "it has been behind the log for %d s".formatted(lag.toSeconds());
         }
-        return new ArchiveStatus(archivedSeqno, continuity.getLastMissingSeqno(), reason);
+        return new ArchiveStatus(archivedSeqno, firstSeqno, continuity.getLastMissingSeqno(), reason);
     }
 
     private void runArchiver() {
@@ -124,6 +125,8 @@ public final class Archiver implements Closeable {
         } else if (lostSegment != null) {
             nextSeqno = lostSegment.firstSeqno();
         }
+        firstSeqno =
+                heads.stream().mapToLong(head -> head.segment().firstSeqno()).reduce(nextSeqno, Math::min);
     }
 
     /** Continues after the last intact entry, or at the first damaged one if the log retains that. */

@@ -1,14 +1,20 @@
 package dev.ordo.archive;
 
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.entry.SiteSet;
 import dev.ordo.recovery.backup.Backup;
 import dev.ordo.recovery.files.VerifiedReplay;
 import dev.ordo.statemachine.message.DecodedEntry;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.StoreOptions;
 import dev.ordo.storage.persistent.RocksStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -48,16 +54,55 @@ public final class PointInTimeRecovery {
         }
     }
 
+    /**
+     * Returns the sites that the archives do not show to have applied all of recovered. Only at such a site can a forced recovery
+     * have discarded it.
+     */
+    public static Set<Integer> listUnconfirmedSites(Backup base, List<Path> archiveDirectories, Backup recovered)
+            throws IOException {
+        OrderState state = recovered.readOrderState();
+        Set<Integer> siteIds =
+                new TreeSet<>(SiteSet.toList(state.getConfiguration().getSiteSet()));
+        UUID clusterId = ArchiveReader.findClusterId(archiveDirectories, base.readOrderState());
+        try (ArchiveReader archive = new ArchiveReader(archiveDirectories, state.getSeqno() + 1, clusterId)) {
+            for (long seqno = state.getSeqno() + 1; !siteIds.isEmpty(); seqno++) {
+                DecodedEntry entry = new DecodedEntry(archive.readEntry(seqno));
+                if (entry.getEntry().body() instanceof Configuration configuration) {
+                    siteIds.removeIf(id -> configuration.findSite(id).isEmpty());
+                } else if (entry.getMessages().stream()
+                        .anyMatch(message ->
+                                message instanceof Message.Lease lease && lease.digestSeqno() >= state.getSeqno())) {
+                    siteIds.remove(entry.getOriginId());
+                }
+            }
+        } catch (IOException _) {
+            // The archive ends here.
+        }
+        return siteIds;
+    }
+
     private static long findFirstSeqnoAfter(
             Instant time, List<Path> archiveDirectories, long firstSeqno, @Nullable UUID clusterId) throws IOException {
         TimeSearch search = new TimeSearch(time);
+        long foundSeqno = 0;
         try (ArchiveReader archive = new ArchiveReader(archiveDirectories, firstSeqno, clusterId)) {
-            long foundSeqno = 0;
             for (long seqno = firstSeqno; foundSeqno == 0; seqno++) {
                 foundSeqno = search.addEntry(new DecodedEntry(archive.readEntry(seqno)));
             }
-            return foundSeqno;
+        } catch (IOException e) {
+            if (search.getDisputedSeqno() == 0) {
+                throw e;
+            }
         }
+        long disputedSeqno = search.getDisputedSeqno();
+        if (disputedSeqno != 0 && (foundSeqno == 0 || disputedSeqno < foundSeqno)) {
+            throw new IOException(
+                    "the clocks of the running sites disagree, and none has a majority. The target is at seqno=%d by the faster half, and %s by the slower half; choose with --to-seqno"
+                            .formatted(
+                                    disputedSeqno - 1,
+                                    foundSeqno == 0 ? "past the archive's end" : "at seqno=" + (foundSeqno - 1)));
+        }
+        return foundSeqno;
     }
 
     private void applyThrough(Path storeDirectory, long lastSeqno) throws IOException {

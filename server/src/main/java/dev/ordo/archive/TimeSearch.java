@@ -40,6 +40,8 @@ final class TimeSearch {
     /** In the order of their seqnos. */
     private final LinkedHashMap<Integer, Candidate> candidatesByOrigin = new LinkedHashMap<>();
 
+    private long disputedSeqno;
+
     /** An entry that began after the target by its origin's clock, and the leases from it on. */
     private static final class Candidate {
         final long seqno;
@@ -77,12 +79,18 @@ final class TimeSearch {
                     && isAheadOfHalf(maxLeaseCount > MAX_DELAYED_LEASE_COUNT ? MAX_LINK_DELAY : MAX_LEASE_DELAY);
         }
 
+        boolean isTie() {
+            return 2 * countSitesBehind(MAX_LINK_DELAY) == leadsBySite.size();
+        }
+
         private boolean isAheadOfHalf(Duration margin) {
-            return 2
-                            * leadsBySite.values().stream()
-                                    .filter(lead -> lead.compareTo(margin) > 0)
-                                    .count()
-                    >= leadsBySite.size();
+            return 2 * countSitesBehind(margin) >= leadsBySite.size();
+        }
+
+        private long countSitesBehind(Duration margin) {
+            return leadsBySite.values().stream()
+                    .filter(lead -> lead.compareTo(margin) > 0)
+                    .count();
         }
     }
 
@@ -107,9 +115,19 @@ final class TimeSearch {
                                 entry.getOriginId(), startTime, entry.getEntry().stableSeqno()));
             }
         }
+        for (Candidate candidate : candidatesByOrigin.values()) {
+            if (disputedSeqno == 0 && candidate.isRefuted() && candidate.isTie()) {
+                disputedSeqno = candidate.seqno;
+            }
+        }
         candidatesByOrigin.values().removeIf(Candidate::isRefuted);
         Map.Entry<Integer, Candidate> first = candidatesByOrigin.firstEntry();
         return first != null && first.getValue().isConfirmed() ? first.getValue().seqno : 0;
+    }
+
+    /** Returns the first entry that was passed over although only half of the clocks were behind its origin's, or 0. */
+    long getDisputedSeqno() {
+        return disputedSeqno;
     }
 
     private static Instant getStartTime(Message message) {

@@ -103,6 +103,9 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private long decodeDeadlineNanos;
     private volatile boolean isClosed;
 
+    /** The last entry that the engine has applied. The file writes that follow are slow on a slow disk, and no hang of that entry. */
+    private volatile long appliedSeqno;
+
     /** Null while the apply thread has nothing to do. */
     private volatile @Nullable Progress progress;
 
@@ -389,6 +392,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
             skip.recordFailure(slot.entry().seqno());
             throw failure;
         }
+        appliedSeqno = slot.entry().seqno();
         skip.recordApplied(slot.entry());
         return null;
     }
@@ -396,6 +400,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private void recordStalls() {
         Progress current = progress;
         if (current != null
+                && current.entry().seqno() > appliedSeqno
                 && !skip.isSkipped(current.entry())
                 && System.nanoTime() - current.startNanos() > STALL_CHECK_INTERVAL_NANOS) {
             skip.recordFailure(current.entry().seqno());

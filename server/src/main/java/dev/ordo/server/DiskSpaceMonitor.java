@@ -21,6 +21,7 @@ final class DiskSpaceMonitor {
     private final int siteId;
     private final Map<Integer, Long> shortageReportNanos = new ConcurrentHashMap<>();
     private long logBytesBeforeRelease;
+    private List<Integer> absentSiteIds = List.of();
     private volatile boolean isLow;
     private volatile boolean releasesLogSpace;
     private volatile @Nullable String shortage;
@@ -64,6 +65,11 @@ final class DiskSpaceMonitor {
         shortageReportNanos.put(peerId, nowNanos);
     }
 
+    /** Names the peers that are down, cut off or without a working disk, for the next {@link #update}. */
+    void setAbsentSiteIds(List<Integer> siteIds) {
+        absentSiteIds = siteIds;
+    }
+
     boolean isLow() {
         return isLow;
     }
@@ -83,7 +89,7 @@ final class DiskSpaceMonitor {
         return shortage;
     }
 
-    /** Returns which disks leave no majority with free space, or null. */
+    /** Returns which disks leave no working majority with free space, or null. */
     @Nullable
     String getMajorityShortage() {
         return majorityShortage;
@@ -102,6 +108,11 @@ final class DiskSpaceMonitor {
         List<Integer> lowIds = voterIds.stream()
                 .filter(id -> id == siteId ? isLow : shortageReportNanos.containsKey(id))
                 .toList();
-        return 2 * lowIds.size() >= voterIds.size() ? "the disks of sites %s are nearly full".formatted(lowIds) : null;
+        long usableCount = voterIds.stream()
+                .filter(id -> !lowIds.contains(id) && !absentSiteIds.contains(id))
+                .count();
+        return !lowIds.isEmpty() && 2 * usableCount <= voterIds.size()
+                ? "the disks of sites %s are nearly full".formatted(lowIds)
+                : null;
     }
 }

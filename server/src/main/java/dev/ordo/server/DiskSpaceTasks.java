@@ -37,6 +37,12 @@ final class DiskSpaceTasks implements AutoCloseable {
         network.setTopicHandler(
                 PeerNetwork.DISK_SHORTAGE_TOPIC, (peerId, _) -> monitor.handlePeerShortage(peerId, System.nanoTime()));
         repeatTask(() -> {
+            monitor.setAbsentSiteIds(status.get().peers().stream()
+                    .filter(peer -> !peer.isConnected()
+                            || peer.hasDiskFailed()
+                            || peer.participation() != BroadcastStatus.Participation.ACTIVE)
+                    .map(BroadcastStatus.PeerStatus::siteId)
+                    .toList());
             monitor.update(
                     dataDirectory.getUsableSpace(),
                     dataDirectory.getTotalSpace(),

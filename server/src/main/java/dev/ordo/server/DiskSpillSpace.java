@@ -37,8 +37,13 @@ final class DiskSpillSpace implements SpillSpace {
 
     static DiskSpillSpace create(Path directory) {
         File disk = directory.toFile();
-        return new DiskSpillSpace(
-                directory, () -> disk.getUsableSpace() - DiskSpaceMonitor.computeReserveBytes(disk.getTotalSpace()));
+        return new DiskSpillSpace(directory, () -> computeSpareBytes(disk.getUsableSpace(), disk.getTotalSpace()));
+    }
+
+    /** Once updates are refused anyway, the upper half of the reserve is spare, so that a large DELETE can free space. */
+    static long computeSpareBytes(long freeBytes, long totalBytes) {
+        long reserveBytes = DiskSpaceMonitor.computeReserveBytes(totalBytes);
+        return freeBytes - (freeBytes < reserveBytes ? reserveBytes / 2 : reserveBytes);
     }
 
     @Override

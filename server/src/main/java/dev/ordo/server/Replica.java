@@ -22,11 +22,11 @@ import dev.ordo.recovery.verification.VerificationStatus;
 import dev.ordo.replica.AppliedLog;
 import dev.ordo.replica.Feed;
 import dev.ordo.replica.Follower;
+import dev.ordo.replica.MembersFile;
 import dev.ordo.replica.ReplicaCluster;
 import dev.ordo.replica.ReportRouter;
 import dev.ordo.replica.UpstreamLink;
 import dev.ordo.replica.Upstreams;
-import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteAddress;
@@ -107,9 +107,7 @@ final class Replica implements Node, Follower.Listener {
                 configuration,
                 transport,
                 link,
-                state == null
-                        ? ClusterInitializer.createMembership(configuration.getSites())
-                        : state.getConfiguration());
+                state == null ? MembersFile.readMembers(configuration) : state.getConfiguration());
         transfer = new ReplicaTransfer(
                 configuration,
                 upstreams,
@@ -218,7 +216,7 @@ final class Replica implements Node, Follower.Listener {
                 hasLease,
                 hasLease || cluster.hasMajority(),
                 false,
-                false,
+                store.getWriteFailure().isPresent(),
                 cluster.hasMajority() && cluster.isTrueForMajority(activeIds::contains),
                 0,
                 0);
@@ -253,7 +251,7 @@ final class Replica implements Node, Follower.Listener {
     private SiteState getState() {
         if (isDraining) {
             return SiteState.DRAINING;
-        } else if (hasStoreFailed) {
+        } else if (hasStoreFailed || store.getWriteFailure().isPresent()) {
             return SiteState.DISK_FAILED;
         } else if (transfer.isRunning()) {
             return SiteState.STATE_TRANSFER;

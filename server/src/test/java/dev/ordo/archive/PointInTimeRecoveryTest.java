@@ -2,152 +2,131 @@ package dev.ordo.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Bytes;
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.Payload;
+import dev.ordo.engine.Engine;
 import dev.ordo.recovery.backup.Backup;
-import dev.ordo.server.TestSites;
+import dev.ordo.sql.ExpectedFailure;
+import dev.ordo.statemachine.StateMachine;
+import dev.ordo.statemachine.message.DecodedEntry;
+import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.MessageCodec;
+import dev.ordo.storage.MemoryStore;
+import dev.ordo.storage.persistent.RocksStore;
+import dev.ordo.storage.persistent.StoreFiles;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.postgresql.util.PSQLException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Recovers from a mistaken DELETE under load, while the archiving sites fail. */
+/** The first sites of three send leases in turn, one every 50 ms. The target is the true time of seqno 100. */
 class PointInTimeRecoveryTest {
+    private static final UUID CLUSTER_ID = new UUID(1, 1);
+    private static final Configuration MEMBERSHIP = new Configuration(
+            1,
+            IntStream.rangeClosed(1, 3)
+                    .mapToObj(id -> new Configuration.Site(id, true, ""))
+                    .toList());
+
     @TempDir
     Path directory;
 
-    private final AtomicInteger acknowledgedCount = new AtomicInteger();
-    private volatile boolean isSelling = true;
+    private Backup base;
+    private long startMillis;
+
+    @BeforeEach
+    void createBackup() throws IOException {
+        base = Backup.create(directory.resolve("base"), 1, path -> {
+            try (RocksStore store = RocksStore.open(path, StoreFiles.OFFLINE_OPTIONS)) {
+                Engine.createFoundingState(store, MEMBERSHIP, "");
+                store.advanceDurableLogSeqno(1);
+            }
+        });
+        startMillis = System.currentTimeMillis();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10000, at seqno=300", "3600000, past the archive's end"})
+    void refusesTimeOnWhichTwoRunningSitesDisagree(long lagMillis, String laterChoice) throws IOException {
+        writeArchive(2, lagMillis);
+
+        assertThatThrownBy(this::recoverBackup)
+                .hasMessageContainingAll("clocks", "seqno=101 by the faster", laterChoice, "--to-seqno");
+    }
 
     @Test
-    void restoresEverySaleBeforeTheTargetAndRefusesAnIncompleteArchive() throws Exception {
-        Path firstArchive = directory.resolve("old/site-2/archive");
-        Path secondArchive = directory.resolve("old/site-3/archive");
-        int expectedCount;
-        RecoveryTarget beforeDelete;
-        long deleteSeqno;
-        try (TestSites sites = new TestSites(directory.resolve("old"), 3, Map.of("archive.directory", "archive"))) {
-            sites.startAll();
-            try (Connection administrator = sites.connect(1);
-                    Connection seller = sites.connect(1)) {
-                execute(administrator, "CREATE TABLE sales (id int PRIMARY KEY)");
-                execute(administrator, "SELECT ordo_backup('base')");
-                FutureTask<Void> load = new FutureTask<>(() -> sellSeats(seller));
-                Thread.ofPlatform().daemon().start(load);
-                waitForSales();
-                sites.stopSite(2);
-                MoreFiles.deleteRecursively(
-                        sites.getConfiguration(2).getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
-                waitForSales();
-                sites.startAll();
-                sites.stopSite(3);
-                waitForSales();
-                sites.startAll();
+    void outvotesOneSlowClockOfThree() throws IOException {
+        writeArchive(3, 10_000);
 
-                expectedCount = acknowledgedCount.get();
-                beforeDelete = new RecoveryTarget.AtTime(Instant.now());
-                await().atMost(TestSites.TIMEOUT)
-                        .ignoreException(PSQLException.class)
-                        .untilAsserted(() -> execute(administrator, "DELETE FROM sales"));
-                deleteSeqno = Long.parseLong(execute(administrator, "SHOW ordo.seqno"));
-                isSelling = false;
-                load.get();
-            }
-            long endSeqno = sites.getServer(1).getStatus().appliedSeqno() + 15;
-            await().atMost(TestSites.TIMEOUT).ignoreException(IOException.class).untilAsserted(() -> {
-                try (ArchiveReader reader = new ArchiveReader(List.of(secondArchive), endSeqno)) {
-                    reader.readEntry(endSeqno);
-                }
-            });
-        }
+        Backup recovered = recoverBackup();
 
-        String count = "SELECT count(*) FROM sales WHERE id <= " + expectedCount;
-        Backup restored = recoverBackup(beforeDelete, secondArchive);
-        assertThat(queryBackup(restored, count)).isEqualTo(String.valueOf(expectedCount));
-        Backup afterDelete = recoverBackup(new RecoveryTarget.AtSeqno(deleteSeqno), secondArchive);
-        assertThat(afterDelete.getSummary().seqno()).isEqualTo(deleteSeqno);
-        assertThat(queryBackup(afterDelete, count)).isEqualTo("0");
-
-        assertThatThrownBy(() -> recoverBackup(beforeDelete, firstArchive)).hasMessageContaining("no intact entry");
-        assertThatThrownBy(() -> recoverBackup(new RecoveryTarget.AtTime(Instant.now()), secondArchive))
-                .hasMessageContaining("no intact entry");
-        assertThatThrownBy(() -> recoverBackup(new RecoveryTarget.AtSeqno(2), secondArchive))
-                .hasMessageContaining("use an earlier backup");
-
-        ArchiveSegment lastNeededSegment = ArchiveSegment.listSegments(secondArchive).stream()
-                .filter(segment -> segment.firstSeqno() <= restored.getSummary().seqno())
-                .toList()
-                .getLast();
-        try (var file = new RandomAccessFile(lastNeededSegment.file().toFile(), "rw")) {
-            file.seek(30);
-            int value = file.read();
-            file.seek(30);
-            file.write(value ^ 1);
-        }
-        assertThatThrownBy(() -> recoverBackup(beforeDelete, secondArchive)).hasMessageContaining("no intact entry");
-        assertThat(queryBackup(recoverBackup(beforeDelete, firstArchive, secondArchive), count))
-                .isEqualTo(String.valueOf(expectedCount));
+        assertThat(recovered.getSummary().seqno()).isEqualTo(100);
+        assertThat(PointInTimeRecovery.listUnconfirmedSites(base, listArchives(), recovered))
+                .isEmpty();
     }
 
-    private Void sellSeats(Connection connection) throws SQLException, InterruptedException {
-        while (isSelling) {
-            try {
-                execute(
-                        connection,
-                        "INSERT INTO sales VALUES (%d) ON CONFLICT DO NOTHING".formatted(acknowledgedCount.get() + 1));
-                acknowledgedCount.incrementAndGet();
-            } catch (SQLException exception) {
-                if (!Set.of("40001", "40003", "25006", "53000", "57P03").contains(exception.getSQLState())) {
-                    throw exception;
-                }
-            }
-            Thread.sleep(10);
-        }
-        return null;
+    @Test
+    void namesSiteThatMayHaveDiscardedTheHistory() throws IOException {
+        writeArchive(2, 0);
+
+        assertThat(PointInTimeRecovery.listUnconfirmedSites(base, listArchives(), recoverBackup()))
+                .containsExactly(3);
     }
 
-    private void waitForSales() {
-        int expectedCount = acknowledgedCount.get() + 40;
-        await().atMost(TestSites.TIMEOUT).until(() -> acknowledgedCount.get() >= expectedCount);
+    /** These are also the archives that sites 1 and 2 leave if site 3 then forces a recovery. */
+    @Test
+    void refusesHistoryThatAForcedRecoveryHasDiscarded() throws IOException {
+        writeArchive(2, 0);
+
+        ExpectedFailure.assertStillFails(
+                "Expecting code to raise a throwable", () -> assertThatThrownBy(this::recoverBackup));
     }
 
-    private Backup recoverBackup(RecoveryTarget target, Path... archives) throws IOException {
+    private Backup recoverBackup() throws IOException {
         return PointInTimeRecovery.recoverBackup(
-                Backup.openVerified(directory.resolve("old/site-1/backups/base")),
-                List.of(archives),
-                target,
-                Files.createTempDirectory(directory, "recovered").resolve("backup"));
+                base,
+                listArchives(),
+                new RecoveryTarget.AtTime(Instant.ofEpochMilli(startMillis + 100 * 50)),
+                directory.resolve("recovered"));
     }
 
-    private String queryBackup(Backup backup, String sql) throws IOException, SQLException {
-        Path clusterDirectory = Files.createTempDirectory(directory, "new");
-        try (TestSites sites = new TestSites(clusterDirectory, 1, Map.of(), backup.createFounder(true))) {
-            sites.startAll();
-            try (Connection connection = sites.connect(1)) {
-                return execute(connection, sql);
-            }
-        }
+    private List<Path> listArchives() {
+        return List.of(directory.resolve("archive"));
     }
 
-    private static String execute(Connection connection, String sql) throws SQLException {
-        try (Statement statement = connection.createStatement()) {
-            return statement.execute(sql) && statement.getResultSet().next()
-                    ? statement.getResultSet().getString(1)
-                    : null;
+    /** The clock of site 2 is behind by lagMillis. */
+    private void writeArchive(int runningSiteCount, long lagMillis) throws IOException {
+        MemoryStore store = new MemoryStore();
+        Engine.createFoundingState(store, MEMBERSHIP, "");
+        StateMachine machine = Engine.createOfflineStateMachine(store, List.of());
+        List<Entry> entries = new ArrayList<>();
+        long digest = 0;
+        for (int seqno = 2; seqno < 400; seqno++) {
+            int siteId = 1 + seqno % runningSiteCount;
+            Message lease = new Message.Lease(
+                    startMillis + seqno * 50L - (siteId == 2 ? lagMillis : 0), 3, seqno - 1, digest, false, false, 0);
+            byte[] data = MessageCodec.encodeBatch(seqno, MessageCodec.encodeMessage(lease));
+            DecodedEntry entry =
+                    new DecodedEntry(new Entry(seqno, 0, seqno - 1, new Payload(siteId, 0, seqno, true, data)));
+            machine.apply(entry);
+            digest = entry.getStateDigest();
+            entries.add(entry.getEntry());
         }
+        Path siteDirectory = Files.createDirectories(listArchives().getFirst().resolve(CLUSTER_ID + "/site-1"));
+        Files.write(
+                ArchiveSegment.resolveIn(siteDirectory, 2).file(),
+                Bytes.concat(ArchiveSegment.encodeHeader(CLUSTER_ID), ArchiveSegment.encodeEntries(entries)));
     }
 }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.Payload;
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.MessageCodec;
 import java.time.Instant;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +41,15 @@ class TimeSearchTest {
     @ValueSource(longs = {2000, 3_600_000})
     void fastClockIsDetectedOnLongLinks(long offsetMillis) {
         assertThat(findSeqno(offsetMillis, 250, 2300)).isEqualTo(2006);
+    }
+
+    @Test
+    void slightlyFastClockOmitsNoEarlierEntry() {
+        long seqno = findSeqno(250, 2100);
+
+        ExpectedFailure.assertStillFails(
+                "first omitted seqno",
+                () -> assertThat(seqno).as("first omitted seqno").isGreaterThan(2000));
     }
 
     private static long findSeqno(long offsetMillis, int endSeqno) {

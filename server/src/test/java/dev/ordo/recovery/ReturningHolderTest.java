@@ -33,7 +33,8 @@ class ReturningHolderTest {
     void keepsItsStoreUnlessTheCheckpointProvablyHasItsEntries(
             boolean hasLostEntries, boolean donorsKnowViews, boolean keepsStore, @TempDir Path directory)
             throws Exception {
-        try (TestSites _ = sites = new TestSites(directory, 3, Map.of())) {
+        sites = new TestSites(directory, 3, Map.of());
+        try (TestSites _ = sites) {
             sites.startAll();
             sites.execute(2, "CREATE TABLE notes (body text)");
             sites.execute(1, "INSERT INTO notes VALUES ('')");

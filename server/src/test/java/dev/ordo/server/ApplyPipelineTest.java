@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Longs;
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.Payload;
@@ -55,6 +56,7 @@ class ApplyPipelineTest {
     private final SystemScheduler scheduler = new SystemScheduler("test", threads);
     private final List<String> transferReasons = new CopyOnWriteArrayList<>();
     private volatile long donorSeqno;
+    private volatile Duration publicationDelay = Duration.ZERO;
     private int clusterVersion = ClusterVersion.SUPPORTED;
     private MemoryStore store;
     private ApplyPipeline pipeline;
@@ -103,7 +105,7 @@ class ApplyPipelineTest {
                 store,
                 new DurablePrefix(store, 1),
                 skip,
-                _ -> {},
+                _ -> Uninterruptibles.sleepUninterruptibly(publicationDelay),
                 (reason, _) -> transferReasons.add(reason),
                 () -> donorSeqno,
                 1,
@@ -304,6 +306,19 @@ class ApplyPipelineTest {
         List<Integer> informedSiteIds = new ArrayList<>();
         skip.sendVote((siteId, _) -> informedSiteIds.add(siteId));
         assertThat(informedSiteIds).isEmpty();
+    }
+
+    /** Sealing the file would make the next entry wait for four fsyncs, which on a slow disk would seal it again. */
+    @Test
+    void takesSlowWritesAfterAnEntryForNoStall() throws IOException {
+        publicationDelay = Duration.ofSeconds(3);
+        pipeline.deliverUniform(2);
+        waitForPublication(2);
+        Uninterruptibles.sleepUninterruptibly(publicationDelay);
+
+        assertThat(skip.appliedEntry.readBound(directory.resolve("volatile")).isSealed())
+                .isFalse();
+        pipeline.close();
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.ordo.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.broadcast.entry.Configuration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,18 @@ class DiskSpaceMonitorTest {
         monitor.handlePeerShortage(3, 0);
         assertThat(findShortage(5000, 0, 0)).contains("[2, 3]");
         assertThat(findShortage(5000, 0, 2_000_000_000L)).isNull();
+    }
+
+    @Test
+    void shortageOfPeerCountsWhileAnotherVoterIsAbsent() {
+        monitor.setAbsentSiteIds(List.of(3));
+        assertThat(findShortage(5000, 0, 0)).isNull();
+
+        monitor.handlePeerShortage(2, 0);
+        assertThat(findShortage(5000, 0, 0)).contains("[2]");
+
+        monitor.setAbsentSiteIds(List.of(2));
+        assertThat(findShortage(5000, 0, 0)).isNull();
     }
 
     @Test

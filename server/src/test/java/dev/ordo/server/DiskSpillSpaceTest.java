@@ -42,6 +42,13 @@ class DiskSpillSpaceTest {
     }
 
     @Test
+    void usesTheUpperHalfOfTheReserveOnlyOnANearlyFullDisk() {
+        assertThat(DiskSpillSpace.computeSpareBytes(1100, 4000)).isEqualTo(100);
+        assertThat(DiskSpillSpace.computeSpareBytes(900, 4000)).isEqualTo(400);
+        assertThat(DiskSpillSpace.computeSpareBytes(400, 4000)).isNegative();
+    }
+
+    @Test
     void takesNothingOfTheReserve() {
         try (SpillSpace.SpillFile file = new DiskSpillSpace(directory, () -> -1).createFile()) {
             assertThatThrownBy(() -> file.append(new byte[1], 1)).hasMessageContaining("limitBytes=0");

@@ -7,13 +7,14 @@ import dev.ordo.bench.Endpoint;
 import dev.ordo.log.StateFile;
 import dev.ordo.recovery.backup.Backup;
 import dev.ordo.server.config.ClusterInitializer;
+import dev.ordo.server.config.ConfigurationException;
 import dev.ordo.server.config.PrivateFiles;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.server.status.AdminClient;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -379,7 +380,7 @@ public final class LocalCluster {
     public JsonNode fetchReport(int site) {
         try {
             return JsonFiles.JSON.readTree(fetchPage(site, "status"));
-        } catch (IOException _) {
+        } catch (IOException | ConfigurationException _) {
             return JsonFiles.JSON.missingNode();
         }
     }
@@ -395,14 +396,9 @@ public final class LocalCluster {
     }
 
     private String fetchPage(int site, String path) throws IOException {
-        var connection = URI.create("http://%s:%d/%s".formatted(HOST, layout.getAdminPort(site), path))
-                .toURL()
-                .openConnection();
-        connection.setConnectTimeout(STATUS_TIMEOUT_MILLIS);
-        connection.setReadTimeout(STATUS_TIMEOUT_MILLIS);
-        try (var input = connection.getInputStream()) {
-            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
-        }
+        SiteConfiguration configuration = SiteConfiguration.load(getConfigurationFile(site));
+        return new String(
+                AdminClient.fetchPath(configuration, "/" + path, STATUS_TIMEOUT_MILLIS), StandardCharsets.UTF_8);
     }
 
     private void waitForState(int site, String description, Predicate<String> isExpected)

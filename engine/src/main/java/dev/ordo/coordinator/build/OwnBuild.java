@@ -66,15 +66,26 @@ public final class OwnBuild {
 
     /** Sends the next chunk of the definition, paced so that other transactions pass between the chunks. */
     public void sendChunk(byte[] chunk) {
-        String diskShortage = site.cluster.findDiskShortage();
-        if (diskShortage != null) {
-            throw new SqlException(SqlState.DISK_FULL, "transaction aborted: " + diskShortage);
+        sendChunk(chunk, true);
+    }
+
+    /** A chunk that adds no rows is sent also while the disks are nearly full. */
+    public void sendChunk(byte[] chunk, boolean mayAddRows) {
+        if (mayAddRows) {
+            checkDiskSpace();
         }
         Submitter submitter = site.submitter;
         awaitChunks(Math.min(
                 MAX_PENDING_BYTES, 2 * Math.min(submitter.getEffectiveWindowBytes(), submitter.getBulkLimitBytes())));
         waitUntil(() -> site.store.getWritePressure() < MAX_WRITE_PRESSURE);
         sendUpdate(BuildPhase.UPLOADING, chunk);
+    }
+
+    private void checkDiskSpace() {
+        String diskShortage = site.cluster.findDiskShortage();
+        if (diskShortage != null) {
+            throw new SqlException(SqlState.DISK_FULL, "transaction aborted: " + diskShortage);
+        }
     }
 
     private void sendUpdate(BuildPhase nextPhase, byte[] chunk) {
@@ -194,7 +205,7 @@ public final class OwnBuild {
         // A site that is not ready computes the output at the commit, and serves no client meanwhile.
         first.waitUntil(() -> builds.stream()
                 .allMatch(build -> build.isMajorityReady()
-                        && (build.site.listRunningSiteIds().stream().allMatch(build::isReady)
+                        && (build.site.listRunningSiteIds().stream().allMatch(build::hasFinished)
                                 || scheduler.getNanoTime() - readyNanos > MIN_GRACE_NANOS + build.waitedNanos)));
     }
 
@@ -203,11 +214,29 @@ public final class OwnBuild {
         if (status.error() != null && !status.needsNewSeal()) {
             throw status.error();
         }
+        if (!getLocalBuild().header.isUpload()) {
+            checkDiskSpace(); // The sites write the output now, and would do so through their reserve.
+        }
         return status.phase() == phase && status.round() == getRound() && site.cluster.isTrueForMajority(this::isReady);
+    }
+
+    private boolean hasFinished(int siteId) {
+        return isReady(siteId) || hasDiskFailure(siteId);
+    }
+
+    /** A large transaction commits without such a site, as a small one does. The site applies it once its disk works. */
+    private boolean hasDiskFailure(int siteId) {
+        Message.ReportBuild report = reportsBySiteId.get(siteId);
+        return report != null
+                && report.failure().endsWith(SqlState.IO_ERROR.code())
+                && getLocalBuild().header.isUpload();
     }
 
     private boolean isReady(int siteId) {
         Message.ReportBuild report = reportsBySiteId.get(siteId);
+        if (hasDiskFailure(siteId) && site.cluster.isTrueForMajority(id -> !hasDiskFailure(id))) {
+            return false;
+        }
         if (report != null && !report.failure().isEmpty()) {
             throw new SqlException(
                             SqlState.SERIALIZATION_FAILURE,

@@ -60,18 +60,20 @@ final class SpillUpload {
                 .filter(table -> writes.getStorageIds().contains(table.storageId()))
                 .map(Table::name)
                 .collect(Collectors.joining(", "));
-        build.sendChunk(new BuildHeader(
-                        tableNames,
-                        "large transaction",
-                        transaction.getSnapshotSeqno(),
-                        List.copyOf(Maps.filterKeys(reads.getSpansByStorageId(), isCertified::test)
-                                .values()),
-                        Lists.transform(spans, span -> new KeyRange(span.key(), requireNonNull(span.end()))),
-                        spans.stream()
-                                .filter(span -> hasOnlyNewKeys(span, writes))
-                                .map(Write::getStorageId)
-                                .toList())
-                .encode());
+        build.sendChunk(
+                new BuildHeader(
+                                tableNames,
+                                "large transaction",
+                                transaction.getSnapshotSeqno(),
+                                List.copyOf(Maps.filterKeys(reads.getSpansByStorageId(), isCertified::test)
+                                        .values()),
+                                Lists.transform(spans, span -> new KeyRange(span.key(), requireNonNull(span.end()))),
+                                spans.stream()
+                                        .filter(span -> hasOnlyNewKeys(span, writes))
+                                        .map(Write::getStorageId)
+                                        .toList())
+                        .encode(),
+                false);
         reads.visitReads(read -> {
             if (isCertified.test(TableWatches.getStorageId(read.key()))) {
                 chunkReads.add(read);
@@ -122,14 +124,16 @@ final class SpillUpload {
             return;
         }
         Step step = new Step(null, chunkReads, chunkWrites);
-        build.sendChunk(step.withChecksum(RowChecksum.compute(
-                        step,
-                        List.of(),
-                        hasScannedRows,
-                        transaction.getSnapshot(),
-                        transaction.getSnapshotSeqno(),
-                        BlockingMode.BLOCKING))
-                .encode());
+        build.sendChunk(
+                step.withChecksum(RowChecksum.compute(
+                                step,
+                                List.of(),
+                                hasScannedRows,
+                                transaction.getSnapshot(),
+                                transaction.getSnapshotSeqno(),
+                                BlockingMode.BLOCKING))
+                        .encode(),
+                chunkWrites.stream().anyMatch(write -> write.value() != null));
         chunkReads.clear();
         chunkWrites.clear();
         chunkBytes = 0;

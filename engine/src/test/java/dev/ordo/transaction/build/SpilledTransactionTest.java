@@ -77,6 +77,29 @@ class SpilledTransactionTest {
     }
 
     @Test
+    void diskShortagePermitsOnlyDeletions() {
+        client.run(INSERT, 1);
+        cluster.getSite(1).diskShortage = "the disk is nearly full";
+
+        assertThat(catchError(() -> client.run(INSERT, 10_000)).code()).isEqualTo("53100");
+        client.run("DELETE FROM events WHERE id > 1");
+
+        assertThat(client.run("SELECT count(*) FROM events")).containsExactly("1");
+        cluster.runUntil(() -> cluster.getSite(3).countSystemRows(SystemKeys.BUILD) == 0);
+    }
+
+    @Test
+    void diskShortageEndsRunningBuild() {
+        client.run(INSERT, 1);
+        cluster.settle();
+        fillDiskOnceBuildExists();
+
+        assertThat(catchError(() -> client.execute("CREATE INDEX ON events (train_id)"))
+                        .code())
+                .isEqualTo("53100");
+    }
+
+    @Test
     void statementsSeeTheSpilledWritesThatAreNotRolledBack() {
         client.execute(INSERT, 1);
         client.execute("UPDATE events SET speed = id WHERE id % 2 = 0");
@@ -216,6 +239,14 @@ class SpilledTransactionTest {
         assertThat(catchError(() -> client.execute("DELETE FROM events")).detail())
                 .contains("(21000)");
         client.rollback();
+    }
+
+    private void fillDiskOnceBuildExists() {
+        if (cluster.getSite(1).countSystemRows(SystemKeys.BUILD) > 0) {
+            cluster.getSite(1).diskShortage = "the disk is nearly full";
+        } else {
+            cluster.schedule(1_000_000, this::fillDiskOnceBuildExists);
+        }
     }
 
     private void uploadTransaction() {

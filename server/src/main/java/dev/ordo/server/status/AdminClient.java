@@ -24,6 +24,10 @@ public final class AdminClient {
 
     /** Returns the body of a successful GET of {@code path}. */
     public static byte[] fetchPath(SiteConfiguration configuration, String path) throws IOException {
+        return fetchPath(configuration, path, TIMEOUT_MILLIS);
+    }
+
+    public static byte[] fetchPath(SiteConfiguration configuration, String path, int timeoutMillis) throws IOException {
         InetSocketAddress address = configuration.getAdminListenAddress();
         boolean isLoopback = address.getAddress().isLoopbackAddress();
         String host = isLoopback
@@ -32,8 +36,8 @@ public final class AdminClient {
         URI uri = URI.create(
                 (isLoopback ? "http://" : "https://") + HostAndPort.fromParts(host, address.getPort()) + path);
         HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-        connection.setConnectTimeout(TIMEOUT_MILLIS);
-        connection.setReadTimeout(TIMEOUT_MILLIS);
+        connection.setConnectTimeout(timeoutMillis);
+        connection.setReadTimeout(timeoutMillis);
         if (connection instanceof HttpsURLConnection secureConnection) {
             addCredentials(secureConnection, configuration.getSecurityFiles());
         }

@@ -33,9 +33,9 @@ public record ProtectionStatus(
         if (archive != null && archive.failure() != null) {
             warnings.add("The archive is failing: " + archive.failure());
         }
-        if (archive != null && hasArchiveGap()) {
-            warnings.add("The archive lacks entries up to seqno=%d. Take a new backup"
-                    .formatted(archive.lastMissingSeqno()));
+        if (hasArchiveGap()) {
+            warnings.add(
+                    "The archive lacks entries up to seqno=%d. Take a new backup".formatted(findLastMissingSeqno()));
         }
         Instant backupTime = Instant.ofEpochSecond(lastBackup.timeSeconds());
         if (maxBackupAge != null && backupTime.plus(maxBackupAge).isBefore(now)) {
@@ -65,6 +65,14 @@ public record ProtectionStatus(
 
     /** Returns whether this site's archive does not continue the latest backup. */
     boolean hasArchiveGap() {
-        return archive != null && archive.lastMissingSeqno() > lastBackup.seqno();
+        return findLastMissingSeqno() > lastBackup.seqno();
+    }
+
+    /** The entries before the archive's start are missing only once there is a backup to continue. */
+    private long findLastMissingSeqno() {
+        if (archive == null) {
+            return 0;
+        }
+        return Math.max(archive.lastMissingSeqno(), lastBackup.seqno() == 0 ? 0 : archive.firstSeqno() - 1);
     }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Fails each fsync, rename, link and read of a scenario in turn, in a JVM that preloads file-faults.c. It needs gcc. */
+@SuppressWarnings("restricted") // It calls the preloaded library.
 public final class FileFaults {
     public static final int EIO = 5;
     public static final int ENOSPC = 28;

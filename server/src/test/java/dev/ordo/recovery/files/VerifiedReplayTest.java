@@ -92,7 +92,7 @@ class VerifiedReplayTest {
     }
 
     private DecodedEntry applyEntry(int siteId, Message message) throws IOException {
-        long seqno = entries.size() + 2;
+        long seqno = entries.size() + 2L;
         byte[] data = MessageCodec.encodeBatch(seqno, MessageCodec.encodeMessage(message));
         entries.add(new DecodedEntry(new Entry(seqno, 0, seqno, new Payload(siteId, 0, seqno, true, data))));
         replay.applyEntry(entries.getLast());

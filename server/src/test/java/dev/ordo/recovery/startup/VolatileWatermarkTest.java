@@ -11,6 +11,7 @@ import dev.ordo.recovery.evidence.VolatileWatermark;
 import dev.ordo.server.RestoredDiskTest;
 import dev.ordo.server.TestSites;
 import dev.ordo.server.status.SiteState;
+import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -133,6 +135,55 @@ class VolatileWatermarkTest {
             assertThat(sites.getServer(2).getStatus().appliedSeqno()).isGreaterThan(committedSeqno);
             assertThat(sites.getConfiguration(1).getDataDirectory().resolve("discarded"))
                     .doesNotExist();
+        }
+    }
+
+    /** A memory snapshot of the stopped site's machine restores the volatile file together with the disk. */
+    @Test
+    void siteOnRestoredMemorySnapshotWaitsForAbsentHolder() throws Exception {
+        // The wait for absent voters is then 75 s.
+        try (TestSites sites = new TestSites(directory, 3, Map.of("broadcast.failure_timeout", "3s"))) {
+            sites.startAll();
+            sites.stopSite(3);
+            sites.stopSite(2);
+            Path volatileFile = VolatileWatermark.resolveFile(sites.getConfiguration(2));
+            byte[] memory = Files.readAllBytes(volatileFile);
+            createDiskImage(directory.resolve("site-2"), directory.resolve("image"));
+            sites.startSite(2);
+            sites.waitForState(2, SiteState.ACTIVE);
+            waitForCommits(sites);
+            sites.stopSite(2);
+            sites.stopSite(1);
+            MoreFiles.deleteRecursively(directory.resolve("site-2"));
+            Files.move(directory.resolve("image"), directory.resolve("site-2"));
+            Files.write(volatileFile, memory);
+
+            sites.startSite(2);
+            sites.startSite(3);
+
+            ExpectedFailure.assertStillFails(
+                    "a sequencer without the holder",
+                    () -> await().during(Duration.ofSeconds(60))
+                            .atMost(Duration.ofSeconds(70))
+                            .failFast(
+                                    "a sequencer without the holder",
+                                    () -> sites.getServer(3).getStatus().sequencerId() != 0)
+                            .until(() -> true));
+        }
+    }
+
+    /** Links the files that are only ever replaced, so that they keep their birth times as in a block-level image. */
+    private static void createDiskImage(Path source, Path image) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Path target = image.resolve(source.relativize(path));
+                String name = path.getFileName().toString();
+                if (Files.isDirectory(path) || name.startsWith("segment-") || name.startsWith("spare")) {
+                    Files.copy(path, target);
+                } else {
+                    Files.createLink(target, path);
+                }
+            }
         }
     }
 

@@ -76,6 +76,27 @@ class ProtectionStatusTest {
     }
 
     @Test
+    void reportsArchiveThatStartsAfterTheLatestBackup() throws Exception {
+        sites = new TestSites(directory, 3, Map.of("archive.directory", "archive", "backup.max_age", "none"));
+        sites.startAll();
+        sites.execute(1, "SELECT ordo_backup('monday')");
+        sites.stopSite(3);
+        StoreDirectories.deleteRecursively(sites.getConfiguration(3).getDataDirectory());
+        StoreDirectories.deleteRecursively(directory.resolve("site-3/archive"));
+        long laterSeqno = sites.getServer(1).getStatus().appliedSeqno() + 20;
+        await().atMost(TestSites.TIMEOUT)
+                .until(() -> sites.getServer(1).getStatus().appliedSeqno() > laterSeqno);
+
+        sites.startAll();
+
+        waitForWarning("The archive lacks entries");
+        assertThat(sites.readMetric(3, "ordo_archive_gap")).isOne();
+        assertThat(sites.readMetric(1, "ordo_archive_gap")).isZero();
+        sites.execute(1, "SELECT ordo_backup('tuesday')");
+        waitForNoWarning();
+    }
+
+    @Test
     void reportsOldBackup() throws Exception {
         sites = new TestSites(directory, 1, Map.of("backup.max_age", "1s"));
         sites.startAll();

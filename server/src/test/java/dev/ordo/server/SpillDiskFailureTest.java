@@ -1,0 +1,34 @@
+package dev.ordo.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.ordo.recovery.files.StoreDirectories;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SpillDiskFailureTest {
+    @Test
+    void largeTransactionCommitsBesideSiteThatCannotWriteIt(@TempDir Path directory) throws Exception {
+        try (TestSites sites = new TestSites(directory, 3, Map.of("engine.replay_oracle", "false"))) {
+            sites.startAll();
+            sites.execute(1, "CREATE TABLE history (id int PRIMARY KEY, body text)");
+            // These names fail its next bulk loads, until a restart deletes them.
+            Path store = new StoreDirectories(sites.getConfiguration(3).getDataDirectory()).getStore();
+            for (int number = 1; number <= 100; number++) {
+                Files.createDirectories(store.resolve("temporary-" + number));
+            }
+
+            sites.execute(1, "INSERT INTO history SELECT generate_series(1, 70000), repeat('x', 1000)");
+
+            await().atMost(TestSites.TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(() -> assertThat(sites.execute(3, "SELECT count(*) FROM history"))
+                            .isEqualTo("70000"));
+            assertThat(store.resolve("temporary-100")).as("it has restarted").doesNotExist();
+        }
+    }
+}
