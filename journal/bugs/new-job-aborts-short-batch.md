@@ -12,9 +12,20 @@ data stays serializable, but the abort comes after the side effects.
 
 Fix: [no serializable fix exists](../decisions/sales-opening.md#why-a-short-batch-needs-the-producer-to-yield) that does not delay the producers. So all of them yield to the batch for about
 a second, unless they have `ordo.row_locks = off` (`ShortBatchTest`). Release 0.4.0 submitted such a commit again at once. It now waits until a lock on that table has ended, with delays that
-double, and an overloaded site does not shed it. The bug stays open for a batch that outlasts the yielding, since the producer needs its answer within 3 s.
+double, and an overloaded site does not shed it. A first version also let a commit with a build yield, which ended
+that build and so aborted it. The bug stays open for such a producer, and for a batch that outlasts the yielding, since the producer needs its answer within 3 s.
 
-Cost: a commit that adds a match waits for the batch, and each commit is 9 bytes longer.
+Cost: a commit that adds a match waits for the batch, and each commit is 9 bytes longer. In single runs of 12 s on three local sites with wide-area delays and four shared cores,
+24 clients each sold a seat and wrote to an outbox, beside a relay that took 50 ms for each batch of up to 100 rows. No sale failed:
+
+| Relay | Sales | p50, ms | p99, ms | Rows relayed twice |
+| --- | --- | --- | --- | --- |
+| None | 1,210 | 111 | 131 | |
+| `SKIP LOCKED` | 776 | 223 | 343 | 0 of 771 |
+| The same with `ordo.row_locks = off` | 1,201 | 110 | 134 | 986 of 1,183 |
+| Selects its keys first | 1,199 | 110 | 133 | 0 of 1,178 |
+
+A yielding sale is certified later, so a result that its client has received has more time to become outdated.
 
 The options were:
 

@@ -2,6 +2,7 @@ package dev.ordo.transaction.participant;
 
 import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.sql.lock.RowLock;
+import dev.ordo.statemachine.message.BuildSection;
 import dev.ordo.statemachine.message.CommitGuards;
 import dev.ordo.statemachine.message.CommitRowLocks;
 import dev.ordo.statemachine.message.CommitSections;
@@ -21,6 +22,7 @@ public final class CommitBuilder {
     private final boolean keepsLocks;
     private boolean affectsLogins;
     private boolean isFence;
+    private boolean mayYield;
     private RequestReceipt receipt;
     private byte @Nullable [] requestKey;
     private byte @Nullable [] roleRequestKey;
@@ -90,9 +92,9 @@ public final class CommitBuilder {
                 rowLocks.yielding());
     }
 
-    /** Makes the commit yield to the short batches to which it would add a match. */
+    /** Makes the commit yield to the short batches to which it would add a match, unless it has builds, which end at its first position. */
     public void enableYielding() {
-        rowLocks = rowLocks.withYielding(CommitRowLocks.Yielding.FOR_ALL_ROWS);
+        mayYield = true;
     }
 
     /** Sets the locks that end with the transaction, but that it need not hold any more. */
@@ -129,6 +131,9 @@ public final class CommitBuilder {
     }
 
     public Message.Commit buildMessage(long snapshotSeqno, List<Step> steps, long chunkGroupId, int chunkCount) {
+        if (mayYield && sections.findSection(BuildSection.TAG) == null) {
+            rowLocks = rowLocks.withYielding(CommitRowLocks.Yielding.FOR_ALL_ROWS);
+        }
         CommitGuards guards = clusterVersion >= ClusterVersion.COMMIT_GUARDS
                 ? new CommitGuards(
                         roleRequestKey,

@@ -100,6 +100,17 @@ class ShortBatchTest extends ClusterLockFixture {
     }
 
     @Test
+    void commitWithABuildDoesNotYield() {
+        TestClient migration = connect(2, RowLockPolicy.FAIL);
+        migration.run("CREATE TABLE orders AS SELECT generate_series(1, 1100) AS id");
+        startWorker("(trip, id)");
+        migration.execute("CREATE INDEX ON orders (id)");
+        migration.execute(FREE_SEAT);
+
+        assertThat(migration.commit()).isPositive();
+    }
+
+    @Test
     void workerWithoutRowLocksDelaysNobody() {
         TestClient worker = startWorker("(trip, id)");
         worker.rollback();

@@ -507,6 +507,15 @@ public final class Execution extends ForwardingContext implements CatalogContext
     }
 
     @Override
+    public void chargeCacheableWork(long units, boolean isCached) {
+        if (isWorkMetered) {
+            context.chargeBudget(units);
+        } else if (!isCached) {
+            chargeWork(units);
+        }
+    }
+
+    @Override
     public long resolveObjectOid(SqlType type, String name) {
         long oid = new ObjectNames(catalog, getExpandedSearchPath()).resolveListedOid(type, name);
         if (catalog.findObject((int) oid) instanceof SchemaObject object

@@ -22,6 +22,11 @@ public interface FunctionContext extends ValueContext {
     /** Charges work that grows with the arguments, in units of about one byte processed; throws past the budget. */
     default void chargeWork(long units) {}
 
+    /** Charges the work of computing a result that a site caches. Only a context that no other site repeats may use isCached. */
+    default void chargeCacheableWork(long units, boolean isCached) {
+        chargeWork(units);
+    }
+
     /** Announces a result of about byteCount bytes before it is allocated. Throws if there is no memory for it. */
     default void reserveValue(long byteCount) {}
 

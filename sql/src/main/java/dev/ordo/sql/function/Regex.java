@@ -44,7 +44,11 @@ public final class Regex {
     /** The number of atoms after the expansion of bounded repetitions; it bounds the work per character. */
     private final int size;
 
+    /** The work of adding the other cases to its classes. */
+    private final long caseWork;
+
     private Regex(RegexSyntax syntax, boolean addsCases, int flags) {
+        caseWork = addsCases ? estimateCaseWork(syntax) : 0;
         boolean isMultiline = (flags & Pattern.MULTILINE) != 0;
         pattern = Pattern.compile(syntax.translate(addsCases, isMultiline), flags);
         hasReluctantQuantifier = syntax.hasReluctantQuantifier();
@@ -77,6 +81,8 @@ public final class Regex {
             // Compiled outside the cache's lock, for which the apply thread must not wait.
             regex = translate(context, source, options);
             CACHE.put(key, regex);
+        } else if (regex.caseWork > 0) {
+            context.chargeCacheableWork(regex.caseWork, true);
         }
         return regex;
     }
@@ -124,7 +130,7 @@ public final class Regex {
         boolean addsCases = (flags & Pattern.CASE_INSENSITIVE) != 0
                 && NON_ASCII.matcher(source).find();
         if (addsCases) {
-            context.chargeWork(syntax.tokens().size() * CASE_WORK_PER_TOKEN);
+            context.chargeCacheableWork(estimateCaseWork(syntax), false);
             flags &= ~Pattern.CASE_INSENSITIVE;
         }
         try {
@@ -133,6 +139,10 @@ public final class Regex {
             throw new SqlException(
                     SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + e.getDescription(), e);
         }
+    }
+
+    private static long estimateCaseWork(RegexSyntax syntax) {
+        return syntax.tokens().stream().filter(RegexSyntax::mayBeClass).count() * CASE_WORK_PER_TOKEN;
     }
 
     private static int parseOptions(String options) {

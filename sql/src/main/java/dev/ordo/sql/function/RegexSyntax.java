@@ -130,6 +130,11 @@ record RegexSyntax(String embeddedOptions, List<String> tokens, int size) {
         };
     }
 
+    /** Returns whether finding the other cases of token may take a search of all characters. */
+    static boolean mayBeClass(String token) {
+        return token.startsWith("[") || token.matches("\\\\[x0pbwW].*");
+    }
+
     private static String addCases(String token) {
         boolean isClass = token.startsWith("[");
         if (!isClass && !Character.isAlphabetic(token.codePointAt(0)) && !token.matches("\\\\[x0p].*")) {
@@ -139,7 +144,9 @@ record RegexSyntax(String embeddedOptions, List<String> tokens, int size) {
         String characterClass = isClass ? token : "[" + token + "]";
         com.google.re2j.Matcher matcher = Pattern.compile(characterClass).matcher("");
         StringBuilder result = new StringBuilder(opening);
-        for (int codePoint : CasedCharacters.CODE_POINTS) {
+        for (int codePoint : mayBeClass(token)
+                ? CasedCharacters.CODE_POINTS
+                : token.codePoints().toArray()) {
             if (matcher.reset(Character.toString(codePoint)).matches() == opening.equals("[")) {
                 result.appendCodePoint(Character.toLowerCase(codePoint))
                         .appendCodePoint(Character.toUpperCase(codePoint));

@@ -1,0 +1,41 @@
+package dev.ordo.statemachine.build;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.storage.BlockingMode;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The sites of one JVM share the cache of patterns, so the outcome is compared between two runs. */
+class RegexChargeTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"zürich-literal", "z[üu]rich-class"})
+    void outcomeOfABuildIsTheSameWithAndWithoutACachedPattern(String pattern) {
+        String uncachedOutcome = runMigration(pattern + 1, false);
+
+        assertThat(runMigration(pattern + 2, true)).isEqualTo(uncachedOutcome);
+    }
+
+    /** The first row for which the build evaluates pattern is written after its seal. */
+    private static String runMigration(String pattern, boolean isCached) {
+        VirtualCluster cluster = new VirtualCluster(1);
+        TestClient client = cluster.connect(1);
+        TestClient writer = cluster.connect(1);
+        client.run("CREATE TABLE orders AS SELECT generate_series(1, 1100) AS id, NULL::text AS note");
+        if (isCached) {
+            client.run("SELECT $1::text ~* $2", "x", pattern);
+        }
+        client.execute("CREATE INDEX ON orders (id) WHERE note ~* '" + pattern + "'");
+        cluster.await(client.getTransaction().prepareCommit(BlockingMode.BLOCKING));
+        writer.run("INSERT INTO orders VALUES (0, 'x')");
+        try {
+            client.commit();
+            return "committed";
+        } catch (SqlException e) {
+            return e.code();
+        }
+    }
+}
