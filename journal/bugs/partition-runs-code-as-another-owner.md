@@ -11,13 +11,14 @@ Cause: work on a partition ran as the partition's owner, although the parent's o
 fault in both directions, and also ran the BEFORE trigger of any holder of TRIGGER as the table's owner, under the caller's `search_path`.
 
 Fix: `CodeAuthors` selects a role whose privileges every author of the table's code has, for index builds, rewrites, checks of bounds, dumps and
-referential actions. A trigger stores its author. For a caller that lacks this role, `TrustedSearchPath` omits the caller's schemas and those with a doubtful
-namesake, and an action runs the routines of owners that lack it too as the caller. As in PostgreSQL, a change of the parent's columns,
+referential actions. A trigger stores its author. For a caller that lacks this role, an action runs the routines of owners that lack it too as the caller, and all code
+if `Namesakes` finds that the search path selects a substitute. DDL gets 42501 instead. As in PostgreSQL, a change of the parent's columns,
 constraints or row triggers needs the same privilege on each partition. Builds at the sites are unchanged, because they can reach no table or
 administrative function.
 
-Failed attempt: inferring a trigger's author from its function's owner, and omitting only the schemas that the caller owns. The independent test
-of the fix defeated them with OWNER TO, REVOKE, CREATE on a shared schema, and SET ROLE.
+Failed attempts: inferring a trigger's author from its function's owner, and omitting only the schemas that the caller owns. The independent test
+of the fix defeated them with OWNER TO, REVOKE, CREATE on a shared schema, and SET ROLE. Omitting each schema with a doubtful namesake then made
+a trigger write to another table, and missed the overloads of built-in functions.
 
 Cost: a catalog property. If unrelated owners both have user-defined functions in one hierarchy, such DDL gets 42501, and a referential action runs as its caller.
 Until cluster version 6, a transaction whose action is affected is not replayed, and an action that only a replay reaches runs as before.

@@ -12,7 +12,7 @@ Fix: a modification of a table or partition with such a call has a snapshot, whi
 of an AFTER STATEMENT trigger is evaluated when the trigger is queued.
 
 Failed attempt: a snapshot for every STABLE call. An UPDATE of 150 MB then got 53200, although its function read no table. `StableConditions`
-now asks for one only if a reachable routine names the table's hierarchy, a view or a table with policies, or has dynamic SQL.
+now asks for one only if routines, views and policies lead to the table's hierarchy, or to dynamic SQL.
 
 Cost: such a statement keeps the previous value of each key that it writes in memory, as one with a BEFORE trigger does.
 

@@ -8,11 +8,11 @@ Symptom: three rows of one statement got the batch numbers 1, 2 and 3.
 
 Cause: `InsertCompiler` decided whether the statement may read its target before it compiled the defaults. COPY had no snapshot.
 
-Fix: such an INSERT computes all rows first. COPY evaluates its defaults, checks and trigger conditions on a `CopySnapshot`.
+Fix: such an INSERT computes all rows first. COPY evaluates its defaults, checks and trigger conditions on a snapshot if `StableConditions`
+finds that they could see its writes.
 
-Rejected: a snapshot for the whole COPY in all cases. It takes about 100 bytes for each key, which would refuse large restores whose function never
-reads the target.
+Failed attempt: dropping the snapshot of a COPY whose first 16 MiB of keys had not needed it. A first read in a late row was then refused.
 
-Cost: COPY keeps the snapshot only if a function reads the target within the first 16 MiB of keys, about 180,000. A first read after that gets 54000.
+Cost: [the snapshot cannot spill](statement-snapshot-cannot-spill.md).
 
 Test: `statement_snapshots.sql` in `ScriptedComparisonTest`, and `CopySnapshotTest`.

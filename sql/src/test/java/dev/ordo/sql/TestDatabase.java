@@ -45,6 +45,7 @@ public final class TestDatabase implements ExecutionContext {
 
     private long replanningRowCount = Long.MAX_VALUE;
     private long chargedRowCount;
+    private long availableMemoryBytes = Long.MAX_VALUE;
     private long rowBudget = 200_000_000;
 
     public TestDatabase() {
@@ -88,6 +89,19 @@ public final class TestDatabase implements ExecutionContext {
     /** Returns the rows that the last statement was charged for. */
     public long getChargedRowCount() {
         return chargedRowCount;
+    }
+
+    /** Makes the reservations of the following statements fail once they add up to more than byteCount. */
+    public void setMemoryLimit(long byteCount) {
+        availableMemoryBytes = byteCount;
+    }
+
+    @Override
+    public void reserveMemory(long byteCount) {
+        availableMemoryBytes -= byteCount;
+        if (availableMemoryBytes < 0) {
+            throw new SqlException(SqlState.OUT_OF_MEMORY, "the reservations exceed the memory limit");
+        }
     }
 
     public void setRowBudget(long rowCount) {

@@ -21,11 +21,12 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CodeAuthors;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Namesakes;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableBuild;
-import dev.ordo.sql.catalog.TrustedSearchPath;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -273,13 +274,19 @@ final class DdlServices implements DdlSupport {
 
     private <T extends @Nullable Object> T runAsRole(Catalog catalog, Table table, Role role, Supplier<T> action) {
         AccessControl caller = execution.getAccessControl();
+        SchemaObject substitute = caller.canActAs(role.oid())
+                ? null
+                : new Namesakes(catalog, table).findSubstitute(execution.getSearchPath(), role);
+        if (substitute != null) {
+            throw SqlException.format(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "the functions of \"%s\" cannot run as its owner while search_path selects \"%s\" of another role",
+                    table.name(),
+                    catalog.getQualifiedName(substitute));
+        }
         Runnable settingsRestoration = execution.saveSettings();
         try {
-            return execution.runAs(
-                    role.name(),
-                    new TrustedSearchPath(catalog, table, role).restrict(execution.getSearchPath(), caller),
-                    true,
-                    action);
+            return execution.<T>runDelegated(role, true, () -> execution.<T>runAs(role.name(), null, true, action));
         } catch (SqlException e) {
             // A renamed enum label rebuilds the indexes of any owner.
             throw e.detail() == null || caller.canActAs(role.oid()) || caller.canReadAllRows(table)

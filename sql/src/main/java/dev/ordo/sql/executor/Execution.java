@@ -51,8 +51,8 @@ public final class Execution extends ForwardingContext implements CatalogContext
 
     public static final int WORK_UNITS_PER_ROW = 256;
 
-    /** A referential action runs as role for callerName, which lacks the privileges of role. */
-    private record Delegation(Role role, String callerName) {}
+    /** A referential action or DDL runs as role for callerName, which lacks the privileges of role. */
+    private record Delegation(Role role, String callerName, boolean isDdl) {}
 
     private record Caller(String roleName, @Nullable Caller outer) {}
 
@@ -263,15 +263,16 @@ public final class Execution extends ForwardingContext implements CatalogContext
         }
     }
 
-    /** Runs action, a referential action that will change to role, so that {@link #findInvokerName} knows who has caused it. */
-    public <T> T runDelegated(Role role, Supplier<T> action) {
+    /** Runs action, a referential action or DDL that will change to role, so that {@link #findInvokerName} knows who has caused it. */
+    public <T extends @Nullable Object> T runDelegated(Role role, boolean isDdl, Supplier<T> action) {
         if (isVersion5Replay()) {
             return action.get();
         }
         Delegation outer = delegation;
         boolean isCallerDelegated = outer != null && outer.role.name().equals(getRoleName());
         if (isCallerDelegated || !getAccessControl().canActAs(role.oid())) {
-            delegation = new Delegation(role, (outer != null && isCallerDelegated) ? outer.callerName : getRoleName());
+            delegation = new Delegation(
+                    role, (outer != null && isCallerDelegated) ? outer.callerName : getRoleName(), isDdl);
         }
         try {
             return action.get();
@@ -282,7 +283,8 @@ public final class Execution extends ForwardingContext implements CatalogContext
 
     /**
      * Returns the role for routine, which is not SECURITY DEFINER, or null for the current one. A referential action lends its role only
-     * to the routines of owners that have its privileges. Any other runs as it does in the caller's own statements.
+     * to the routines of owners that have its privileges. Any other runs as it does in the caller's own statements. DDL raises 42501
+     * instead, since its caller does not otherwise run that table's code.
      */
     public @Nullable String findInvokerName(Routine routine) {
         Delegation current = delegation;
@@ -292,6 +294,14 @@ public final class Execution extends ForwardingContext implements CatalogContext
                 || !current.role.name().equals(getRoleName())
                 || new AccessControl(catalog, catalog.getRole(ownerOid)).canActAs(current.role.oid())) {
             return null;
+        }
+        if (current.isDdl) {
+            throw SqlException.format(
+                            SqlState.INSUFFICIENT_PRIVILEGE,
+                            "function %s cannot run as role \"%s\", whose privileges its owner lacks",
+                            routine.name(),
+                            current.role.name())
+                    .withHint("Run the statement as that role.");
         }
         if (catalog.hasVersion5Semantics()) {
             denyReplay("a referential action with the code of another role");

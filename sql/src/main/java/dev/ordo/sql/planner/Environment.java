@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What plans depend on: one version of the catalog and the site's built-in objects. Thread-safe. */
 public final class Environment {
-    private record ConditionsKey(int tableOid, boolean includesChecks) {}
+    private record ConditionsKey(int tableOid, StableConditions.Scope scope) {}
 
     private final Catalog catalog;
     private final FunctionRegistry functions;
@@ -77,10 +77,9 @@ public final class Environment {
                         catalog, root, table -> TableCompiler.compileRouter(this, table, root), this::getWriter));
     }
 
-    StableConditions getStableConditions(Table table, boolean includesChecks) {
+    StableConditions getStableConditions(Table table, StableConditions.Scope scope) {
         return stableConditions.computeIfAbsent(
-                new ConditionsKey(table.oid(), includesChecks),
-                _ -> StableConditions.classify(catalog, table, includesChecks));
+                new ConditionsKey(table.oid(), scope), _ -> StableConditions.classify(catalog, table, scope));
     }
 
     private Map<Integer, Table> indexDeferrableKeys() {

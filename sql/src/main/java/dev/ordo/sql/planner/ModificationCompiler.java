@@ -108,7 +108,8 @@ final class ModificationCompiler {
     /** Gives the statement a snapshot if a STABLE routine in a trigger condition, or in a check if it writesRows, could see its changes. */
     void isolateConditions(boolean writesRows) {
         if (!context.catalog.hasVersion5Semantics()) {
-            StableConditions conditions = context.environment.getStableConditions(relation.table, writesRows);
+            StableConditions conditions = context.environment.getStableConditions(
+                    relation.table, writesRows ? StableConditions.Scope.CHECKS : StableConditions.Scope.TRIGGERS);
             context.needsSnapshot |= conditions == StableConditions.MAY_READ_TARGET;
             context.stableCallCount +=
                     conditions == StableConditions.NONE ? 0 : 1; // A volatile routine may write the other tables.

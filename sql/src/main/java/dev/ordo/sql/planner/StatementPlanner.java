@@ -8,6 +8,7 @@ import dev.ordo.sql.analyzer.Dialect;
 import dev.ordo.sql.analyzer.TargetTables;
 import dev.ordo.sql.analyzer.Variables;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
+import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.FromItem;
@@ -23,6 +24,7 @@ import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Materialization;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
@@ -343,9 +345,21 @@ public final class StatementPlanner {
                 scope == RowInserter.Scope.ALL ? writer.selectTriggers(TriggerEvent.INSERT, Set.of()) : null,
                 table.isPartitioned() ? createRouter(definition, scope, execution) : null,
                 scope == RowInserter.Scope.ALL,
-                context.stableCallCount > 0
-                        || context.environment.getStableConditions(definition, true) != StableConditions.NONE,
+                needsCopySnapshot(definition),
                 execution);
+    }
+
+    /** Returns whether a STABLE routine could see the rows of a COPY into table, or what its triggers and volatile defaults write. */
+    private boolean needsCopySnapshot(Table table) {
+        return switch (context.environment.getStableConditions(table, StableConditions.Scope.DEFAULTS)) {
+            case NONE -> false;
+            case READ_OTHER_TABLES ->
+                context.callsVolatileRoutine
+                        || Partitions.listTree(context.catalog, table).stream()
+                                .flatMap(member -> member.triggers().stream())
+                                .anyMatch(trigger -> trigger.isEnabled() && trigger.timing() == TriggerTiming.BEFORE);
+            case MAY_READ_TARGET -> true;
+        };
     }
 
     private Function<@Nullable Object[], TableWriter> createRouter(

@@ -114,7 +114,7 @@ class CodeAuthorsTest {
     }
 
     @Test
-    void referentialActionIgnoresCallersSchema() {
+    void referentialActionRunsAFunctionInTheCallersSchemaAsTheCaller() {
         database.executeScript("""
                 CREATE SCHEMA own AUTHORIZATION app;
                 CREATE TABLE bookings (trip int REFERENCES trips ON DELETE CASCADE);
@@ -125,11 +125,11 @@ class CodeAuthorsTest {
                 SET role = app;
                 CREATE FUNCTION own.describe_caller() RETURNS text RETURN 'replacement as ' || current_user;
                 SET search_path = own, public;""");
-        assertThat(getError("DELETE FROM trips")).hasMessage("original as ordo");
+        assertThat(getError("DELETE FROM trips")).hasMessage("replacement as app");
     }
 
     @Test
-    void referentialActionIgnoresNamesakesInASharedSchema() {
+    void referentialActionGivesANamesakeOfTheCallerNoPrivileges() {
         database.executeScript("""
                 CREATE SCHEMA shared;
                 GRANT USAGE, CREATE ON SCHEMA shared TO app;
@@ -139,10 +139,44 @@ class CodeAuthorsTest {
                 CREATE FUNCTION refund() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO refunds VALUES (OLD.trip); RETURN OLD; END $$;
                 CREATE TRIGGER refund BEFORE DELETE ON bookings FOR EACH ROW EXECUTE FUNCTION refund();
                 SET role = app;
-                CREATE TABLE shared.refunds (trip int);
+                CREATE TABLE shared.refunds (trip int, role text DEFAULT current_user);
                 SET search_path = shared, public;
                 DELETE FROM trips""");
-        assertThat(database.query("TABLE shared.refunds")).isEmpty();
+        assertThat(database.query("SELECT role FROM shared.refunds")).containsExactly("app");
+    }
+
+    @Test
+    void referentialActionKeepsTheMeaningOfAName() {
+        database.executeScript("""
+                CREATE ROLE auditor;
+                CREATE TABLE bookings (trip int REFERENCES trips ON DELETE CASCADE);
+                INSERT INTO bookings VALUES (1);
+                CREATE TABLE refunds (trip int);
+                ALTER TABLE refunds OWNER TO auditor;
+                CREATE SCHEMA archive;
+                CREATE TABLE archive.refunds (trip int);
+                CREATE FUNCTION refund() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO refunds VALUES (OLD.trip); RETURN OLD; END $$;
+                CREATE TRIGGER refund BEFORE DELETE ON bookings FOR EACH ROW EXECUTE FUNCTION refund();
+                SET role = app;
+                SET search_path = public, archive;
+                DELETE FROM trips;
+                SET role = ordo""");
+        assertThat(database.query("TABLE public.refunds")).containsExactly("1");
+    }
+
+    @Test
+    void renamedLabelRunsNoOverloadAsAnotherOwner() {
+        database.executeScript("""
+                SET role = app;
+                CREATE TYPE class AS ENUM ('a', 'b');
+                SET role = ordo;
+                CREATE FUNCTION fold(x varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN lower(x); END $$;
+                CREATE TABLE seats (class class);
+                CREATE INDEX ON seats (fold(class::text));
+                INSERT INTO seats VALUES ('a');
+                SET role = app;
+                CREATE FUNCTION lower(x varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RAISE 'role=%', current_user; END $$""");
+        assertThat(getError("ALTER TYPE class RENAME VALUE 'b' TO 'c'").code()).isEqualTo("42501");
     }
 
     @Test

@@ -48,15 +48,8 @@ class CopySnapshotTest {
     }
 
     @Test
-    void firstReadAfterManyRowsIsRefused() {
+    void firstReadAfterManyRowsSeesNoneOfThem() {
         database.execute("ALTER TABLE items ADD CHECK (id <= %d OR count_items() = 0)".formatted(LARGE_ROW_COUNT));
-        assertThatThrownBy(() -> copyIds(1, LARGE_ROW_COUNT + 1)).hasMessageContaining("maxUnusedBytes");
-    }
-
-    @Test
-    void snapshotLastsIfAnEarlyRowHasReadIt() {
-        database.execute(
-                "ALTER TABLE items ADD CHECK (id BETWEEN 3 AND %d OR count_items() = 0)".formatted(LARGE_ROW_COUNT));
         copyIds(1, LARGE_ROW_COUNT + 1);
         assertThat(database.query("SELECT count_items()")).containsExactly(Integer.toString(LARGE_ROW_COUNT + 1));
     }

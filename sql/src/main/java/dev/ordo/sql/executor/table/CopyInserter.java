@@ -8,6 +8,7 @@ import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.StatementEvents;
+import dev.ordo.sql.executor.snapshot.StatementSnapshot;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -24,14 +25,13 @@ public final class CopyInserter implements RowInserter {
     private final boolean firesTriggers;
     private final TableTriggers.@Nullable Selection triggers;
     private final Execution execution;
-    private final @Nullable CopySnapshot snapshot;
     private final @Nullable Function<@Nullable Object[], TableWriter> router;
 
     /**
      * Begins the statement.
      *
      * @param values an expression for each column of the table, whose slots are the indexes in columns
-     * @param needsSnapshot whether a default, a check or a trigger condition calls a STABLE routine
+     * @param needsSnapshot whether a default, a check or a trigger condition calls a STABLE routine that could see the writes
      * @param router for a partitioned table, returns the writer of the partition of a row
      */
     public CopyInserter(
@@ -52,7 +52,11 @@ public final class CopyInserter implements RowInserter {
         this.mayUseOtherTables = mayUseOtherTables;
         this.triggers = triggers;
         this.execution = execution;
-        this.snapshot = needsSnapshot ? CopySnapshot.begin(writer.getLayout().getTable(), execution) : null;
+        if (needsSnapshot) {
+            StatementSnapshot snapshot = new StatementSnapshot(execution.getTransaction());
+            execution.setTransaction(snapshot.getWriter(byteCount -> execution.reserveMemory(2 * byteCount)));
+            execution.statementSnapshot = snapshot;
+        }
         if (triggers != null) {
             triggers.beginStatement(execution);
         }
@@ -83,9 +87,6 @@ public final class CopyInserter implements RowInserter {
     @Override
     public boolean insertRow(@Nullable Object[] inputValues) {
         execution.chargeRows(1);
-        if (snapshot != null) {
-            snapshot.stopTrackingIfUnused();
-        }
         @Nullable
         Object[] row =
                 new Frame(execution, execution.getStatementReader(), NO_PARAMETERS, inputValues).evaluateAll(values);

@@ -3,15 +3,16 @@ package dev.ordo.sql.executor.table;
 import com.google.common.base.Suppliers;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
+import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CodeAuthors;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Namesakes;
 import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.RowSecurity;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.catalog.TrustedSearchPath;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -28,10 +29,8 @@ import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -95,13 +94,14 @@ public final class ForeignKeyLink {
     private final String childCondition;
     private final Supplier<Boolean> actionCallsRoutines;
     private final Supplier<Optional<Role>> actionRole;
-    private final Map<Integer, TrustedSearchPath> searchPathsByRoleOid = new ConcurrentHashMap<>();
+    private final Namesakes namesakes;
 
     public ForeignKeyLink(Catalog catalog, ForeignKey key, Table child, Table parent) {
         this.key = key;
         this.childLayout = new TableLayout(child);
         this.actionCallsRoutines = Suppliers.memoize(() -> ActionRoutines.mayCallRoutine(catalog, child));
         this.actionRole = Suppliers.memoize(() -> Optional.ofNullable(CodeAuthors.findActionRole(catalog, child)));
+        this.namesakes = new Namesakes(catalog, child);
         this.child = child;
         this.parent = parent;
         this.catalog = catalog;
@@ -421,12 +421,9 @@ public final class ForeignKeyLink {
         // The names in a function's body resolve as in the statement that caused the action.
         boolean needsSearchPath =
                 child.isPartitioned() || !child.triggers().isEmpty() || (isAction && actionCallsRoutines.get());
-        // Without a role that suits all authors, the code runs as it does in the caller's own statements.
-        Role role = !execution.isVersion5Replay() && (isAction || child.partition() != null)
-                ? actionRole.get().orElseGet(() -> execution.getAccessControl().getRole())
-                : owner;
-        List<String> searchPath = needsSearchPath ? restrictSearchPath(role, execution) : List.of();
-        if (catalog.hasVersion5Semantics() && (role.oid() != owner.oid() || (needsSearchPath && searchPath != null))) {
+        Role role = execution.isVersion5Replay() ? owner : selectRole(owner, isAction, needsSearchPath, execution);
+        List<String> searchPath = needsSearchPath ? null : List.of();
+        if (catalog.hasVersion5Semantics() && role.oid() != owner.oid()) {
             execution.denyReplay("a referential action with the code of another role");
         }
         String roleName = role.oid() == owner.oid() ? null : role.name();
@@ -442,19 +439,21 @@ public final class ForeignKeyLink {
                 }));
         execution.triggerDepth++; // In PostgreSQL, a referential action is a trigger itself.
         try {
-            return needsSearchPath ? execution.runDelegated(role, statement) : statement.get();
+            return needsSearchPath ? execution.runDelegated(role, false, statement) : statement.get();
         } finally {
             execution.triggerDepth--;
         }
     }
 
-    /** Returns null to keep the current search path. */
-    private @Nullable List<String> restrictSearchPath(Role role, Execution execution) {
-        return execution.isVersion5Replay()
-                ? null
-                : searchPathsByRoleOid
-                        .computeIfAbsent(role.oid(), _ -> new TrustedSearchPath(catalog, child, role))
-                        .restrict(execution.getSearchPath(), execution.getAccessControl());
+    /** If no role suits all authors, or the caller could substitute an object, the code runs as it does in the caller's own statements. */
+    private Role selectRole(Role owner, boolean isAction, boolean needsSearchPath, Execution execution) {
+        AccessControl caller = execution.getAccessControl();
+        Role role = (isAction || child.partition() != null) ? actionRole.get().orElse(caller.getRole()) : owner;
+        return (needsSearchPath
+                        && !caller.canActAs(role.oid())
+                        && namesakes.findSubstitute(execution.getSearchPath(), role) != null)
+                ? caller.getRole()
+                : role;
     }
 
     private SqlException createMissingParent(@Nullable Object[] values, Execution execution) {

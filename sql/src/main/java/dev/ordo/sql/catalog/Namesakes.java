@@ -1,0 +1,79 @@
+package dev.ordo.sql.catalog;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Multimaps;
+import dev.ordo.sql.bound.Dependency;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out whether a search path makes the code of table use a relation or type that may stand in for the intended one. */
+public final class Namesakes {
+    private final Catalog catalog;
+    private final Table table;
+    private final Supplier<Collection<Collection<SchemaObject>>> groups = Suppliers.memoize(this::listGroups);
+
+    public Namesakes(Catalog catalog, Table table) {
+        this.catalog = catalog;
+        this.table = table;
+    }
+
+    /**
+     * Returns an object that searchPath selects among several of a name, although the schema of table and public do not, and whose owner
+     * lacks the privileges of role. Returns null if there is none.
+     */
+    public @Nullable SchemaObject findSubstitute(List<String> searchPath, Role role) {
+        for (Collection<SchemaObject> group : groups.get()) {
+            SchemaObject selected = select(group, Catalog.expandSearchPath(searchPath, role.name()), role);
+            if (selected != null
+                    && !selected.equals(select(group, catalog.getDefinitionSearchPath(table.schemaOid()), role))
+                    && !new AccessControl(
+                                    catalog, catalog.getRole(selected.header().ownerOid()))
+                            .canActAs(role.oid())) {
+                return selected;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable SchemaObject select(Collection<SchemaObject> group, List<String> searchPath, Role role) {
+        return searchPath.stream()
+                .filter(new AccessControl(catalog, role)::maySearchSchema)
+                .flatMap(name -> group.stream()
+                        .filter(object ->
+                                catalog.getSchema(object.schemaOid()).name().equals(name)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the relations and types that share a name which the code may use. */
+    private Collection<Collection<SchemaObject>> listGroups() {
+        List<Routine> routines = Stream.concat(
+                        Partitions.listPathToRoot(catalog, table).stream().skip(1),
+                        Partitions.listTree(catalog, table).stream())
+                .flatMap(member -> Stream.concat(
+                        member.triggers().stream().map(Trigger::routineOid),
+                        member.listTrees().stream()
+                                .flatMap(tree -> tree.getDependencies().stream())
+                                .map(Dependency::oid)))
+                .distinct()
+                .flatMap(
+                        oid -> catalog.findObject(oid) instanceof Routine routine ? Stream.of(routine) : Stream.empty())
+                .toList();
+        Set<String> names = ReachableRoutines.listFrom(routines, catalog).stream()
+                .flatMap(routine -> ReachableRoutines.listPossibleNames(routine).stream())
+                .collect(Collectors.toSet());
+        List<SchemaObject> objects = names.isEmpty()
+                ? List.of()
+                : catalog.getObjects(SchemaObject.class).stream()
+                        .filter(object -> !(object instanceof Routine) && names.contains(object.name()))
+                        .toList();
+        return Multimaps.index(objects, SchemaObject::name).asMap().values().stream()
+                .filter(group -> group.size() > 1)
+                .toList();
+    }
+}
