@@ -23,6 +23,7 @@ class StoredPasswordTest extends ServerFixture {
             strings = {
                 "CREATE FUNCTION add_clerk() RETURNS void LANGUAGE plpgsql AS $$ BEGIN CREATE USER clerk PASSWORD 'open-sesame'; END $$ / SELECT add_clerk()",
                 "CREATE PROCEDURE add_clerk() LANGUAGE sql AS 'CREATE USER clerk; ALTER ROLE clerk PASSWORD ''open-sesame''' / CALL add_clerk()",
+                "CREATE PROCEDURE add_clerk() LANGUAGE sql AS $$ CREATE GROUP clerk LOGIN PASSWORD 'open-sesame' $$ / CALL add_clerk()",
                 "DO $$ BEGIN CREATE FUNCTION add_clerk() RETURNS void LANGUAGE sql AS $f$ CREATE USER clerk PASSWORD 'open-sesame' $f$; PERFORM add_clerk(); END $$",
                 "CREATE PROCEDURE add_clerk(secret text) LANGUAGE plpgsql AS $$ BEGIN UPDATE seats SET sold = 1; EXECUTE format('CREATE USER clerk PASSWORD %L', secret); END $$ / CALL add_clerk('open-sesame')"
             })

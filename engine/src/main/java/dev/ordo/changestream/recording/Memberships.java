@@ -44,7 +44,8 @@ final class Memberships {
                 .entriesOnlyOnLeft();
     }
 
-    private static Map<Integer, String> listPublications(@Nullable PublishedTable table, Catalog catalog) {
+    /** Returns the names, by oid, of the publications of table in catalog. */
+    static Map<Integer, String> listPublications(@Nullable PublishedTable table, Catalog catalog) {
         Map<Integer, String> namesByOid = new TreeMap<>();
         listPublicationNames(table)
                 .forEach(name ->

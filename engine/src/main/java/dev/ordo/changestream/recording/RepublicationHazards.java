@@ -1,8 +1,11 @@
 package dev.ordo.changestream.recording;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.ordo.changestream.capture.CapturedTables;
+import dev.ordo.changestream.recording.SchemaHistory.FormerPublication;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.catalog.Table;
@@ -11,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Finds the tables that return to a consumer's publications, and may have changed while they were in none of them. */
@@ -25,8 +27,8 @@ final class RepublicationHazards {
     /** By oid, the tables that have left a publication in this transaction, as they were at the first time. */
     private final Map<Integer, PublishedTable> removedTables = new HashMap<>();
 
-    /** By table oid, the oids of those publications. */
-    private final SetMultimap<Integer, Integer> removedPublicationOids = HashMultimap.create();
+    /** By table oid, those publications. */
+    private final SetMultimap<Integer, FormerPublication> recentRemovals = HashMultimap.create();
 
     /** The storage ids of those tables that have had no write since. */
     private final Set<Integer> unwrittenStorageIds = new HashSet<>();
@@ -46,61 +48,66 @@ final class RepublicationHazards {
         Catalog newCatalog = newTables.getCatalog();
         for (Table old : oldCatalog.getObjects(Table.class)) {
             if (newCatalog.findObject(old.oid()) == null) {
-                history.putFormerPublications(old.oid(), Map.of());
+                history.putFormerPublications(old.oid(), List.of());
                 continue;
             }
             PublishedTable oldTable = oldTables.findTable(old.oid());
             PublishedTable newTable = newTables.findTable(old.oid());
-            Map<Integer, String> removed =
-                    Memberships.listAdditionalPublications(oldTable, oldCatalog, newTable, newCatalog);
-            if (oldTable != null && !removed.isEmpty()) {
-                recordRemoval(oldTable, removed);
+            if (oldTable != null && newTable != null && oldTable.memberships().equals(newTable.memberships())) {
+                continue;
             }
-            Map<Integer, String> added =
-                    Memberships.listAdditionalPublications(newTable, newCatalog, oldTable, oldCatalog);
-            if (newTable != null && !added.isEmpty()) {
-                examineAddition(newTable, added, newCatalog);
-            }
+            // A consumer follows a publication by its name, so a rename is a removal and an addition.
+            Map<Integer, String> oldNames = Memberships.listPublications(oldTable, oldCatalog);
+            Map<Integer, String> newNames = Memberships.listPublications(newTable, newCatalog);
+            oldNames.forEach((oid, name) -> {
+                if (!name.equals(newNames.get(oid))) {
+                    recordRemoval(
+                            requireNonNull(oldTable), new FormerPublication(oid, name, List.copyOf(newNames.keySet())));
+                }
+            });
+            newNames.forEach((oid, name) -> {
+                if (!name.equals(oldNames.get(oid))) {
+                    examineAddition(requireNonNull(newTable), oid, name, oldNames.containsKey(oid), newCatalog);
+                }
+            });
         }
     }
 
-    private void recordRemoval(PublishedTable table, Map<Integer, String> namesByOid) {
+    private void recordRemoval(PublishedTable table, FormerPublication publication) {
         int oid = table.table().oid();
-        Map<Integer, String> former = history.getFormerPublications(oid);
-        removedPublicationOids.putAll(oid, namesByOid.keySet());
+        recentRemovals.put(oid, publication);
         if (removedTables.putIfAbsent(oid, table) == null) {
             unwrittenStorageIds.add(table.table().storageId());
         }
-        former.putAll(namesByOid);
-        history.putFormerPublications(oid, former);
+        List<FormerPublication> publications = history.getFormerPublications(oid);
+        publications.add(publication);
+        history.putFormerPublications(oid, publications);
     }
 
-    private void examineAddition(PublishedTable table, Map<Integer, String> namesByOid, Catalog catalog) {
+    private void examineAddition(
+            PublishedTable table, int publicationOid, String name, boolean isRename, Catalog catalog) {
         int oid = table.table().oid();
-        Map<Integer, String> former = history.getFormerPublications(oid);
-        Set<String> publicationNames = new TreeSet<>();
-        former.forEach((formerOid, formerName) -> {
-            if (removedPublicationOids.containsEntry(oid, formerOid) && isUnchangedSinceRemoval(table)) {
-                return;
-            }
-            // A consumer can have several publications, and follows each by its name.
-            if (catalog.findObject(formerOid) != null) {
-                publicationNames.addAll(namesByOid.values());
-            } else if (namesByOid.containsValue(formerName)) {
-                publicationNames.add(formerName);
-            }
-        });
-        if (!publicationNames.isEmpty()) {
+        List<FormerPublication> publications = history.getFormerPublications(oid);
+        boolean mayHaveGap = false;
+        for (FormerPublication former : publications) {
+            boolean hasSameName = former.name().equals(name);
+            // A consumer gets the earlier changes of a renamed publication, and can have several publications.
+            boolean isConcerned = isRename
+                    ? hasSameName && !former.remainingOids().contains(publicationOid)
+                    : hasSameName || (!former.isRename() && catalog.findObject(former.oid()) != null);
+            mayHaveGap |= isConcerned && !(recentRemovals.containsEntry(oid, former) && isUnchangedSinceRemoval(table));
+        }
+        if (mayHaveGap) {
             listener.accept(new Hazard(
                     table,
                     oid,
                     "Table %s is published again, and may have changes that were not sent"
                             .formatted(table.formatName()),
-                    publicationNames));
+                    Set.of(name)));
         }
-        former.keySet().removeAll(namesByOid.keySet());
-        former.values().removeAll(namesByOid.values());
-        history.putFormerPublications(oid, former);
+        publications.removeIf(
+                former -> former.name().equals(name) || (former.oid() == publicationOid && !former.isRename()));
+        history.putFormerPublications(oid, publications);
     }
 
     private boolean isUnchangedSinceRemoval(PublishedTable table) {

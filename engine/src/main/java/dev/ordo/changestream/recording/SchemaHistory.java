@@ -6,8 +6,9 @@ import dev.ordo.changestream.log.StreamRecord;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,17 @@ final class SchemaHistory {
         /** Returns the oid of a table, other than that with oid, that was published under the name, or 0. */
         int findOtherPublishedOid(int oid) {
             return lastPublishedOid != oid ? lastPublishedOid : earlierPublishedOid;
+        }
+    }
+
+    /**
+     * A publication that has lost a table, or its own name.
+     *
+     * @param remainingOids the publications that still had the table then
+     */
+    record FormerPublication(int oid, String name, List<Integer> remainingOids) {
+        boolean isRename() {
+            return remainingOids.contains(oid);
         }
     }
 
@@ -69,21 +81,32 @@ final class SchemaHistory {
                         .toByteArray());
     }
 
-    /** Returns a new map of the publications that the table has left: their names at that time, by oid. */
-    Map<Integer, String> getFormerPublications(int tableOid) {
-        Map<Integer, String> namesByOid = new TreeMap<>();
+    /** Returns a new list of the publications, and names of publications, that the table has left. */
+    List<FormerPublication> getFormerPublications(int tableOid) {
+        List<FormerPublication> publications = new ArrayList<>();
         byte[] value = transaction.get(StreamKeys.createFormerPublicationsKey(tableOid));
-        for (ByteReader in = new ByteReader(value == null ? new byte[0] : value); in.hasRemaining(); ) {
-            namesByOid.put(in.readInt(), in.readString());
+        ByteReader in = new ByteReader(value == null ? new byte[0] : value);
+        while (in.hasRemaining()) {
+            publications.add(new FormerPublication(
+                    in.readInt(),
+                    in.readString(),
+                    IntStream.range(0, in.readVarInt())
+                            .mapToObj(_ -> in.readInt())
+                            .toList()));
         }
-        return namesByOid;
+        return publications;
     }
 
-    void putFormerPublications(int tableOid, Map<Integer, String> namesByOid) {
+    void putFormerPublications(int tableOid, List<FormerPublication> publications) {
         byte[] key = StreamKeys.createFormerPublicationsKey(tableOid);
-        if (!namesByOid.isEmpty()) {
+        if (!publications.isEmpty()) {
             ByteWriter out = new ByteWriter();
-            namesByOid.forEach((oid, name) -> out.writeInt(oid).writeString(name));
+            for (FormerPublication former : publications) {
+                out.writeInt(former.oid())
+                        .writeString(former.name())
+                        .writeVarInt(former.remainingOids().size());
+                former.remainingOids().forEach(out::writeInt);
+            }
             transaction.put(key, out.toByteArray());
         } else if (transaction.get(key) != null) {
             transaction.delete(key);

@@ -41,7 +41,8 @@ final class RoutinePasswords {
         for (int index = 1; index < tokens.size(); index++) {
             Token previous = tokens.get(index - 1);
             Token token = tokens.get(index);
-            if ((previous.is("create") || previous.is("alter")) && (token.is("role") || token.is("user"))) {
+            if ((previous.is("create") || previous.is("alter"))
+                    && (token.is("role") || token.is("user") || token.is("group"))) {
                 isInRoleStatement = true;
             } else if (token.is(";")) {
                 isInRoleStatement = false;
