@@ -66,7 +66,7 @@ final class BlockingSelection implements RowLocker.Selection {
             }
         }
 
-        locks.forEach(lock -> statement.lockRow(lock, true));
+        locks.forEach(statement::lockTakenRow);
         return scan.takeRow(locks);
     }
 

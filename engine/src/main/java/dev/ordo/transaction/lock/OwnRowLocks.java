@@ -98,6 +98,11 @@ final class OwnRowLocks implements TransactionParticipant {
         return keys.stream().map(key -> new RowLock(key, RowLockMode.UPDATE)).toList();
     }
 
+    /** Makes the next {@link #listLocks} omit nothing. */
+    void forgetListedLocks() {
+        listedCountsByRootOid.clear();
+    }
+
     private void addNewKeys(Table table, byte[] rowKey, List<byte[]> keys) {
         // No other transaction can draw the same hidden row id.
         if (table.findClusteredIndex() != null && !isStored(rowKey)) {

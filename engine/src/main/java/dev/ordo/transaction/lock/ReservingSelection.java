@@ -62,7 +62,7 @@ final class ReservingSelection implements RowLocker.Selection {
             if (allowsDeferral && !candidates.isEmpty() && locks.stream().allMatch(statement::isHeldAlready)) {
                 return RowLocker.Decision.DEFER;
             }
-            locks.forEach(lock -> statement.lockRow(lock, true));
+            locks.forEach(statement::lockTakenRow);
             hasTakenReservedRow = true;
             return scan.takeRow(locks);
         }

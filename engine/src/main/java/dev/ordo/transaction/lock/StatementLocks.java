@@ -113,14 +113,27 @@ final class StatementLocks implements RowLocker {
 
     @Override
     public void lockRow(RowLock lock, boolean isNowait) {
+        lockRow(lock, isNowait, isNowait);
+    }
+
+    /** Locks a row that SKIP LOCKED takes. It cannot skip an own row, for whose other keys PostgreSQL would have waited at the write. */
+    void lockTakenRow(RowLock lock) {
+        lockRow(lock, true, false);
+    }
+
+    private void lockRow(RowLock lock, boolean isNowait, boolean isNowaitForOwnRow) {
         checkWritable();
         lockEarlierWrites();
         if (!isPrivateRow(lock)) {
             addLock(lock, isNowait);
         }
-        // PostgreSQL would have taken these at the write, where NOWAIT does not apply.
-        listOwnRowLocks(lock).forEach(ownLock -> addLock(ownLock, false));
-        reserveIfStreaming();
+        try {
+            listOwnRowLocks(lock).forEach(ownLock -> addLock(ownLock, isNowaitForOwnRow));
+            reserveIfStreaming();
+        } catch (SqlException e) {
+            OwnRowLocks.of(attempt.getRecording()).forgetListedLocks(); // A routine may handle e, and ask again.
+            throw e;
+        }
     }
 
     @Override

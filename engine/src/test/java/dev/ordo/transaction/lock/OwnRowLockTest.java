@@ -119,6 +119,22 @@ class OwnRowLockTest extends ClusterLockFixture {
     }
 
     @Test
+    void nowaitOnAMovedRowFailsEachTimeThatARoutineAsks() {
+        runSchemaChange("""
+                CREATE FUNCTION count_refusals() RETURNS int LANGUAGE plpgsql AS $$ DECLARE refusal_count int := 0; BEGIN
+                    FOR attempt IN 1..2 LOOP BEGIN
+                        PERFORM FROM seats WHERE id = 100 FOR UPDATE NOWAIT;
+                    EXCEPTION WHEN lock_not_available THEN refusal_count := refusal_count + 1; END; END LOOP;
+                    RETURN refusal_count;
+                END $$""");
+        connect(1, RowLockPolicy.FAIL).execute(LOCK_FIRST_SEAT);
+        TestClient mover = connect(2, RowLockPolicy.FAIL);
+        mover.execute("UPDATE seats SET id = 100 WHERE id = 1");
+
+        assertThat(readRows(mover.execute("SELECT count_refusals()"))).containsExactly("2");
+    }
+
+    @Test
     void rowThatNoOtherTransactionCanReachNeedsNoRequest() {
         runSchemaChange("CREATE TABLE payments (order_id int)");
         TestClient client = connect(1, RowLockPolicy.FAIL);
