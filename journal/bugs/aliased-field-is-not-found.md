@@ -18,5 +18,5 @@ Cost: a definition with a field selection and column aliases is bound once more.
 created again from its source, from `pg_get_viewdef` or from a dump of an earlier release. So does a body that was created before its table.
 A standard body of an earlier release is stored like a string, so it sees the aliases from the upgrade on.
 
-Test: `names_and_records.sql` in `ScriptedComparisonTest`; `EarlierDefinitionsTest.viewSelectsAFieldByItsColumnAlias` and
+Test: `names_and_records.sql` in `ScriptedComparisonTest`; `EarlierDefinitionsTest.viewKeepsItsMeaningInTheMigrationAndInItsPrintedText` and
 `storedSelectionIgnoresColumnAliasesAlsoAfterARestore`.

@@ -14,4 +14,5 @@ Failed attempts: none. Sending those changes needs several definitions within a 
 
 Cost: PostgreSQL accepts that transaction. It must be split.
 
-Test: `ChangeSenderTest.refusesToUnpublishAnEarlierChange`.
+Test: `MigrationScenarioTest`, with the case `refusesToUnpublishAnEarlierChange` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

@@ -13,4 +13,5 @@ Fix: `SubscriberConstraints` also compares the entries of such an index before a
 
 Cost: none. An index that the same transaction creates has no old entries, so only its columns are compared.
 
-Test: `ChangeSenderTest.netChangesSatisfyAPartialOrExpressionIndex`.
+Test: `MigrationScenarioTest`, with the case `netChangesSatisfyAPartialOrExpressionIndex` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

@@ -12,4 +12,5 @@ Fix: an altered table is sent as net changes.
 
 Cost: a consumer does not see the intermediate rows of a table that the transaction alters.
 
-Test: `ChangeSenderTest.alteredTableIsSentWithoutItsIntermediateRows`.
+Test: `MigrationScenarioTest`, with the case `alteredTableIsSentWithoutItsIntermediateRows` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

@@ -12,4 +12,5 @@ Fix: a routine whose defaults name an object needs USAGE again.
 
 Cost: a body calls such a routine only if its caller or its owner has USAGE on that schema. A restore grants USAGE last.
 
-Test: `RestoreOrderTest.standardBodyNeedsUsageForAFunctionWithOtherPrivileges`.
+Test: `RestoreOrderTest.standardBodyNeedsUsageOnlyWhenItIsCreated`. Since [bodies are bound](../decisions/stored-bound-trees.md), the creator needs USAGE and
+the caller does not, as in PostgreSQL.

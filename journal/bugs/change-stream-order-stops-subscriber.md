@@ -17,5 +17,6 @@ subscriber that had the final constraints.
 Cost: such a commit carries each write to an unaltered published table, not only the last for each row. For an altered one with a unique index,
 the origin reads the old rows.
 
-Test: `ChangeSenderTest.transactionWithDdlKeepsTheOrderOfItsStatements`, `alteredTableIsSentWithoutItsIntermediateRows` and
-`netChangesOfAnAlteredTableAreSentInAnOrderWithoutDuplicates`.
+Test: `MigrationScenarioTest`, with the cases `transactionWithDdlKeepsTheOrderOfItsStatements`, `alteredTableIsSentWithoutItsIntermediateRows`,
+`netChangesOfAnAlteredTableAreSentInAnOrderWithoutDuplicates` of its `migrations.sql`. Since [recorded commits](../decisions/recorded-commits.md), the stream
+must equal PostgreSQL's.

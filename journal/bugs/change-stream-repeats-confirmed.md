@@ -15,5 +15,4 @@ passes its own position gets each transaction once.
 
 Cost: one small message for each confirmation, up to 1,000 a second for each slot.
 
-Test: `SlotFailoverTest.confirmationSurvivesAFailureOfItsSiteAfterFiveMilliseconds`, and `confirmationSurvivesAnImmediateFailureOfItsSite`, which is expected to
-fail.
+Test: `SlotFailoverTest.confirmationSurvivesAFailureOfItsSiteAfterFiveMilliseconds`, and `confirmationThatNeverLeftItsSiteIsLost`, which shows the limit.

@@ -25,4 +25,4 @@ alone exhaust that heap, so it now admits about 700,000. The limit hardly change
 The sizes are estimates, and the apply thread goes on after 20 s, so the bound is not proven. Under six writers of the largest
 transactions on saturated cores, the live heap reached about 300 of 410 MB, with some 25006 and 40003.
 
-Test: `HeapBudgetTest`, `HeapLimitTest.keepsTwoMediumCommitsOutOfOneEntry`, `TransactionEvictionTest`, `UnwrittenRowsTest`, `RocksStoreTest.spillsOneLargeEntryThatASnapshotPins`.
+Test: `SiteMemoryTest`, `HeapLimitTest.keepsTwoMediumCommitsOutOfOneEntry`, `TransactionEvictionTest`, `UnwrittenRowsTest`, `RocksStoreTest.spillsOneLargeEntryThatASnapshotPins`.

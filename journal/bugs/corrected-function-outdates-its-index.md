@@ -17,4 +17,5 @@ Failed attempts: none.
 Cost: Functions keep [both](nullif-widens-type-in-definitions.md) [old results](date-of-literal-in-function.md).
 [Other corrections](other-corrections-outdate-function-index.md) can still have that effect.
 
-Test: `EarlierDefinitionsTest.functionKeepsTheResultOfEarlierReleases`.
+Test: `EarlierDefinitionsTest.standardBodyKeepsTheResultOfEarlierReleases`, `quotedBodyIsCorrectedOnlyByTheMigration` and
+`indexWithAChangedFunctionIsExactBeforeAndAfterItsRebuild`.

@@ -13,4 +13,5 @@ Fix: the deletions are sent before the truncation. That takes an unchanged prima
 
 Cost: the origin looks up each row that such a transaction has changed, and the commit carries a marker for each deleted one.
 
-Test: `ChangeSenderTest.deletionsPrecedeTheTruncationOfARewrite`.
+Test: `MigrationScenarioTest`, with the case `deletionsPrecedeTheTruncationOfARewrite` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

@@ -1,6 +1,6 @@
 # DROP TABLE of a large table stalls write-behind
 
-Status: fixed
+Status: fixed, except [after a compaction](compacted-range-deletion-is-scanned.md)
 
 Found by the independent test of the core at 13a8d40.
 

@@ -16,4 +16,5 @@ Failed attempts: none. The open case needs the dropped table's changes after the
 
 Cost: the dropped table is truncated twice.
 
-Tests: `ChangeSenderTest.truncationNamesADroppedReferencingTable`. `truncationNamesADroppedReferencingTableThatIsFilledAgain` is expected to fail.
+Test: `MigrationScenarioTest`, with the cases `truncationNamesADroppedReferencingTable`, `truncationNamesADroppedReferencingTableThatIsFilledAgain` of its
+`migrations.sql`. Since [recorded commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

@@ -14,4 +14,6 @@ Failed attempts: none. Where a table is written after its DDL, omitting the drop
 
 Cost: in that case a subscriber needs the final schema and the dropped table, as it does behind PostgreSQL.
 
-Tests: in `ChangeSenderTest`, `truncatedAndDroppedTablesShareOneSchemaWithTheOthers` and `truncationOfADroppedTableNamesARenamedReferencingTableByItsPreviousName`.
+Test: `MigrationScenarioTest`, with the cases `truncatedAndDroppedTablesShareOneSchemaWithTheOthers`,
+`truncationOfADroppedTableNamesARenamedReferencingTableByItsPreviousName` of its `migrations.sql`. Since [recorded commits](../decisions/recorded-commits.md),
+the stream must equal PostgreSQL's.

@@ -24,6 +24,7 @@ Of 106 random migrations in the independent test of the fixes at 6013ae24, 42 th
 a subscriber with both the final schema and the dropped table, and four swaps are refused. Five that silently diverged are refused, and none diverges.
 The fix was kept because an error is better than a silent omission.
 
-Tests: in `ChangeSenderTest`, `sendsTheChangesOfATableThatItsTransactionDrops`, `changesOfADroppedTablePrecedeThoseOfItsNamesake`,
-`truncationOfADroppedTableNamesItsReferencingTables` and `refusesToReplaceATableAfterAnOmittedDeletion`; `PublishedMigrationTest.refusesToReplaceATruncatedTableBeforeFinalization`.
-`sendsTheChangesOfADroppedTableAfterAChangeOfItsColumns` is expected to fail.
+Test: `MigrationScenarioTest`, with the cases `sendsTheChangesOfATableThatItsTransactionDrops`, `changesOfADroppedTablePrecedeThoseOfItsNamesake`,
+`truncationOfADroppedTableNamesItsReferencingTables`, `refusesToReplaceATableAfterAnOmittedDeletion`, `sendsTheChangesOfADroppedTableAfterAChangeOfItsColumns`
+of its `migrations.sql`. `PublishedMigrationTest.refusesAMigrationBesideASlotBeforeFinalization`. Since [recorded commits](../decisions/recorded-commits.md),
+the stream must equal PostgreSQL's.

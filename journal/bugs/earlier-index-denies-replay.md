@@ -12,4 +12,4 @@ Fix: it does so only if the index fits the statement, and only one of the first 
 
 Cost: a statement that such an index fits can still lose replay, and so get 40001.
 
-Test: `IndexConfirmationTest.verifiedIndexDoesNotPreventReplayBeforeTheFinalization`.
+Test: `IndexRebuildTest.verifiedIndexDoesNotPreventReplayBeforeTheFinalization`.

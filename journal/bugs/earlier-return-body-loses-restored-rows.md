@@ -13,4 +13,4 @@ BEGIN ATOMIC body with FROM, must still be defined again before the dump.
 
 Cost: an earlier quoted body of that form is qualified too, so after a restore it no longer follows its caller's search path.
 
-Test: `EarlierDefinitionsTest.dumpQualifiesABodyInTheFormOfReturnAndARegprocLiteral`.
+Test: `EarlierDefinitionsTest.dumpGivesAnAmbiguousBodyItsSearchPath`.

@@ -15,4 +15,5 @@ Failed attempts: none.
 
 Cost: none known. Only the origin's order of the writes changes.
 
-Test: `ChangeSenderTest.shiftIsOrderedByEqualValuesWithOtherTexts`.
+Test: `MigrationScenarioTest`, with the case `shiftIsOrderedByEqualValuesWithOtherTexts` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

@@ -17,4 +17,5 @@ Failed attempts: none.
 
 Cost: PostgreSQL accepts those transactions. They must be split. A transaction that alters a publication loads its intermediate catalogs at its commit.
 
-Tests: `ChangeSenderTest.refusesAChangeThatTheFinalPublicationFiltersDifferently` and `commitsAnUnpublishedChangeBesideAnAlteredPublication`.
+Test: `MigrationScenarioTest`, with the cases `refusesAChangeThatTheFinalPublicationFiltersDifferently`, `commitsAnUnpublishedChangeBesideAnAlteredPublication`
+of its `migrations.sql`. Since [recorded commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

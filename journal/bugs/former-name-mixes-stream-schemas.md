@@ -15,4 +15,5 @@ Failed attempts: none.
 
 Cost: while a slot exists, such a transaction gets 0A000, although 13a8d40 committed it. The DDL must run in a transaction of its own.
 
-Test: `ChangeSenderTest.refusesAFormerNameBesideATableThatNeedsItsPreviousDefinition`.
+Test: `MigrationScenarioTest`, with the case `refusesAFormerNameBesideATableThatNeedsItsPreviousDefinition` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

@@ -19,5 +19,4 @@ Second failed attempt: the initial copy alternately showed and hid the column, a
 repeated. Both kinds of subscriber then worked, also under load and after a failover. It was reverted, because a copy names neither its
 subscription nor why it ends: an independent test made it mark another subscriber's slot, which then silently stored NULL.
 
-Test: `ChangeSenderTest.sendsAGeneratedColumnOfThePrimaryKey`, and `omitsAGeneratedKeyColumnThatOtherColumnsDetermine`, which is expected to
-fail.
+Test: `ChangeSenderTest.sendsAGeneratedColumnOfThePrimaryKey`.

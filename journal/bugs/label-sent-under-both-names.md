@@ -14,4 +14,5 @@ Failed attempts: none.
 
 Cost: while a slot exists, it gets 0A000. On 13a8d40, a subscriber that ran the DDL first applied it.
 
-Test: `ChangeSenderTest.refusesToSendALabelUnderBothNames`.
+Test: `MigrationScenarioTest`, with the case `refusesToSendALabelUnderBothNames` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

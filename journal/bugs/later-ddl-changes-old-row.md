@@ -24,6 +24,6 @@ migrations that one of Ordo follows, such as adding, filling and renaming a colu
 Cost: PostgreSQL accepts the refused transactions. They must be split, as `PublishedMigrationTest` now does. A subscriber that makes the change first now stops
 with an error at the others, as it does behind PostgreSQL. The stream has a new kind of record at cluster version 4.
 
-Tests: in `ChangeSenderTest`, `deletedRowHasAColumnThatItsTransactionDropsLater`, `earlierChangeHasThePreviousDefinitionIfTheFinalOneIsUnsafe`
-and `refusesAnEarlierChangeThatNeitherDefinitionExpresses`.
-`fullIdentityBesideAPrimaryKeyHasAColumnThatIsDroppedBetweenChanges` is expected to fail.
+Test: `MigrationScenarioTest`, with the cases `deletedRowHasAColumnThatItsTransactionDropsLater`, `earlierChangeHasThePreviousDefinitionIfTheFinalOneIsUnsafe`,
+`refusesAnEarlierChangeThatNeitherDefinitionExpresses`, `fullIdentityBesideAPrimaryKeyHasAColumnThatIsDroppedBetweenChanges` of its `migrations.sql`. Since
+[recorded commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

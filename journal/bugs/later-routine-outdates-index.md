@@ -17,4 +17,5 @@ Failed attempts: none.
 
 Cost: Indirect calls are found by name, so a routine that only mentions the name can cause the refusal.
 
-Test: `StoredNamesTest.laterRoutineCannotChangeAResultThatATableHasStored` and `restoreCannotCaptureACallOfAnEarlierRoutine`.
+Test: `StoredNamesTest.laterRoutineCannotChangeAResultThatATableHasStored` and `laterOverloadsDoNotChangeABody`. Since [bodies are
+bound](../decisions/stored-bound-trees.md), the later routine is accepted and takes no call.

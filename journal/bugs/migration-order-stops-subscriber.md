@@ -16,4 +16,5 @@ Fix: it counts as one.
 
 Cost: a consumer does not see the intermediate rows of a table that gets a NOT NULL column in the same transaction.
 
-Test: `ChangeSenderTest.newNotNullColumnIsSentWithoutItsIntermediateNull`.
+Test: `MigrationScenarioTest`, with the case `newNotNullColumnIsSentWithoutItsIntermediateNull` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

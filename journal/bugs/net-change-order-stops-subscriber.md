@@ -17,4 +17,5 @@ matched by its definition, and a partial one by its values.
 
 Cost: such a commit carries each write to the table, not only the last for each row.
 
-Test: `ChangeSenderTest.swapKeepsItsIntermediateRowsIfNoConstraintIsAdded` and `netChangesSatisfyAPartialIndexThatIsBuiltAgain`.
+Test: `MigrationScenarioTest`, with the cases `swapKeepsItsIntermediateRowsIfNoConstraintIsAdded`, `netChangesSatisfyAPartialIndexThatIsBuiltAgain` of its
+`migrations.sql`. Since [recorded commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

@@ -15,4 +15,5 @@ Failed attempts: that alone had no effect, because the writes were examined only
 
 Cost: while a slot exists, the transaction gets 0A000, although a subscriber that ran the DDL first applied it correctly.
 
-Test: `ChangeSenderTest.refusesAnEarlierChangeThatNeitherDefinitionExpresses`.
+Test: `MigrationScenarioTest`, with the case `refusesAnEarlierChangeThatNeitherDefinitionExpresses` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

@@ -12,4 +12,4 @@ Fix: for the dump's order and qualification, `LiteralReferences` considers every
 
 Cost: a literal that only spells a name can count as a dependency, which [broke another restore](text-literal-breaks-restore.md).
 
-Test: `StoredNamesTest.defaultDependsOnTheTableInItsUncastLiteral`, `EarlierDefinitionsTest.dumpQualifiesABodyInTheFormOfReturnAndARegprocLiteral`.
+Test: `StoredNamesTest.defaultDependsOnTheTableInItsUncastLiteral`, `EarlierDefinitionsTest.dumpQualifiesTheNamesOfAnEarlierView`.

@@ -14,5 +14,6 @@ message can name a subscriber's old rows, so `ReferencingTables` has the referen
 
 Cost: beside a slot, a rewrite of the primary keys writes all rows that refer to it, so it can get 54000 or 40001.
 
-Test: `ChangeSenderTest.rewriteOfAReferencedTableIsSentAsUpdates`, `rewriteOfAReferencedTableBesideAnInsertionIsSentWithoutATruncation`,
-`rewriteOfAnEmptyReferencedTableIsSentWithoutATruncation` and `rewriteWithOtherPrimaryKeysSendsTheReferencingTablesAgain`.
+Test: `MigrationScenarioTest`, with the cases `rewriteOfAReferencedTableIsSentAsUpdates`, `rewriteOfAReferencedTableBesideAnInsertionIsSentWithoutATruncation`,
+`rewriteOfAnEmptyReferencedTableIsSentWithoutATruncation`, `rewriteWithOtherPrimaryKeysSendsTheReferencingTablesAgain` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

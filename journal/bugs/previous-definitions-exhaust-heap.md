@@ -16,4 +16,4 @@ Cost: the record's format has changed within cluster version 4, which no release
 
 The reproduction's reuse of a label is now [refused](truncated-swap-fills-wrong-table.md), but a renamed label in the key still sends the previous definitions.
 
-Test: `PublishedMigrationTest.previousDefinitionRecordHasNoCopyOfTheDefinition`.
+Test: none for the size. Since [recorded commits](../decisions/recorded-commits.md), only the commits of 0.3.0 produce such records; `StoredNetChangesTest` replays some.

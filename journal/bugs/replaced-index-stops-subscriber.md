@@ -13,4 +13,5 @@ Fix: `SubscriberConstraints` evaluates the old and the new unique indexes on bot
 
 Cost: such a commit evaluates the expressions of those indexes again, as the table's owner.
 
-Test: `ChangeSenderTest.netChangesSatisfyADroppedIndex` and `swapBesideAReplacedIndexAvoidsTheValuesOfUnchangedRows`.
+Test: `MigrationScenarioTest`, with the cases `netChangesSatisfyADroppedIndex`, `swapBesideAReplacedIndexAvoidsTheValuesOfUnchangedRows` of its
+`migrations.sql`. Since [recorded commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

@@ -12,4 +12,4 @@ Fix: `TransactionBlock` applies the same rule to a failed commit as to a failed 
 
 Cost: none.
 
-Test: `StatementDescriptionTest.requestIdSurvivesAResultTypeChangeAtTheCommit`.
+Test: `StatementDescriptionTest.resultTypeChangeAtTheCommitLeavesTheRequestIdUnused`.

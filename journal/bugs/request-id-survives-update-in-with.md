@@ -14,4 +14,4 @@ Found by the independent test of clients at 13a8d40.
 
 **Cost.** None.
 
-**Test.** `RequestIdOwnerTest`.
+**Test.** `RequestIdUseTest`.

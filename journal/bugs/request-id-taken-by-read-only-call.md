@@ -15,4 +15,4 @@ they write.
 
 **Cost.** DDL that changes nothing leaves the id to the next transaction.
 
-**Test.** `RequestIdOwnerTest`.
+**Test.** `RequestIdUseTest`.

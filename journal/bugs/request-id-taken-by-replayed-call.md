@@ -16,4 +16,4 @@ no row before the call left the id unused, which the independent test of the fix
 
 Cost: a new flag in a step's first byte, from cluster version 4.
 
-Test: `RequestIdOwnerTest.replayUsesTheIdOnlyIfASerialExecutionWould`.
+Test: `RequestIdUseTest.replayUsesTheIdOnlyIfASerialExecutionWould`.

@@ -15,4 +15,4 @@ Failed attempts: [The first rule was too wide](later-routine-outdates-index.md).
 
 Cost: Any session with an empty search path counts as a restore. There, a new overload can take a call that another overload of its name makes.
 
-Test: `StoredNamesTest`.
+Test: `EarlierDumpTest`.

@@ -16,4 +16,4 @@ Failed attempts: With the kept schema alone, `StoredDefinitionGuard` refused the
 
 Cost: none. A body that has already been restored keeps `pg_catalog`; define it again.
 
-Test: `StoredNamesTest`.
+Test: `EarlierDumpTest`.

@@ -16,5 +16,6 @@ subscriber too, so `RewriteDifference` sends each update after those that free i
 Cost: if the rewrite changes unique values, the origin reads both versions of the table again, and reserves 200 bytes of heap for each of their
 rows.
 
-Test: `ChangeSenderTest.rewriteThatIsSentAsUpdatesTruncatesNoEmptyTable`, `rewriteThatShiftsAUniqueColumnIsSentInAnOrderWithoutDuplicates`
-and `rewriteThatSwapsUniqueValuesDeletesNoRow`.
+Test: `MigrationScenarioTest`, with the cases `rewriteThatIsSentAsUpdatesTruncatesNoEmptyTable`,
+`rewriteThatShiftsAUniqueColumnIsSentInAnOrderWithoutDuplicates`, `rewriteThatSwapsUniqueValuesDeletesNoRow` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

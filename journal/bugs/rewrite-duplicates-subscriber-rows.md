@@ -16,4 +16,5 @@ Rejected: always sending the TRUNCATE, which would empty a subscriber that keeps
 Cost: beside a slot and such a publication, 0A000 for a rewrite that cannot be sent as updates in a transaction that also changes the
 table's rows, and for any rewrite below version 4. The commit of a published rewrite scans the old keys again.
 
-Test: `ChangeSenderTest.rewriteRepeatsNoRowWithoutATruncation`.
+Test: `MigrationScenarioTest`, with the case `rewriteRepeatsNoRowWithoutATruncation` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

@@ -18,5 +18,6 @@ Cost: the refusals under a publication without `truncate` now apply to any that 
 changes or lacks primary keys beside changes of its rows, and for every rewrite below cluster version 4. If a rewrite changes the primary keys of a fully published table,
 a subscriber with a foreign key from a partly published one stops with an error instead of losing that table's rows.
 
-Tests: in `ChangeSenderTest`, `rewriteUnderAPartialPublicationIsSentAsUpdates`, `rewriteOfAnEmptyTableKeepsTheArchivedRows` and
-`onlyAStatementTruncatesAPartlyPublishedReferencingTable`.
+Test: `MigrationScenarioTest`, with the cases `rewriteUnderAPartialPublicationIsSentAsUpdates`, `rewriteOfAnEmptyTableKeepsTheArchivedRows`,
+`onlyAStatementTruncatesAPartlyPublishedReferencingTable` of its `migrations.sql`. Since [recorded commits](../decisions/recorded-commits.md), the stream must
+equal PostgreSQL's.

@@ -12,4 +12,5 @@ Fix: it compares a hash of the primary key's values.
 
 Cost: the commit decodes the old and the new rows once more.
 
-Test: `ChangeSenderTest.rewriteThatKeepsTheValuesOfAnyPrimaryKeyIsSentAsUpdates`.
+Test: `MigrationScenarioTest`, with the case `rewriteThatKeepsTheValuesOfAnyPrimaryKeyIsSentAsUpdates` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

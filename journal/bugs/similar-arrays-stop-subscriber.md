@@ -15,4 +15,5 @@ Failed attempts: none.
 
 Cost: none known.
 
-Test: `ChangeSenderTest.swapDistinguishesArraysWithSimilarTexts`.
+Test: `MigrationScenarioTest`, with the case `swapDistinguishesArraysWithSimilarTexts` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

@@ -12,4 +12,5 @@ Fix: `SubscriberConstraints` casts the old value to the new type first, and comp
 
 Cost: the origin casts each old unique value of a retyped column.
 
-Test: `ChangeSenderTest.shiftedValuesAreOrderedAcrossATypeChange`.
+Test: `MigrationScenarioTest`, with the case `shiftedValuesAreOrderedAcrossATypeChange` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

@@ -14,4 +14,5 @@ Failed attempts: none.
 
 Cost: those evaluations, for each value that is tried. An index that only the subscriber has can still reject the value.
 
-Test: `ChangeSenderTest.temporaryValueSuitsTheExpressionsOfOtherIndexes`.
+Test: `MigrationScenarioTest`, with the case `temporaryValueSuitsTheExpressionsOfOtherIndexes` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

@@ -13,5 +13,6 @@ Fix: a statement that truncates any rows also truncates its empty published tabl
 
 Cost: such an empty table gets new storage too, so the commit is larger, and consumers see a truncation of an empty table.
 
-Test: `ChangeSenderTest.truncationNamesAReferencingTableThatItsTransactionHasEmptied` and
-`truncationNamesAnEmptiedTableThatIsAlsoPublishedWithoutTruncate`.
+Test: `MigrationScenarioTest`, with the cases `truncationNamesAReferencingTableThatItsTransactionHasEmptied`,
+`truncationNamesAnEmptiedTableThatIsAlsoPublishedWithoutTruncate` of its `migrations.sql`. Since [recorded commits](../decisions/recorded-commits.md), the
+stream must equal PostgreSQL's.

@@ -19,5 +19,6 @@ that swaps first and one that swaps last, and neither reports an error.
 
 Cost: PostgreSQL and 13a8d40 accept the refused transactions. Load a staging table in one transaction, and swap the names in the next.
 
-Tests: in `ChangeSenderTest`, `refusesAReusedNameThatNoSchemaOfASubscriberResolves`, `refusesToReplaceATableAfterAnInsertion`
-and `refusesToTruncateAnEmptyReferencingTableUnderAReusedName`.
+Test: `MigrationScenarioTest`, with the cases `refusesAReusedNameThatNoSchemaOfASubscriberResolves`, `refusesToReplaceATableAfterAnInsertion`,
+`refusesToTruncateAnEmptyReferencingTableUnderAReusedName` of its `migrations.sql`. Since [recorded commits](../decisions/recorded-commits.md), the stream must
+equal PostgreSQL's.

@@ -14,4 +14,5 @@ Failed attempts: none.
 
 Cost: none known.
 
-Test: `ChangeSenderTest.swapDerivesATemporaryValue`.
+Test: `MigrationScenarioTest`, with the case `swapDerivesATemporaryValue` of its `migrations.sql`. Since [recorded commits](../decisions/recorded-commits.md),
+the stream must equal PostgreSQL's.

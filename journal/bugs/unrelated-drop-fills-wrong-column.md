@@ -16,4 +16,5 @@ Failed attempts: none.
 Cost: if it needs that definition, the transaction gets 0A000. After a plain RENAME COLUMN beside a dropped table's changes, a subscriber that
 migrates first still stops with an error, as behind PostgreSQL. On 13a8d40 it continued, so the third case of the finder's script still fails.
 
-Test: `ChangeSenderTest.addedColumnWithAFormerNameGetsNoEarlierValue`.
+Test: `MigrationScenarioTest`, with the case `addedColumnWithAFormerNameGetsNoEarlierValue` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

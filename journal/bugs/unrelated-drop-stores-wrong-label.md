@@ -15,4 +15,5 @@ Failed attempts: d838c05c covered only columns.
 
 Cost: if the table needs its previous definition, because the label is in its replica identity, the transaction gets 0A000.
 
-Test: `ChangeSenderTest.addedLabelWithAFormerNameGetsNoEarlierValue`.
+Test: `MigrationScenarioTest`, with the case `addedLabelWithAFormerNameGetsNoEarlierValue` of its `migrations.sql`. Since [recorded
+commits](../decisions/recorded-commits.md), the stream must equal PostgreSQL's.

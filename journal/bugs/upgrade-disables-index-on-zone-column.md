@@ -14,4 +14,4 @@ the result in the catalog within 10 s, so that replays use the index too.
 
 Cost: until then, one scan after each start of a site, and at cluster version 4 no replay of statements that use the index. Recording it is a schema change.
 
-Test: `IndexConfirmationTest`, `EarlierDefinitionsTest.correctIndexOnAZoneColumnIsUsed` and `snapshotFromBeforeARepairDoesNotReadTheVerifiedIndex`.
+Test: `IndexRebuildTest`, `EarlierDefinitionsTest.indexWithAChangedFunctionIsExactBeforeAndAfterItsRebuild`. The finalization now rebuilds such an index.

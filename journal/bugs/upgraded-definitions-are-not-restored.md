@@ -12,4 +12,4 @@ Fix: `DumpedDefinitions` qualifies them in the catalog that pg_dump sees.
 
 Cost: pg_dump parses each stored definition, and binds those with such names.
 
-Test: `EarlierDefinitionsTest.dumpQualifiesRowTypesSequencesAndOverloadsOfBuiltInFunctions`.
+Test: `EarlierDefinitionsTest.dumpQualifiesTheNamesOfAnEarlierView`.

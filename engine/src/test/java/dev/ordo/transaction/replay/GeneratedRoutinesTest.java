@@ -2,6 +2,7 @@ package dev.ordo.transaction.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.engine.EngineStatistics;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class GeneratedRoutinesTest {
     private static final int SITE_COUNT = 3;
     private static final int TRANSACTION_COUNT = 200;
+    private static final int DEFAULT_SEED_COUNT = 12;
     private static final LongAdder PARTIAL_REPLAY_COUNT = new LongAdder();
 
     private record Submitted(
@@ -38,7 +40,7 @@ class GeneratedRoutinesTest {
 
     static IntStream listSeeds() {
         int firstSeed = Integer.getInteger("ordo.firstSeed", 0);
-        return IntStream.range(firstSeed, firstSeed + Integer.getInteger("ordo.seedCount", 6));
+        return IntStream.range(firstSeed, firstSeed + Integer.getInteger("ordo.seedCount", DEFAULT_SEED_COUNT));
     }
 
     @ParameterizedTest
@@ -66,7 +68,11 @@ class GeneratedRoutinesTest {
             assertThat(site.dumpTables()).isEqualTo(serialCluster.getSite(1).dumpTables());
             assertThat(site.divergedSeqno).isZero();
         }
-        PARTIAL_REPLAY_COUNT.add(cluster.getSite(1).engine.getStatistics().partiallyReplayedCount());
+        EngineStatistics statistics = cluster.getSite(1).engine.getStatistics();
+        if (seed < DEFAULT_SEED_COUNT) { // Other seeds may draw a trigger that fails every update.
+            assertThat(statistics.replayedCount()).isPositive();
+        }
+        PARTIAL_REPLAY_COUNT.add(statistics.partiallyReplayedCount());
     }
 
     /** One schema may have none, if its trigger fails every update. */

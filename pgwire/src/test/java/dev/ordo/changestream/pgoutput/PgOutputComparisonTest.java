@@ -2,20 +2,11 @@ package dev.ordo.changestream.pgoutput;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.pgwire.testkit.ServerFixture;
-import dev.ordo.sql.PostgresServer;
-import dev.ordo.sql.codec.ByteReader;
 import java.io.IOException;
-import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,14 +15,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs migrations at Ordo and at PostgreSQL, and compares the pgoutput messages of two publications. */
 @Timeout(300)
-class PgOutputComparisonTest extends ServerFixture {
+class PgOutputComparisonTest extends StreamComparisonFixture {
     private static final List<String> PUBLICATION_NAMES = List.of("everything", "listed");
-
-    private Connection postgres;
 
     @BeforeEach
     void createSlots() throws Exception {
-        postgres = PostgresServer.connectToNewDatabase();
         client.queryRows("DROP TABLE seats");
         runAtBoth(MigrationGenerator.SCHEMA);
         runAtBoth(
@@ -39,17 +27,6 @@ class PgOutputComparisonTest extends ServerFixture {
         for (String name : PUBLICATION_NAMES) {
             assertThat(runAtBoth("SELECT pg_create_logical_replication_slot('%s', 'pgoutput')".formatted(name)))
                     .isTrue();
-        }
-    }
-
-    @AfterEach
-    void dropSlots() throws SQLException {
-        if (postgres != null) {
-            try (Connection connection = postgres;
-                    Statement statement = connection.createStatement()) {
-                statement.execute(
-                        "ROLLBACK; SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = current_database()");
-            }
         }
     }
 
@@ -110,60 +87,15 @@ class PgOutputComparisonTest extends ServerFixture {
     /** Runs at the start of each generated transaction. */
     void prepareTransaction() throws IOException {}
 
-    /** Returns whether text has succeeded, which it must do at both or at neither. */
-    private boolean runAtBoth(String text) throws IOException {
-        SQLException postgresError = null;
-        try (Statement statement = postgres.createStatement()) {
-            statement.execute(text);
-        } catch (SQLException e) {
-            postgresError = e;
-        }
-        boolean hasSucceeded = client.query(text).stream().noneMatch(message -> message.startsWith("E:"));
-        assertThat(hasSucceeded)
-                .as("%s: PostgreSQL: %s, Ordo: %s", text, postgresError, client.lastReport)
-                .isEqualTo(postgresError == null);
-        return hasSucceeded;
-    }
-
     /** Returns the number of compared messages. */
     private int compareStreams() throws IOException, SQLException {
         runAtBoth("INSERT INTO progress VALUES (1)");
         int messageCount = 0;
         for (String name : PUBLICATION_NAMES) {
-            List<String> expected = readPostgresStream(name);
-            assertThat(readOrdoStream(name)).as("publication=%s", name).containsExactlyElementsOf(expected);
+            List<String> expected = readPostgresStream(name, name);
+            assertThat(readOrdoStream(name, name)).as("publication=%s", name).containsExactlyElementsOf(expected);
             messageCount += expected.size();
         }
         return messageCount;
-    }
-
-    private List<String> readOrdoStream(String name) throws IOException {
-        List<String> messages = new ArrayList<>();
-        try (TestConsumer consumer = new TestConsumer(server, name, true)) {
-            consumer.startStream(name, "stop_at_ddl 'off'");
-            List<String> changes;
-            do {
-                changes = consumer.readTransaction();
-                assertThat(changes.getLast()).doesNotStartWith("E");
-                messages.addAll(changes);
-                messages.add("C");
-            } while (!changes.getLast().startsWith("I progress"));
-        }
-        return messages;
-    }
-
-    private List<String> readPostgresStream(String name) throws SQLException {
-        List<String> messages = new ArrayList<>();
-        PgOutputDecoder decoder = new PgOutputDecoder(true);
-        try (Statement statement = postgres.createStatement();
-                ResultSet rows = statement.executeQuery(
-                        "SELECT data FROM pg_logical_slot_get_binary_changes('%1$s', NULL, NULL, 'proto_version', '1', 'publication_names', '%1$s')"
-                                .formatted(name))) {
-            while (rows.next()) {
-                messages.add(decoder.decodeMessage(new ByteReader(rows.getBytes(1))));
-            }
-        }
-        messages.removeIf(Objects::isNull);
-        return messages;
     }
 }

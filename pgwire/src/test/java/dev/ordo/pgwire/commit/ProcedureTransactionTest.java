@@ -104,6 +104,7 @@ class ProcedureTransactionTest extends ServerFixture {
         otherClient.add('Q', block).send();
         int expectedCount = readCommitCount(client, 50) + readCommitCount(otherClient, 50);
 
+        assertThat(expectedCount).isPositive();
         assertThat(client.queryRows("SELECT sold FROM seats")).containsExactly(Integer.toString(expectedCount));
     }
 
@@ -132,6 +133,21 @@ class ProcedureTransactionTest extends ServerFixture {
                 END $$""");
 
         assertThat(client.queryRows(LIST_NOTES)).containsExactly("0", "2");
+    }
+
+    @Test
+    void conflictRepeatsOnlyTheLastTransaction() throws IOException {
+        lockSeat();
+        client.queryRows("""
+                DO $$ DECLARE total int := 10; BEGIN
+                    INSERT INTO notes VALUES (1); COMMIT;
+                    total := total + nextval('attempts');
+                    IF total = 11 THEN UPDATE seats SET sold = 1; END IF;
+                    INSERT INTO notes VALUES (total); COMMIT;
+                    INSERT INTO notes VALUES (100 + total);
+                END $$""");
+
+        assertThat(client.queryRows(LIST_NOTES)).containsExactly("1", "12", "112");
     }
 
     /** Makes the commit of each sale conflict. The sequence {@code attempts} tells the executions apart. */

@@ -107,6 +107,42 @@ class StoredNamesTest {
     }
 
     @Test
+    void cascadeFromAnUnrelatedColumnDropsNoRoutine() {
+        database.executeScript("""
+                CREATE TABLE rates (rate int, note text); INSERT INTO rates VALUES (7);
+                CREATE FUNCTION get_rate() RETURNS int RETURN (SELECT max(rate) FROM rates)""");
+        assertThatThrownBy(() -> database.execute("ALTER TABLE rates DROP note CASCADE, ALTER rate TYPE bigint"))
+                .hasMessageContaining("cannot alter type");
+        assertThat(database.query("SELECT get_rate()")).containsExactly("7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE INDEX ON codes (get_key(code))",
+                "CREATE INDEX ON codes (code) WHERE wrap_key(code) > ''",
+                "ALTER TABLE codes ADD key text GENERATED ALWAYS AS (wrap_key(code)) STORED"
+            })
+    void laterRoutineCannotChangeAResultThatATableHasStored(String statement) {
+        database.executeScript("""
+                CREATE FUNCTION get_key(code text) RETURNS text IMMUTABLE RETURN public.reverse(code);
+                CREATE FUNCTION wrap_key(code text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT GET_KEY(code)';
+                CREATE TABLE codes AS SELECT 'xyz' AS code;""" + statement);
+        database.execute("CREATE FUNCTION reverse(code text) RETURNS text RETURN ''");
+        assertThat(database.query("SELECT code FROM codes WHERE get_key(code) = 'zyx' AND wrap_key(code) > ''"))
+                .containsExactly("xyz");
+    }
+
+    @Test
+    void otherRoleCannotReplaceABuiltInFunctionThatABodyCallsWithASchema() {
+        database.executeScript("""
+                CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app;
+                CREATE FUNCTION get_code(code text) RETURNS text RETURN public.reverse(code); SET ROLE app;
+                CREATE FUNCTION reverse(code text) RETURNS text RETURN ''; SET ROLE ordo""");
+        assertThat(database.query("SELECT get_code('xyz')")).containsExactly("zyx");
+    }
+
+    @Test
     void textLiteralThatSpellsANameIsNoDependency() {
         database.executeScript("""
                 CREATE SEQUENCE numbers;

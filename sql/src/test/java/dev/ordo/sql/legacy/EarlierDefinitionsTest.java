@@ -371,6 +371,103 @@ class EarlierDefinitionsTest {
                 "Zug", () -> assertThat(database.query("TABLE returns")).containsExactly("Bern"));
     }
 
+    /** Loads the keyspace of 0.2.0, makes its view {@code returns} select the one column of queryText, and migrates it. */
+    private void migrateView(String queryText) throws IOException {
+        loadKeyspace("0.2.0");
+        migrateWithEditedText(
+                "SELECT (r).origin FROM public.routes r (destination, origin)",
+                "SELECT item::text AS origin FROM (" + queryText + ") items (item)");
+    }
+
+    /** Release 0.2.0 stores date('2020-01-02') in this form, if the session's time zone is Asia/Tokyo. */
+    @Test
+    void storedDateOfALiteralIgnoresTheTimeZone() throws IOException {
+        migrateView("SELECT date('2020-01-02 00:00:00+09') AS day");
+        assertThat(database.query("TABLE returns")).containsExactly("2020-01-02");
+    }
+
+    @Test
+    void storedCastOfNullIfMatchesItsGroupingKey() throws IOException {
+        migrateView("SELECT nullif(day, now())::date AS day FROM public.trips GROUP BY nullif(day, now())");
+        assertThat(database.query("TABLE returns")).containsExactlyInAnyOrder("2023-12-30", "2024-12-30");
+    }
+
+    /** Earlier releases select such a field by the table's own name for it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"(r).origin", "((r)).origin", "(r.*).origin", "(r).*"})
+    void storedSelectionIgnoresColumnAliasesAlsoAfterARestore(String selection) throws IOException {
+        migrateView("SELECT origin FROM (SELECT " + selection + " FROM public.routes r (destination, origin)) s");
+        database.execute("CREATE VIEW restored AS "
+                + database.query("SELECT pg_get_viewdef('returns')").getFirst());
+        database.execute("ALTER TABLE routes RENAME origin TO start");
+        assertThat(database.query("TABLE returns UNION ALL TABLE restored")).containsExactly("Bern", "Bern");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            SELECT setval('numbers', 5);                                      'public.numbers'
+            SELECT currval('numbers');                                        'public.numbers'
+            SELECT add_fee(1);                                                public.add_fee
+            SELECT cents FROM jsonb_populate_record(NULL::fares, '{}');       public.fares
+            SELECT 'get_day'::regproc;                                        'public.get_day'
+            """)
+    void dumpQualifiesTheNamesOfAnEarlierView(String queryText, String expectedName) throws IOException {
+        migrateView(queryText);
+        database.execute("SET search_path = ''");
+        assertThat(database.query("SELECT pg_get_viewdef('public.returns')").getFirst())
+                .contains(expectedName);
+    }
+
+    @Test
+    void bodyWithTheWiderTypeOfNullIfFollowsARenamedColumn() throws IOException {
+        loadKeyspace("0.3.0");
+        migrateWithEditedText(
+                "pg_catalog.md5(secret)", "nullif(day, localtimestamp)::time::text FROM public.trips WHERE id = 1");
+        database.execute("ALTER TABLE trips RENAME day TO starts_on");
+        assertThat(database.query("SELECT mask('a')")).containsExactly("00:00:00");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            nullif(date '2024-01-31', timestamp '2024-02-01')::text | 2024-01-31 00:00:00
+            date('2020-01-02 23:00-11')::text                       | 2020-01-03
+            """)
+    void standardBodyKeepsTheResultOfEarlierReleases(String expression, String expectedResult) throws IOException {
+        loadKeyspace("0.3.0");
+        migrateWithEditedText("pg_catalog.md5(secret)", expression);
+        assertThat(database.query("SELECT mask('a')")).containsExactly(expectedResult);
+    }
+
+    /** An index can contain these values through an immutable function. */
+    @Test
+    void toCharOfAFloatKeepsTheResultsOfEarlierReleases() {
+        assertThat(database.query("SELECT to_char(52.5::real, '90.00000') || to_char(-0.01::float8, '0.9')"))
+                .containsExactly(" 52.50000 0.0");
+    }
+
+    @Test
+    void unmarkedAtomicBodyKeepsItsTable() throws IOException {
+        loadKeyspace("0.2.0");
+        migrateDefinitions();
+        database.executeScript("""
+                CREATE ROLE clerk; CREATE SCHEMA extra; CREATE TABLE extra.fares AS SELECT 2 AS cents;
+                ALTER TABLE extra.fares OWNER TO clerk; SET search_path = extra, public""");
+        assertThatThrownBy(() -> database.query("SELECT get_fare()")).hasMessageContaining("changes the meaning");
+        database.execute("SET search_path = public, extra");
+        assertThat(database.query("SELECT get_fare()")).containsExactly("1");
+    }
+
+    @Test
+    void newQuotedBodyDoesNotPreventAnotherRolesOverload() throws IOException {
+        loadKeyspace("0.2.0");
+        migrateDefinitions();
+        database.executeScript("""
+                CREATE OR REPLACE FUNCTION mask(secret varchar) RETURNS text LANGUAGE sql AS 'SELECT md5(secret)';
+                CREATE ROLE clerk; GRANT CREATE ON SCHEMA public TO clerk;
+                SET ROLE clerk; CREATE FUNCTION md5(varchar) RETURNS text RETURN 'overload'""");
+        assertThat(database.query("SELECT mask('a')")).containsExactly("overload");
+    }
+
     @Test
     void systemViewListsWhatNeedsAttention() throws IOException {
         loadKeyspace("0.2.0");

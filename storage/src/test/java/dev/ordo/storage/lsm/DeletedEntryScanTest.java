@@ -59,6 +59,21 @@ class DeletedEntryScanTest {
         assertThat(checkScan(takeSnapshot(), 0, KEY_COUNT, reverse)).isLessThan(fullScanBytes / 4);
     }
 
+    /** An open bug, so this test passes only while the scan reads the deleted rows, which the first snapshot retains. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void seeksPastRangeTombstoneAfterACompaction(boolean reverse) throws RocksDBException {
+        writeKeys(0, KEY_COUNT, true);
+        long fullScanBytes = checkScan(takeSnapshot(), 0, KEY_COUNT, reverse);
+        deleteRange(1, KEY_COUNT - 1);
+        tree.flush();
+        tree.database.db.compactRange();
+        long scanBytes = checkScan(takeSnapshot(), 0, KEY_COUNT, reverse);
+        assertThatThrownBy(() -> assertThat(scanBytes).isLessThan(fullScanBytes / 4))
+                .as("the test passes: make it a regression test, and remove its known issue")
+                .hasMessageContaining("to be less than");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void readsDeletionMarkersOncePerSnapshot(boolean reverse) {
