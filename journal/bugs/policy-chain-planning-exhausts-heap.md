@@ -12,4 +12,6 @@ each step.
 Fix: `PlanningBudget.chargeSlotSets` counts them, so the statement gets 53200. A build, which reserves nothing at its site, gives up beyond 96 MiB, and only one
 thread of all builds has a row that takes over 8 MiB.
 
-Test: `WorkingMemoryTest.planOfManySubqueriesCountsItsSetsOfSlots`.
+Planning also ran before the statement's deadline was set. It now has a `statement_timeout` of its own.
+
+Test: `WorkingMemoryTest.planOfManySubqueriesCountsItsSetsOfSlots` and `planningObeysTheStatementTimeout`.

@@ -107,8 +107,8 @@ public final class StatementPreparer {
         checkInlineLength(sql.getText().length(), mode);
         Suspension pending = block.waits.awaitSite();
         if (pending == null) {
-            sql.checkColumns(block.getTransaction()
-                    .prepare(sql.getText(), sql.getParameterTypes(), mode)
+            sql.checkColumns(context.runPlanning(
+                            () -> block.getTransaction().prepare(sql.getText(), sql.getParameterTypes(), mode))
                     .getColumns());
         }
         return pending;
@@ -116,7 +116,7 @@ public final class StatementPreparer {
 
     PreparedSql prepareSql(ScriptStatement parsed, List<@Nullable SqlType> declaredTypes, BlockingMode mode) {
         try {
-            return block.getTransaction().prepare(parsed.text(), declaredTypes, mode);
+            return context.runPlanning(() -> block.getTransaction().prepare(parsed.text(), declaredTypes, mode));
         } catch (SqlException e) {
             throw shiftPosition(e, parsed.offset());
         }

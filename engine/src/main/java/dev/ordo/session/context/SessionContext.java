@@ -466,6 +466,21 @@ public final class SessionContext implements ClientContext {
         }
     }
 
+    /** Runs action, which plans a statement, with a statement timeout of its own unless that of a running statement applies. */
+    public <T> T runPlanning(Supplier<T> action) {
+        if (hasDeadline) {
+            return action.get();
+        }
+        long previousDeadlineNanos = deadlineNanos;
+        beginStatement();
+        try {
+            return action.get();
+        } finally {
+            endStatement();
+            deadlineNanos = previousDeadlineNanos;
+        }
+    }
+
     public void endStatement() {
         hasDeadline = false;
     }

@@ -93,15 +93,27 @@ class WorkingMemoryTest extends ServerFixture {
         }
     }
 
-    @Test
-    void planOfManySubqueriesCountsItsSetsOfSlots() throws IOException {
+    private void createPolicyChain(int levelCount) throws IOException {
         client.queryRows("CREATE ROLE tenant; CREATE TABLE level_0 (id int); GRANT SELECT ON level_0 TO tenant");
-        for (int level = 1; level <= 13; level++) {
+        for (int level = 1; level <= levelCount; level++) {
             client.queryRows("""
                     CREATE TABLE level_%1$d (id int); GRANT SELECT ON level_%1$d TO tenant;
                     ALTER TABLE level_%1$d ENABLE ROW LEVEL SECURITY;
                     CREATE POLICY visible ON level_%1$d USING (id IN (TABLE level_%2$d) OR id + 1 IN (TABLE level_%2$d))""".formatted(level, level - 1));
         }
+    }
+
+    @Test
+    void planningObeysTheStatementTimeout() throws IOException {
+        createPolicyChain(40);
+        client.queryRows("SET ROLE tenant; SET statement_timeout = 100");
+
+        assertThat(client.query("TABLE level_40")).contains("E:57014");
+    }
+
+    @Test
+    void planOfManySubqueriesCountsItsSetsOfSlots() throws IOException {
+        createPolicyChain(13);
         server.engine.limitMemory(120 << 20);
 
         assertThat(client.query("SET ROLE tenant; TABLE level_13")).contains("E:53200");
