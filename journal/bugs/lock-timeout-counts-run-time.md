@@ -8,9 +8,9 @@ Symptom: a wait of 1 s got 55P03 with a timeout of 3 s, after the function had w
 
 Cause: each wait counted from the statement's first lock.
 
-Fix: each request has its own timeout. Only a `SKIP LOCKED` that keeps losing its candidates is still bounded as a whole.
+Fix: each request has its own timeout. A `SKIP LOCKED` that keeps losing its candidates is still bounded as a whole, and any other statement from its third grant on.
 
-Failed attempts: none.
+Failed attempts: without that last bound, `WHERE expiry < clock_timestamp() FOR UPDATE` restarted 100 times. From the third grant on, an attempt now also repeats the clock values of the last.
 
 Cost: none.
 

@@ -12,7 +12,8 @@ data stays serializable, but the abort comes after the side effects.
 
 Fix: [no serializable fix exists](../decisions/sales-opening.md#why-a-short-batch-needs-the-producer-to-yield) that does not delay the producers. So all of them yield to the batch for about
 a second, unless they have `ordo.row_locks = off` (`ShortBatchTest`). Release 0.4.0 submitted such a commit again at once. It now waits until a lock on that table has ended, with delays that
-double, and an overloaded site does not shed it. A first version also let a commit with a build yield, which ended
+double, and an overloaded site does not shed it. With many producers, the next batch was often ordered before them, so that they yielded until they aborted one: 22 of 63 batches in an
+independent test. The next batch now waits for them (`YieldedCommits`). A first version also let a commit with a build yield, which ended
 that build and so aborted it. The bug stays open for such a producer, and for a batch that outlasts the yielding, since the producer needs its answer within 3 s.
 
 Cost: a commit that adds a match waits for the batch, and each commit is 9 bytes longer. In single runs of 12 s on three local sites with wide-area delays and four shared cores,

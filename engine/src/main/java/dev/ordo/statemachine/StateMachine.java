@@ -403,6 +403,7 @@ public final class StateMachine {
             link.recordCommit(writer);
         }
         if (!RowLockCertifier.hasYielded(outcome)) {
+            locks.yieldedCommits.removeCommit(commit);
             locks.release(getOrderState().getSeqno(), commit.guards().releasedLockTickets());
         }
 
@@ -530,6 +531,7 @@ public final class StateMachine {
         }
         changes.expireSlots();
         locks.expireAbsentSites(getOrderState().getSeqno(), record.getOrderedTimeMillis());
+        locks.yieldedCommits.expireCommits(record.getOrderedTimeMillis());
         chunks.releaseIdleGroups(record.getOrderedTimeMillis());
         watches.expireWatches(record.getOrderedTimeMillis());
         builds.expireBuilds(record.getOrderedTimeMillis());

@@ -83,6 +83,11 @@ final class LockQueues {
         return advisoryRequestCount.get();
     }
 
+    /** Thread-safe. */
+    boolean hasTableLocks() {
+        return tableLockCount.get() > 0;
+    }
+
     long getRowLockBytes() {
         return rowLockBytes.get();
     }

@@ -57,6 +57,8 @@ public final class LockTable {
 
     private static final int MAX_SMALL_REQUEST_ROW_COUNT = 100;
 
+    public final YieldedCommits yieldedCommits = new YieldedCommits();
+
     private final StoreWriter writer;
     private final LockQueues queues;
     private final AbsentSites absentSites;
@@ -147,6 +149,11 @@ public final class LockTable {
     /** Returns a hash of all changes of locks since the last call, or 0 if there were none. */
     public long takeChangeHash() {
         return queues.storedLocks.takeChangeHash();
+    }
+
+    /** Returns whether any request is for a whole table. Thread-safe. */
+    public boolean hasTableLocks() {
+        return queues.hasTableLocks();
     }
 
     public boolean hasRowLocks() {
@@ -280,7 +287,11 @@ public final class LockTable {
                 batch -> batch.expiryMillis() > orderedTimeMillis.getAsLong()
                         && (ownLocks.yielding() == CommitRowLocks.Yielding.FOR_ALL_ROWS
                                 || holdsRowOf(ownLocks.tickets(), batch.tableKey())));
-        return queries.isEmpty() ? null : batchEvaluator.findNewMatch(queries, commit, writes);
+        byte[] matchKey = queries.isEmpty() ? null : batchEvaluator.findNewMatch(queries, commit, writes);
+        if (matchKey != null) {
+            yieldedCommits.addCommit(commit, queries, orderedTimeMillis.getAsLong());
+        }
+        return matchKey;
     }
 
     private boolean holdsRowOf(List<Long> tickets, byte[] tableKey) {

@@ -106,8 +106,10 @@ public final class RowLockCertifier {
             return null;
         }
         long sessionId = commit.guards().rowLocks().sessionId();
-        if (locks.isLockedByOther(
-                hasOnlyNewKeys ? createInsertionLock(start) : new RowLock(end, RowLockMode.UPDATE), sessionId)) {
+        if (hasLockedAncestor(start, sessionId)
+                || locks.isLockedByOther(
+                        hasOnlyNewKeys ? createInsertionLock(start) : new RowLock(end, RowLockMode.UPDATE),
+                        sessionId)) {
             return createConflict(start); // No row has the key end, so the whole table is locked.
         }
         Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
@@ -128,7 +130,21 @@ public final class RowLockCertifier {
         return new RowLock(LockKeys.getInsertionKey(key), RowLockMode.ESCROW);
     }
 
+    /** A partition that was added after LOCK TABLE has no lock of its own. */
+    private boolean hasLockedAncestor(byte[] key, long sessionId) {
+        if (!locks.hasTableLocks()) {
+            return false;
+        }
+        Catalog current = catalog.get();
+        return !current.hasVersion5Semantics()
+                && RowChanges.of(current).listAncestorKeys(key).stream()
+                        .anyMatch(ancestorKey -> locks.isLockedByOther(createInsertionLock(ancestorKey), sessionId));
+    }
+
     private boolean isForbidden(Write write, long sessionId) {
+        if (hasLockedAncestor(write.key(), sessionId)) {
+            return true;
+        }
         if (write.value() != null
                 && write.getStorageId() >= 0
                 && (locks.isKeyLockedByOther(write.key(), sessionId)

@@ -138,13 +138,7 @@ final class LockDemand {
             return null;
         }
 
-        StatementDefinition definition = StatementDefinition.create(
-                statement,
-                client.getRoleName(),
-                client.getSearchPath(),
-                client.getTimeZone(),
-                client.getIntervalStyle(),
-                client.getDateOrder());
+        StatementDefinition definition = createDefinition(statement, client);
         long definitionId = stateMachine.getDictionary().findId(definition);
         Invocation invocation = new Invocation(
                 definitionId,
@@ -161,5 +155,15 @@ final class LockDemand {
                         invocation,
                         attempt.transactionTimestamp,
                         selections.getFirst().isExhausted());
+    }
+
+    static StatementDefinition createDefinition(PreparedSql statement, ClientContext client) {
+        return StatementDefinition.create(
+                statement,
+                client.getRoleName(),
+                client.getSearchPath(),
+                client.getTimeZone(),
+                client.getIntervalStyle(),
+                client.getDateOrder());
     }
 }

@@ -18,12 +18,18 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** What the sessions of a site share to take locks through the order. Thread-safe. */
 public final class LockManager {
     private static final long RELEASE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long IDLE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final long YIELD_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** It covers the time for which a commit yields. */
+    private static final long MAX_YIELD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -126,6 +132,21 @@ public final class LockManager {
             }
         });
         return attempt;
+    }
+
+    /** Returns a future that completes once hasCommits is false, and after timeoutNanos at the latest. */
+    CompletableFuture<Void> awaitYieldedCommits(BooleanSupplier hasCommits, long timeoutNanos) {
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        pollYieldedCommits(hasCommits, scheduler.getNanoTime() + Math.min(timeoutNanos, MAX_YIELD_WAIT_NANOS), end);
+        return end;
+    }
+
+    private void pollYieldedCommits(BooleanSupplier hasCommits, long deadlineNanos, CompletableFuture<Void> end) {
+        if (hasCommits.getAsBoolean() && scheduler.getNanoTime() - deadlineNanos < 0) {
+            scheduler.schedule(() -> pollYieldedCommits(hasCommits, deadlineNanos, end), YIELD_POLL_INTERVAL_NANOS);
+        } else {
+            Futures.complete(end);
+        }
     }
 
     /** Ends the waits that have timed out, and releases the row locks of idle transactions. It runs on the scheduler. */

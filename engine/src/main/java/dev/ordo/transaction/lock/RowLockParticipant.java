@@ -20,6 +20,7 @@ import dev.ordo.transaction.participant.Savepoint;
 import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.record.StatementAttempt;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -92,9 +93,9 @@ public final class RowLockParticipant implements TransactionParticipant {
                 }
 
                 @Override
-                public void lockTable(int tableOid, RowLockMode mode, boolean isNowait) {
+                public void lockTables(Collection<Integer> tableOids, RowLockMode mode, boolean isNowait) {
                     if (session.manager.database.getClusterVersion() >= ClusterVersion.ROW_LOCKS) {
-                        getReservingLocker(attempt).lockTable(tableOid, mode, isNowait);
+                        getReservingLocker(attempt).lockTables(tableOids, mode, isNowait);
                     }
                 }
             };

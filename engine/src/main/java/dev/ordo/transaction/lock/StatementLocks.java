@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -28,10 +29,13 @@ import dev.ordo.transaction.record.StatementAttempt;
 import dev.ordo.transaction.retry.StatementAbort;
 import dev.ordo.transaction.retry.StatementRestart;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +68,13 @@ final class StatementLocks implements RowLocker {
     private @Nullable BatchQuery shortBatch;
 
     private boolean hasRequestedNewKey;
+    private boolean hasAwaitedYieldedCommits;
+
+    /** Whether the last request has been queued. */
+    private boolean hasWaited;
+
+    /** The time of its last grant that followed a wait, or that was no later than number {@link #FINAL_GRANT_COUNT}. */
+    private long progressNanos;
 
     private PassedRows passedRows = new PassedRows();
 
@@ -103,7 +114,11 @@ final class StatementLocks implements RowLocker {
 
     void beginAttempt(StatementAttempt next) {
         if (grantCount > 0) {
-            next.repeatRandomValues(attempt); // With ORDER BY random(), each attempt would need other rows.
+            // With ORDER BY random(), or a condition on the clock, each attempt would need other rows.
+            next.repeatRandomValues(attempt);
+            if (keepsSnapshot && !hasWaited) {
+                next.repeatClockValues(attempt);
+            }
         }
         attempt = next;
         lockedWriteCount = 0;
@@ -137,16 +152,22 @@ final class StatementLocks implements RowLocker {
     }
 
     @Override
-    public void lockTable(int tableOid, RowLockMode mode, boolean isNowait) {
-        if (!(attempt.getRecording().loadCommittedCatalog().findObject(tableOid) instanceof Table table)) {
-            return;
+    public void lockTables(Collection<Integer> tableOids, RowLockMode mode, boolean isNowait) {
+        Catalog catalog = attempt.getRecording().loadCommittedCatalog();
+        List<RowLock> locks = new ArrayList<>();
+        for (int oid : tableOids) {
+            if (catalog.findObject(oid) instanceof Table table) {
+                locks.add(new RowLock(TableLayout.encodePrefix(table.storageId()), mode));
+            }
         }
+        // The holders of rows may insert until they have ended, so the rows come first.
+        locks.addAll(locks.stream()
+                .map(lock -> new RowLock(LockKeys.getInsertionKey(lock.key()), RowLockMode.SHARE))
+                .toList());
+
         reserves = true;
         lockEarlierWrites();
-        // The holders of its rows may insert until they have ended, so the rows come first.
-        byte[] tableKey = TableLayout.encodePrefix(table.storageId());
-        for (RowLock lock : List.of(
-                new RowLock(tableKey, mode), new RowLock(LockKeys.getInsertionKey(tableKey), RowLockMode.SHARE))) {
+        for (RowLock lock : locks) {
             demand.awaitedKeys.add(ByteBuffer.wrap(lock.key()));
             addLock(lock, isNowait);
         }
@@ -262,6 +283,9 @@ final class StatementLocks implements RowLocker {
             }
             RowLock lock =
                     RowLockCertifier.findRequiredLock(write, recording.getSnapshot(), attempt.getMode(), changes);
+            if (session.table.hasTableLocks()) {
+                changes.listAncestorKeys(write.key()).forEach(this::awaitTableLock);
+            }
             if (lock != null) {
                 addLock(lock, false);
             } else if (write.value() != null && write.getStorageId() >= 0) {
@@ -276,12 +300,16 @@ final class StatementLocks implements RowLocker {
         if (!session.table.hasRowLocks()) {
             return;
         }
+        awaitTableLock(key);
+        if (session.table.isKeyLockedByOther(key, CommitRowLocks.NO_SESSION_ID) && isNewKey(key)) {
+            addLock(new RowLock(key, RowLockMode.UPDATE), false);
+        }
+    }
+
+    private void awaitTableLock(byte[] key) {
         RowLock insertion = RowLockCertifier.createInsertionLock(key);
         if (grantedLocks.covers(insertion) || isLockedByOther(insertion)) {
             addLock(insertion, false);
-        }
-        if (session.table.isKeyLockedByOther(key, CommitRowLocks.NO_SESSION_ID) && isNewKey(key)) {
-            addLock(new RowLock(key, RowLockMode.UPDATE), false);
         }
     }
 
@@ -407,6 +435,7 @@ final class StatementLocks implements RowLocker {
             checkTimeout();
             awaitBatchPermit();
             request = demand.createRequest(attempt, session.client, waits, shortBatch);
+            awaitYieldedCommits(request.batchQuery());
             hasRequestedNewKey |= demand.lacksNewKey;
             wait = submitRequest(request, grant == null ? List.of() : List.of(grant.ticket()));
 
@@ -428,12 +457,27 @@ final class StatementLocks implements RowLocker {
         }
     }
 
-    /** No wait bounds a statement that keeps losing its candidates. */
+    /** Restarts the statement once the commits that have yielded to an earlier batch of query are ordered. They would yield again, until they abort a batch. */
+    private void awaitYieldedCommits(@Nullable BatchQuery query) {
+        if (query == null || !query.isShort() || hasAwaitedYieldedCommits || hasGrant() || held.getGrantCount() > 0) {
+            return;
+        }
+        BooleanSupplier hasCommits = session.table.yieldedCommits.observeCommits(
+                LockDemand.createDefinition(requireNonNull(attempt.findStatement()), session.client),
+                query.invocation().parameters());
+        if (hasCommits.getAsBoolean()) {
+            hasAwaitedYieldedCommits = true;
+            throw createRestart(session.manager.awaitYieldedCommits(
+                    hasCommits, session.getTimeoutNanos(LockSession.DEFAULT_TIMEOUT) / 2));
+        }
+    }
+
+    /** No wait bounds a statement that keeps losing its candidates, or that needs other rows in each attempt. */
     private void checkTimeout() {
         long timeoutNanos = session.getTimeoutNanos(LockSession.DEFAULT_TIMEOUT);
         if (grantCount >= FINAL_GRANT_COUNT
-                && !demand.selections.isEmpty()
-                && session.manager.scheduler.getNanoTime() - startNanos > timeoutNanos) {
+                && session.manager.scheduler.getNanoTime() - (demand.selections.isEmpty() ? progressNanos : startNanos)
+                        > timeoutNanos) {
             throw new StatementAbort(LockWait.createTimeoutError("free rows", timeoutNanos));
         }
     }
@@ -543,6 +587,10 @@ final class StatementLocks implements RowLocker {
                         session.manager.scheduler.getNanoTime());
             }
             grantCount++;
+            hasWaited = answered.answer.resultNow().status() == LockWait.Status.GRANTED_AFTER_WAIT;
+            if (hasWaited || grantCount <= FINAL_GRANT_COUNT) {
+                progressNanos = session.manager.scheduler.getNanoTime();
+            }
             BatchQuery query = request.batchQuery();
             shortBatch = query != null && (query.isShort() || !granted.hasAllChoices())
                     ? new BatchQuery(query.invocation(), query.timestamp(), true)

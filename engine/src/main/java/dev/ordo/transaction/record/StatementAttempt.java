@@ -79,6 +79,9 @@ public final class StatementAttempt {
     /** Null, or the random values of an undone attempt that this one has not drawn yet. */
     private PrimitiveIterator.@Nullable OfLong repeatedRandomValues;
 
+    /** The same for the clock. */
+    private PrimitiveIterator.@Nullable OfLong repeatedClockValues;
+
     private boolean areEffectsForbidden;
     private boolean hasSideEffects;
     private boolean hasQueriedCatalog;
@@ -284,9 +287,18 @@ public final class StatementAttempt {
 
     /** Makes it draw the random values of undone again. */
     public void repeatRandomValues(StatementAttempt undone) {
-        long[] values = undone.copyCapturedValues();
-        repeatedRandomValues = IntStream.range(0, values.length / 2)
-                .filter(index -> values[2 * index] == CapturedValues.RANDOM_BITS)
+        repeatedRandomValues = undone.iterateCapturedValues(CapturedValues.RANDOM_BITS);
+    }
+
+    /** Makes it read the clock values of undone again. */
+    public void repeatClockValues(StatementAttempt undone) {
+        repeatedClockValues = undone.iterateCapturedValues(CapturedValues.CLOCK_TIMESTAMP);
+    }
+
+    private PrimitiveIterator.OfLong iterateCapturedValues(long tag) {
+        long[] values = copyCapturedValues();
+        return IntStream.range(0, values.length / 2)
+                .filter(index -> values[2 * index] == tag)
                 .mapToLong(index -> values[2 * index + 1])
                 .iterator();
     }
@@ -300,9 +312,10 @@ public final class StatementAttempt {
 
     /** Captures and returns freshValue, or else the value of the execution that is being repeated. */
     public long captureInput(long tag, long freshValue) {
-        long value = tag == CapturedValues.RANDOM_BITS && repeatedRandomValues != null && repeatedRandomValues.hasNext()
-                ? repeatedRandomValues.nextLong()
-                : getRepeatedValue(tag, freshValue);
+        PrimitiveIterator.OfLong repeated = tag == CapturedValues.RANDOM_BITS
+                ? repeatedRandomValues
+                : tag == CapturedValues.CLOCK_TIMESTAMP ? repeatedClockValues : null;
+        long value = repeated != null && repeated.hasNext() ? repeated.nextLong() : getRepeatedValue(tag, freshValue);
         captureValue(tag, value);
         return value;
     }

@@ -100,6 +100,18 @@ class ShortBatchTest extends ClusterLockFixture {
     }
 
     @Test
+    void nextBatchFollowsTheCommitsThatHaveYielded() {
+        TestClient worker = startWorker("(trip, id)");
+        worker.execute("UPDATE seats SET sold = 0 WHERE id = 2");
+        cluster.getSite(2).submitDelayNanos = Duration.ofMillis(50).toNanos();
+        CompletableFuture<Long> commit = startProducer(RowLockPolicy.FAIL, "FREE");
+        worker.commit();
+
+        assertThat(TestClient.readRows(worker.execute(LOCK_BATCH, 1))).containsExactly("2", "3");
+        assertThat(commit).isCompleted();
+    }
+
+    @Test
     void commitWithABuildDoesNotYield() {
         TestClient migration = connect(2, RowLockPolicy.FAIL);
         migration.run("CREATE TABLE orders AS SELECT generate_series(1, 1100) AS id");

@@ -196,6 +196,17 @@ class StatementLockTest extends ClusterLockFixture {
     }
 
     @Test
+    void statementWhoseRowsDependOnTheClockEnds() {
+        TestClient client = connect(1, RowLockPolicy.FAIL);
+        client.run(
+                "CREATE TABLE holds AS SELECT now() + n * interval '10 ms' AS expiry FROM generate_series(1, 900) n");
+
+        assertThat(readRows(client.execute("SELECT FROM holds WHERE expiry < clock_timestamp() FOR UPDATE")))
+                .isNotEmpty();
+        assertThat(countMessages(Message.AcquireRowLocks.class)).isEqualTo(3);
+    }
+
+    @Test
     void routineClaimsManyRowsOneByOne() {
         TestClient client = connect(1, RowLockPolicy.FAIL);
         client.run("CREATE TABLE jobs (id text PRIMARY KEY)");

@@ -125,6 +125,25 @@ class TableLockTest extends ClusterLockFixture {
                 .hasMessageContaining("row lock");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT INTO orders VALUES (2, 0)", "UPDATE orders SET sold = 1", "DELETE FROM seats"})
+    void lockCoversAPartitionThatIsAddedLater(String write) {
+        TestClient holder = connect(1, RowLockPolicy.FAIL);
+        TestClient writer = connect(1, RowLockPolicy.FAIL);
+        holder.run("CREATE TABLE orders (id int, sold int) PARTITION BY RANGE (id)");
+        holder.run("DELETE FROM seats WHERE id > 1");
+        holder.execute("LOCK orders");
+        writer.run("ALTER TABLE orders ATTACH PARTITION seats DEFAULT");
+
+        assertThat(catchError(() -> writer.run(write))).hasMessageContaining("row lock");
+
+        writer.rowLockPolicy = RowLockPolicy.WAIT;
+        cluster.await(writer.getTransaction().awaitReady());
+        startLocking(writer, write);
+        holder.rollback();
+        assertThat(writer.run(write)).isEmpty();
+    }
+
     @Test
     void viewLocksNoTableThatItsOwnerCannotLock() {
         TestClient client = connect(1, RowLockPolicy.FAIL);

@@ -25,7 +25,6 @@ import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.table.RowChanges;
-import dev.ordo.sql.lock.RowLocker;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -377,8 +376,9 @@ final class TableCommands {
             if (strength != null) {
                 Set<Integer> lockedOids = new LinkedHashSet<>();
                 addLockedRelations(relation, privileges, lockedOids);
-                RowLocker locker = context.execution.getRowLocker();
-                lockedOids.forEach(oid -> locker.lockTable(oid, RowChanges.getLockMode(strength), !statement.waits()));
+                context.execution
+                        .getRowLocker()
+                        .lockTables(lockedOids, RowChanges.getLockMode(strength), !statement.waits());
             }
         }
     }

@@ -3,6 +3,7 @@ package dev.ordo.sql.lock;
 import com.google.common.collect.Comparators;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -73,8 +74,8 @@ public interface RowLocker {
     /** Locks a row that a query without SKIP LOCKED is about to return. */
     default void lockRow(RowLock lock, boolean isNowait) {}
 
-    /** Locks all rows of the table with tableOid in mode, and excludes insertions into it. It ignores an oid that no committed table has. */
-    default void lockTable(int tableOid, RowLockMode mode, boolean isNowait) {}
+    /** Locks all rows of the tables with tableOids in mode, and excludes insertions into them. It ignores an oid that no committed table has. */
+    default void lockTables(Collection<Integer> tableOids, RowLockMode mode, boolean isNowait) {}
 
     Selection openSelection();
 }

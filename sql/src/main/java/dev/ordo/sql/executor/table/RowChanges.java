@@ -2,9 +2,12 @@ package dev.ordo.sql.executor.table;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.lock.RowLockMode;
@@ -31,12 +34,17 @@ public final class RowChanges {
 
     private final Map<Integer, Columns> columnsByStorageId = new ConcurrentHashMap<>();
 
+    private final ListMultimap<Integer, byte[]> ancestorKeysByStorageId = ArrayListMultimap.create();
     private final boolean hasVersion5Semantics;
 
     private RowChanges(Catalog catalog) {
         this.hasVersion5Semantics = catalog.hasVersion5Semantics();
         for (Table table : catalog.getObjects(Table.class)) {
             tablesByStorageId.put(table.storageId(), table);
+            Partitions.listPathToRoot(catalog, table).stream()
+                    .skip(1)
+                    .forEach(ancestor -> ancestorKeysByStorageId.put(
+                            table.storageId(), TableLayout.encodePrefix(ancestor.storageId())));
             table.indexes().forEach(index -> tablesByStorageId.putIfAbsent(index.storageId(), table));
         }
     }
@@ -58,6 +66,11 @@ public final class RowChanges {
     /** Returns the table to whose rows or indexes key belongs, or null. */
     public @Nullable Table findOwner(byte[] key) {
         return tablesByStorageId.get(TableLayout.readStorageId(new ByteReader(key)));
+    }
+
+    /** Returns the key prefixes of the partitioned tables above the table of rowKey. */
+    public List<byte[]> listAncestorKeys(byte[] rowKey) {
+        return List.copyOf(ancestorKeysByStorageId.get(TableLayout.readStorageId(new ByteReader(rowKey))));
     }
 
     private @Nullable Table findTable(byte[] key) {
