@@ -15,6 +15,7 @@ import dev.ordo.statemachine.chunk.ChunkTable;
 import dev.ordo.statemachine.chunk.StagedChunks;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.evaluation.ChangedReads;
+import dev.ordo.statemachine.evaluation.Replayer;
 import dev.ordo.statemachine.evaluation.SqlEvaluator;
 import dev.ordo.statemachine.evaluation.SqlEvaluators;
 import dev.ordo.statemachine.keyspace.Hashes;
@@ -119,7 +120,9 @@ final class TransactionProcessor {
         BuildSection buildSection = BuildSection.findIn(commit);
         if (buildSection != null && refusal == null && failure == null) {
             failure = findCatalogConflict(commit);
-            failure = failure != null ? failure : builds.completeBuilds(buildSection, commit, rowLocks);
+            failure = failure != null
+                    ? failure
+                    : builds.completeBuilds(buildSection, commit, rowLocks, Replayer::handleExecutorFailure);
         }
         Outcome outcome;
         if (refusal != null) {

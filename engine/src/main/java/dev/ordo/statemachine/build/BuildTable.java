@@ -13,7 +13,6 @@ import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.certification.Write;
 import dev.ordo.statemachine.cluster.ClusterRecord;
 import dev.ordo.statemachine.cluster.HeapSizeTable;
-import dev.ordo.statemachine.evaluation.Replayer;
 import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.lock.RowLockCertifier;
@@ -39,6 +38,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -205,8 +205,12 @@ public final class BuildTable {
         build.chargedWork = Math.min(build.chargedWork + work, BuildSeal.MAX_COMMIT_WORK + 1);
     }
 
-    /** Computes the outputs of the builds in section for the current state. Returns null, or why commit fails. */
-    public @Nullable Outcome completeBuilds(BuildSection section, Message.Commit commit, RowLockCertifier rowLocks) {
+    /** Computes the outputs of the builds in section for the current state. Returns null, or why commit fails. failureHandler gets a bug's exception. */
+    public @Nullable Outcome completeBuilds(
+            BuildSection section,
+            Message.Commit commit,
+            RowLockCertifier rowLocks,
+            Function<RuntimeException, Outcome> failureHandler) {
         boolean isBounded = record.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS;
         RowLimits limits = isBounded
                 ? RowLimits.STANDARD
@@ -240,7 +244,7 @@ public final class BuildTable {
             } catch (RowLimits.HeapShortageException | CancellationException e) {
                 throw e;
             } catch (RuntimeException e) {
-                return Replayer.handleExecutorFailure(e);
+                return failureHandler.apply(e);
             }
             if (isBounded) {
                 record.digest = Hashes.chain(record.digest, materialization.getOutputHash());
