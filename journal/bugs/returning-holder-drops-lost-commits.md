@@ -18,4 +18,7 @@ Failed attempts: none was built. Keeping the store whenever a site has restarted
 Cost: a site that stopped in a view which ended under 0.4.0, or whose donor runs 0.4.0, can keep a needless backup in `data/discarded`, and needs the
 space for it.
 
+A site without that file reads the last 16 views from its log, because the first version of this fix, which did not, quarantined the good store of
+each site that was down during an upgrade. The case remains if the donor's log was trimmed past that view under 0.4.0.
+
 Test: `ReturningHolderTest`.

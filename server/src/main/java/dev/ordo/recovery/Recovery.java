@@ -7,6 +7,7 @@ import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.site.BroadcastStatus;
 import dev.ordo.engine.Engine;
 import dev.ordo.engine.system.SiteFunction;
+import dev.ordo.log.SegmentedLog;
 import dev.ordo.recovery.api.AdminFunction;
 import dev.ordo.recovery.api.MemberList;
 import dev.ordo.recovery.api.RecoveryHost;
@@ -183,6 +184,14 @@ public final class Recovery implements AutoCloseable {
         transport.setBulkHandler(donor);
         timerThread.start();
         backupSchedule.ifPresent(BackupSchedule::start);
+    }
+
+    /** Call it before the log is written. */
+    public void recoverViews(SegmentedLog log) {
+        OrderState state = StoredOrderState.findPublishedState(store);
+        if (state != null) {
+            views.recoverFromLog(log, state);
+        }
     }
 
     /** Records published entries, without I/O. */

@@ -150,6 +150,7 @@ final class Site implements Node, SiteMonitor.Source {
                 this::handleDivergence,
                 restartRequester);
         recovery = new Recovery(configuration, store, network.getTransport(), cluster);
+        recovery.recoverViews(disk.log);
         SystemScheduler scheduler = new SystemScheduler("engine-timer", threads);
         engine = new Engine(
                 createEngineConfig(configuration, directory),

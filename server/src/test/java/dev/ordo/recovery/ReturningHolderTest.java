@@ -28,10 +28,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReturningHolderTest {
     private TestSites sites;
 
+    /** When the donors lose their history of views, which an earlier release does not keep. */
+    enum HistoryLoss {
+        NEVER,
+        BEFORE_TRIM,
+        AFTER_TRIM
+    }
+
     @ParameterizedTest
-    @CsvSource({"true, true, true", "false, true, false", "false, false, true"})
+    @CsvSource({"true, NEVER, true", "false, NEVER, false", "false, BEFORE_TRIM, false", "false, AFTER_TRIM, true"})
     void keepsItsStoreUnlessTheCheckpointProvablyHasItsEntries(
-            boolean hasLostEntries, boolean donorsKnowViews, boolean keepsStore, @TempDir Path directory)
+            boolean hasLostEntries, HistoryLoss historyLoss, boolean keepsStore, @TempDir Path directory)
             throws Exception {
         sites = new TestSites(directory, 3, Map.of());
         try (TestSites _ = sites) {
@@ -41,16 +48,18 @@ class ReturningHolderTest {
             stopSites(1, 2, 3);
             long lastSeqno = appendStableEntries(hasLostEntries ? 30 : 0);
             startOtherSites();
+            if (historyLoss == HistoryLoss.BEFORE_TRIM) {
+                restartOtherSites(true);
+            }
             for (int index = 0;
                     LogReader.readFirstSeqno(getDirectories(2).getLog()) <= lastSeqno + 1
                             || LogReader.readFirstSeqno(getDirectories(3).getLog()) <= lastSeqno + 1;
                     index++) {
                 insertNotes(index);
-                stopSites(2, 3);
-                for (int siteId : donorsKnowViews ? List.<Integer>of() : List.of(2, 3)) {
-                    Files.deleteIfExists(getDirectories(siteId).getStore().resolve("VIEWS"));
-                }
-                startOtherSites();
+                restartOtherSites(false);
+            }
+            if (historyLoss == HistoryLoss.AFTER_TRIM) {
+                restartOtherSites(true);
             }
 
             sites.startAll();
@@ -90,6 +99,15 @@ class ReturningHolderTest {
                     "INSERT INTO notes VALUES ('%s')".formatted(HexFormat.of().formatHex(body));
             await().atMost(TestSites.TIMEOUT).ignoreExceptions().untilAsserted(() -> sites.execute(2, sql));
         }
+    }
+
+    private void restartOtherSites(boolean deletesHistory) throws IOException {
+        stopSites(2, 3);
+        if (deletesHistory) {
+            Files.delete(getDirectories(2).getStore().resolve("VIEWS"));
+            Files.delete(getDirectories(3).getStore().resolve("VIEWS"));
+        }
+        startOtherSites();
     }
 
     private void startOtherSites() throws IOException {

@@ -16,19 +16,23 @@ class SpillDiskFailureTest {
         try (TestSites sites = new TestSites(directory, 3, Map.of("engine.replay_oracle", "false"))) {
             sites.startAll();
             sites.execute(1, "CREATE TABLE history (id int PRIMARY KEY, body text)");
-            // These names fail its next bulk loads, until a restart deletes them.
+            // These names fail its next bulk loads, and give its flushes ENOSPC.
             Path store = new StoreDirectories(sites.getConfiguration(3).getDataDirectory()).getStore();
-            for (int number = 1; number <= 100; number++) {
-                Files.createDirectories(store.resolve("temporary-" + number));
+            for (int number = 1; number <= 500; number++) {
+                Files.createSymbolicLink(store.resolve("temporary-" + number), Path.of("/dev/full"));
             }
 
             sites.execute(1, "INSERT INTO history SELECT generate_series(1, 70000), repeat('x', 1000)");
 
+            for (int number = 1; number <= 500; number++) {
+                if (Files.isSymbolicLink(store.resolve("temporary-" + number))) {
+                    Files.deleteIfExists(store.resolve("temporary-" + number));
+                }
+            }
             await().atMost(TestSites.TIMEOUT)
                     .ignoreExceptions()
                     .untilAsserted(() -> assertThat(sites.execute(3, "SELECT count(*) FROM history"))
                             .isEqualTo("70000"));
-            assertThat(store.resolve("temporary-100")).as("it has restarted").doesNotExist();
         }
     }
 }

@@ -4,10 +4,12 @@ import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.wire.WireReader;
 import dev.ordo.broadcast.wire.WireWriter;
+import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -25,6 +27,9 @@ public final class ViewHistory {
     private static final String FILE_NAME = "VIEWS";
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_VIEW_COUNT = 4096;
+
+    /** Each takes a binary search of the log, which delays the start. */
+    private static final int MAX_RECOVERED_VIEW_COUNT = 16;
 
     /** A restored cluster numbers its views anew. */
     private final String clusterId;
@@ -65,6 +70,58 @@ public final class ViewHistory {
 
     public static ViewHistory decode(byte[] content) {
         return new ViewHistory(content, "");
+    }
+
+    /** Fills an empty history, as an earlier release leaves it, from the entries of log up to storedState. */
+    public void recoverFromLog(SegmentedLog log, OrderState storedState) {
+        if (!isEmpty()
+                || log.getFirstSeqno() > storedState.getSeqno()
+                || log.getNextSeqno() <= storedState.getSeqno()) {
+            return;
+        }
+        try {
+            Entry first = readEntry(log, log.getFirstSeqno());
+            Entry last = readEntry(log, storedState.getSeqno());
+            if (last.view() != storedState.getView()) {
+                return;
+            }
+            List<Entry> viewStarts = new ArrayList<>();
+            while (last.view() > first.view() && viewStarts.size() < MAX_RECOVERED_VIEW_COUNT) {
+                viewStarts.add(findViewStart(log, first.seqno(), last));
+                last = readEntry(log, viewStarts.getLast().seqno() - 1);
+            }
+            viewStarts.add(first);
+            recordApplied(viewStarts.reversed());
+        } catch (IOException e) {
+            LOG.warn("Cannot read the history of views from the log: {}", e.toString());
+        }
+    }
+
+    private synchronized boolean isEmpty() {
+        return lastSeqnosByView.isEmpty();
+    }
+
+    /** Returns the first entry of the view of entry. The one at earlierSeqno is of an earlier view. */
+    private static Entry findViewStart(SegmentedLog log, long earlierSeqno, Entry entry) throws IOException {
+        long lowSeqno = earlierSeqno;
+        Entry start = entry;
+        while (start.seqno() - lowSeqno > 1) {
+            Entry middle = readEntry(log, (lowSeqno + start.seqno()) >>> 1);
+            if (middle.view() == start.view()) {
+                start = middle;
+            } else {
+                lowSeqno = middle.seqno();
+            }
+        }
+        return start;
+    }
+
+    private static Entry readEntry(SegmentedLog log, long seqno) throws IOException {
+        List<byte[]> records = log.readRecords(seqno, seqno, Long.MAX_VALUE);
+        if (records.isEmpty()) {
+            throw new IOException("the log lacks seqno=" + seqno);
+        }
+        return Entry.decode(records.getFirst());
     }
 
     /** Does no I/O. */
