@@ -1,5 +1,7 @@
 package dev.ordo.acceptance.serial;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multisets;
 import dev.ordo.acceptance.serial.features.Statement;
 import java.util.List;
 import java.util.Set;
@@ -18,11 +20,15 @@ record Response(List<String> messages, String errorMessage) {
         return isError() ? messages.getFirst() : "00000";
     }
 
-    /** The loser of a race on a unique key gets 23505, even if it would now fail earlier for another reason. */
-    boolean matchesResponse(Response expected) {
-        return (listRequiredMessages().equals(expected.listRequiredMessages())
-                        && expected.messages.containsAll(messages))
-                || (getSqlState().equals("23505") && expected.isError());
+    /** The loser of a race on a unique key gets 23505 at its commit, even if it would now fail earlier for another reason. */
+    boolean matchesResponse(Response expected, boolean isLastRequest) {
+        return (listRequiredMessages().equals(expected.listRequiredMessages()) && isSubsetOf(expected))
+                || (isLastRequest && getSqlState().equals("23505") && expected.isError());
+    }
+
+    /** SKIP LOCKED may omit rows, but not repeat them. Their order is an open bug, which {@code ClaimOrderTest} shows. */
+    private boolean isSubsetOf(Response expected) {
+        return Multisets.containsOccurrences(HashMultiset.create(expected.messages), HashMultiset.create(messages));
     }
 
     private List<String> listRequiredMessages() {

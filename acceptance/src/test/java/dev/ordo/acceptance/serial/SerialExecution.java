@@ -83,13 +83,14 @@ final class SerialExecution {
             var statements = new ArrayList<>(transaction.requests.get(index));
             statements.removeAll(List.of(TransactionGenerator.BEGIN, TransactionGenerator.COMMIT));
             statements.replaceAll(Statement::removeSkipLocked);
-            if (index == transaction.requests.size() - 1) {
+            boolean isLastRequest = index == transaction.requests.size() - 1;
+            if (isLastRequest) {
                 statements.add(CHECK_CONSTRAINTS);
             }
             postgres.addRequest(statements, Protocol.EXTENDED);
             Response expected = postgres.readResponse();
             boolean isEqual = index < transaction.responses.size()
-                    ? transaction.responses.get(index).matchesResponse(expected)
+                    ? transaction.responses.get(index).matchesResponse(expected, isLastRequest)
                     : !expected.isError();
             if (!isEqual) {
                 return "PostgreSQL answers request %d with %s".formatted(index, expected);
