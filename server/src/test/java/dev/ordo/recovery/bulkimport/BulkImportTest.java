@@ -82,11 +82,12 @@ class BulkImportTest {
     @ValueSource(strings = {"numeric(12, 2)", "float8", "text", "char(5)"})
     void sequenceContinuesAfterTheValuesOfAnyType(String type) {
         String schema =
-                "CREATE SEQUENCE numbers; CREATE TABLE invoices (number %s DEFAULT nextval('numbers') CHECK (number::numeric < 4), note text)";
+                "CREATE SEQUENCE numbers; CREATE TABLE invoices (number %s DEFAULT nextval('numbers') CHECK (number::numeric < 4), note text)"
+                        .formatted(type);
         assertThatThrownBy(() -> BulkImport.createBackup(
                         directory.resolve("backup"),
                         ScramVerifier.create("password"),
-                        schema.formatted(type),
+                        schema,
                         List.of(createSource("invoices", "3\ta\n"), createSource("invoices (note)", "b\n")),
                         _ -> {}))
                 .isInstanceOfSatisfying(
