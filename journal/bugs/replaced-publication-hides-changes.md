@@ -11,7 +11,7 @@ Cause: [the record of former publications](reattached-partition-diverges-subscri
 Fix: a rename counts as a removal from one name and an addition to another. It causes no stop if the renamed publication has had the table since the
 name was lost.
 
-Failed attempts: none.
+Failed attempts: the first fix also excused a rename if the former publication had lost only the table, and kept its name.
 
 Cost: while a slot exists, a rename writes one row for each table of the publication.
 

@@ -93,7 +93,9 @@ public final class ChangeRecorder implements TransactionParticipant {
             return Set.of();
         }
         Set<Integer> storageIds = new HashSet<>();
-        new TransactionHistory(transaction, of(transaction).events).visitAll(new TransactionHistory.Visitor() {
+        // Without events, the copies of a rewrite count too. A rollback to a savepoint can make their storage current
+        // again.
+        new TransactionHistory(transaction, List.of()).visitAll(new TransactionHistory.Visitor() {
             @Override
             public void visitSchemaChange(CapturedTables oldTables, CapturedTables newTables) {}
 

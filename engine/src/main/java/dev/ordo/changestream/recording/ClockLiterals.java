@@ -15,15 +15,17 @@ final class ClockLiterals {
     private static final Set<TypeKind> TIME_KINDS =
             EnumSet.of(TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
+    private static final List<String> TIME_TYPE_WORDS = List.of("date", "time", "timestamp", "timestamptz", "zone");
+
     private ClockLiterals() {}
 
     /** Returns whether statementText adds column with such a default. */
     static boolean hasClockDefault(Column column, String statementText) {
-        if (column.missingValue() == null
-                || !TIME_KINDS.contains(column.type().innermostType().kind())) {
+        if (column.missingValue() == null) {
             return false;
         }
         List<Token> tokens = Lexer.tokenize(statementText);
+        boolean hasTimeType = TIME_KINDS.contains(column.type().innermostType().kind());
         boolean isInDefinition = false;
         boolean isInDefault = false;
         int depth = 0;
@@ -40,10 +42,19 @@ final class ClockLiterals {
                 isInDefault = isInDefinition && token.is("default");
             } else if (isInDefault
                     && token.kind() == Token.Kind.STRING
-                    && CLOCK_WORD.matcher(token.text()).find()) {
+                    && CLOCK_WORD.matcher(token.text()).find()
+                    && (hasTimeType || isCastToTime(tokens, index))) {
                 return true;
             }
         }
         return false;
+    }
+
+    private static boolean isCastToTime(List<Token> tokens, int literalIndex) {
+        boolean isCast = literalIndex + 2 < tokens.size()
+                && (tokens.get(literalIndex + 1).is("::")
+                        || tokens.get(literalIndex + 1).is("as"));
+        Token typeWord = tokens.get(isCast ? literalIndex + 2 : literalIndex - 1);
+        return TIME_TYPE_WORDS.stream().anyMatch(typeWord::is);
     }
 }

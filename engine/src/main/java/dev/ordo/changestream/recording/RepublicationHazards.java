@@ -7,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import dev.ordo.changestream.capture.CapturedTables;
 import dev.ordo.changestream.recording.SchemaHistory.FormerPublication;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.catalog.Table;
 import java.util.HashMap;
@@ -61,8 +62,11 @@ final class RepublicationHazards {
             Map<Integer, String> newNames = Memberships.listPublications(newTable, newCatalog);
             oldNames.forEach((oid, name) -> {
                 if (!name.equals(newNames.get(oid))) {
+                    boolean keepsName = newCatalog.findObject(oid) instanceof Publication current
+                            && current.name().equals(name);
                     recordRemoval(
-                            requireNonNull(oldTable), new FormerPublication(oid, name, List.copyOf(newNames.keySet())));
+                            requireNonNull(oldTable),
+                            new FormerPublication(oid, name, keepsName ? List.of() : List.copyOf(newNames.keySet())));
                 }
             });
             newNames.forEach((oid, name) -> {

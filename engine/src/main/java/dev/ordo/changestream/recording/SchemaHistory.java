@@ -33,7 +33,7 @@ final class SchemaHistory {
     /**
      * A publication that has lost a table, or its own name.
      *
-     * @param remainingOids the publications that still had the table then
+     * @param remainingOids the publications that still had the table when name became free, or none if the publication has kept name
      */
     record FormerPublication(int oid, String name, List<Integer> remainingOids) {
         boolean isRename() {

@@ -90,6 +90,20 @@ class SpilledStreamTest {
         }
 
         @Test
+        void rewrittenTableStaysWritableAfterARollbackOfItsTruncation() throws IOException {
+            client.queryRows(CREATE_SLOT);
+            client.queryRows("BEGIN; INSERT INTO staging " + LARGE_QUERY);
+            client.queryRows("ALTER TABLE seats ALTER sold TYPE numeric; SAVEPOINT rewritten");
+            client.queryRows("TRUNCATE seats; INSERT INTO notes VALUES (1), (2); ROLLBACK TO rewritten");
+            client.queryRows("DELETE FROM seats; INSERT INTO notes VALUES (1), (2); COMMIT");
+
+            try (TestConsumer consumer = new TestConsumer(server, "slot", false)) {
+                consumer.startStream("sales");
+                assertThat(consumer.readTransaction()).containsExactly("D seats K(id=1)");
+            }
+        }
+
+        @Test
         void firstSlotConflictsWithSpilledRowsOfAPublishedTable() throws IOException {
             client.queryRows("BEGIN; INSERT INTO seats VALUES (2, 0); INSERT INTO staging " + LARGE_QUERY);
             otherClient.queryRows(CREATE_SLOT);
