@@ -2,7 +2,6 @@ package dev.ordo.session.context;
 
 import dev.ordo.coordinator.consistency.ClientIdentities;
 import dev.ordo.engine.Engine;
-import dev.ordo.release.PreviousRelease;
 import dev.ordo.session.output.ResponseWriter;
 import dev.ordo.session.portal.SessionMemory;
 import dev.ordo.session.portal.SessionObjects;
@@ -27,6 +26,7 @@ import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.client.RowLockPolicy;
+import dev.ordo.transaction.statement.ReleaseRouting;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -352,7 +352,7 @@ public final class SessionContext implements ClientContext {
                     TCP_KEEPALIVES_INTERVAL -> {
                 // Release 0.3.0 refuses each login of a role with a default that it does not know.
                 if (engine.getClusterVersion() < ClusterVersion.ROW_LOCKS) {
-                    throw PreviousRelease.createRefusal("a role's default for " + name);
+                    throw ReleaseRouting.createRefusal("a role's default for " + name);
                 }
             }
             case null, default -> {}

@@ -71,6 +71,11 @@ public final class ReleaseRouting {
         }
     }
 
+    /** Returns the error for feature, which the previous release lacks. */
+    public static SqlException createRefusal(String feature) {
+        return PreviousRelease.createRefusal(feature);
+    }
+
     /** As {@link SqlEngine#openInserter}, with the engine that may write. */
     public static RowInserter openInserter(
             SqlEngine sqlEngine,
