@@ -9,13 +9,12 @@ Both committed: queries missed the rows, and a primary key took duplicates. A si
 block that created a subpartition and inserted into it misplaced its row likewise, at any size.
 
 Cause: each site computes a build with its catalog of that moment, which is sound only if the transaction conflicts with every change of what the build reads.
-The transaction had looked up neither the ancestors, nor the siblings of a default partition among them, nor the functions in their keys. The same gap covered
-the relations that a routine names for a column's type, or in a statement whose error it handles.
+The transaction had looked up neither the ancestors, nor the siblings of a default partition among them, nor the functions in their keys.
 
 Fix: `Partitions.lookUpBounds` looks those up for each new or attached partition, and `BuildDependencies` all that a build can read. Both run at the origin, so
 they also hold before the finalization.
 
-Cost: a build whose routines contain the word `execute` conflicts with every concurrent schema change, and any other with changes of the relations whose names
-are words of their bodies.
+Failed attempts: looking up each word of a routine's body as a relation too. That only added conflicts, since a routine that names a relation, found or not,
+already ends the build.
 
 Test: `BuildDependenciesTest`.

@@ -77,20 +77,6 @@ class BuildDependenciesTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            DECLARE v prices.amount%TYPE := n / 3.0; BEGIN RETURN v; END | ALTER TABLE prices ALTER amount TYPE numeric(9, 2)
-            BEGIN PERFORM FROM rates; RETURN 1; EXCEPTION WHEN undefined_table THEN RETURN 0; END | CREATE TABLE rates (id int)
-            """)
-    void buildConflictsWithAChangeOfARelationThatItsRoutineNames(String body, String concurrentChange) {
-        createSchema(ClusterVersion.SUPPORTED, TREE + "; CREATE TABLE prices (amount numeric(9, 1))");
-        client.run("CREATE FUNCTION compute_key(n int) RETURNS numeric IMMUTABLE LANGUAGE plpgsql AS $$" + body + "$$");
-        client.execute("CREATE INDEX ON imported (compute_key(day))");
-        other.run(concurrentChange);
-
-        assertThat(catchError(client::commit).code()).isEqualTo("40001");
-    }
-
-    @ParameterizedTest
     @ValueSource(
             strings = {
                 "DELETE FROM trips WHERE id = 1",
