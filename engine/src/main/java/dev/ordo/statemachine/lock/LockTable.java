@@ -119,6 +119,18 @@ public final class LockTable {
                                 queue.hasConflictingHolder(LockModes.getStrongConflictMask(mode), ownSessionId));
     }
 
+    /** As {@link #isLockedByOther}, without the locks on whole tables whose requests still wait for others. No client relies on those yet. */
+    boolean isGrantedToOther(RowLock lock, long ownSessionId) {
+        return queues.testQueues(
+                lock,
+                (queue, mode) ->
+                        queue.hasHolder(holder -> (LockModes.getStrongConflictMask(mode) & 1 << holder.mode) != 0
+                                && holder.request.sessionId != ownSessionId
+                                && (holder.request.isGranted
+                                        || LockModes.isIntention(holder.mode)
+                                        || !LockKeys.isTableKey(holder.key))));
+    }
+
     /** Returns whether a request waits for the row of lock, or for its table. Thread-safe. */
     public boolean isAwaited(RowLock lock) {
         return queues.testQueues(lock, (queue, _) -> queue.hasWaiters());

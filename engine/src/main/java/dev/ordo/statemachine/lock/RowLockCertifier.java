@@ -158,7 +158,9 @@ public final class RowLockCertifier {
             return false;
         }
         RowLock required = findRequiredLock(write, state, BlockingMode.BLOCKING, RowChanges.of(catalog.get()));
-        return required != null && locks.isLockedByOther(required, sessionId);
+        return required != null
+                && locks.isLockedByOther(required, sessionId)
+                && (catalog.get().hasVersion5Semantics() || locks.isGrantedToOther(required, sessionId));
     }
 
     /** Returns the lock that write needs in state, or null if it changes no stored row of a table. */

@@ -573,6 +573,8 @@ final class StatementLocks implements RowLocker {
                     new GrantedRequest(requireNonNull(request), locks, answered.answer.resultNow(), recording);
             keepsSnapshot = grantCount + 1 >= FINAL_GRANT_COUNT
                     && !locks.isEmpty()
+                    // The reads of the undone attempt are gone, so nothing shows whether a whole table is unchanged.
+                    && locks.stream().noneMatch(lock -> LockKeys.isTableKey(lock.key()))
                     && !GrantedRequest.hasChangedRow(request.locks(), recording, mode);
             if (!keepsSnapshot) {
                 snapshotAdvance.run();

@@ -7,20 +7,24 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The sites of one JVM share the cache of patterns, so the outcome is compared between two runs. */
 class RegexChargeTest {
     @ParameterizedTest
-    @ValueSource(strings = {"zürich-literal", "z[üu]rich-class"})
-    void outcomeOfABuildIsTheSameWithAndWithoutACachedPattern(String pattern) {
-        String uncachedOutcome = runMigration(pattern + 1, false);
-
-        assertThat(runMigration(pattern + 2, true)).isEqualTo(uncachedOutcome);
+    @CsvSource({
+        "zürich-literal, true, committed",
+        "z[üu]rich-class, true, committed",
+        "z[üu]rich-variable, false, 40001"
+    })
+    void outcomeOfABuildIsTheSameWithAndWithoutACachedPattern(
+            String pattern, boolean isConstant, String expectedOutcome) {
+        assertThat(runMigration(pattern + 1, isConstant, false)).isEqualTo(expectedOutcome);
+        assertThat(runMigration(pattern + 2, isConstant, true)).isEqualTo(expectedOutcome);
     }
 
     /** The first row for which the build evaluates pattern is written after its seal. */
-    private static String runMigration(String pattern, boolean isCached) {
+    private static String runMigration(String pattern, boolean isConstant, boolean isCached) {
         VirtualCluster cluster = new VirtualCluster(1);
         TestClient client = cluster.connect(1);
         TestClient writer = cluster.connect(1);
@@ -28,9 +32,9 @@ class RegexChargeTest {
         if (isCached) {
             client.run("SELECT $1::text ~* $2", "x", pattern);
         }
-        client.execute("CREATE INDEX ON orders (id) WHERE note ~* '" + pattern + "'");
+        client.execute("CREATE INDEX ON orders (id) WHERE note ~* " + (isConstant ? "'" + pattern + "'" : "note"));
         cluster.await(client.getTransaction().prepareCommit(BlockingMode.BLOCKING));
-        writer.run("INSERT INTO orders VALUES (0, 'x')");
+        writer.run("INSERT INTO orders VALUES (0, $1)", pattern);
         try {
             client.commit();
             return "committed";

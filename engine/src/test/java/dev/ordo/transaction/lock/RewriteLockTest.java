@@ -38,6 +38,27 @@ class RewriteLockTest extends ClusterLockFixture {
     }
 
     @Test
+    void waitForOnePartitionAbortsNoWriteOfAnother() {
+        TestClient migration = connect(1, RowLockPolicy.FAIL);
+        migration.run("CREATE TABLE orders (id int, sold int) PARTITION BY LIST (id)");
+        migration.run("CREATE TABLE first_orders PARTITION OF orders FOR VALUES IN (1)");
+        migration.run("CREATE TABLE other_orders PARTITION OF orders DEFAULT");
+        migration.run("INSERT INTO orders VALUES (1, 0), (2, 0)");
+        cluster.settle();
+        TestClient holder = connect(2, RowLockPolicy.FAIL);
+        migration.execute("ALTER TABLE orders ALTER sold TYPE numeric");
+        holder.execute("SELECT FROM orders WHERE id = 2 FOR UPDATE");
+        holder.execute("UPDATE orders SET sold = 7");
+        AtomicReference<CompletableFuture<Long>> sale = new AtomicReference<>();
+        cluster.schedule(Duration.ofSeconds(1).toNanos(), () -> sale.set(holder.startCommit()));
+
+        migration.commit();
+
+        assertThat(cluster.await(sale.get())).isPositive();
+        assertThat(migration.run("SELECT sum(sold) FROM orders")).containsExactly("14");
+    }
+
+    @Test
     void waitingMigrationCommitsBesideWritersWithoutALock() {
         TestClient migration = connect(1, RowLockPolicy.WAIT);
         TestClient writer = connect(2, RowLockPolicy.FAIL);

@@ -73,6 +73,9 @@ public final class Execution extends ForwardingContext implements CatalogContext
 
     private @Nullable Delegation delegation;
 
+    /** Whether the second argument of the running built-in function is a constant. As a pattern, it is then not compiled for each row. */
+    public boolean hasConstantPattern;
+
     private boolean isWriteAllowed = true;
     private boolean isWorkMetered;
     private int depth;
@@ -519,7 +522,7 @@ public final class Execution extends ForwardingContext implements CatalogContext
     @Override
     public void chargeCacheableWork(long units, boolean isCached) {
         if (isWorkMetered) {
-            context.chargeBudget(units);
+            context.chargeBudget(hasConstantPattern ? 0 : units);
         } else if (!isCached) {
             chargeWork(units);
         }

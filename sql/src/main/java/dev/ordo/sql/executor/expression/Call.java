@@ -1,5 +1,6 @@
 package dev.ordo.sql.executor.expression;
 
+import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.function.FunctionBody;
@@ -116,7 +117,16 @@ public final class Call extends Scalar {
                 ? frame.execution.<@Nullable Object>runOnSnapshot(frame.reader, () -> apply(frame.execution, arguments))
                 : body instanceof RoutineBody
                         ? apply(frame.execution, arguments)
-                        : applyTraced(frame.execution, arguments);
+                        : applyBuiltIn(frame.execution, arguments);
+    }
+
+    private @Nullable Object applyBuiltIn(Execution execution, @Nullable Object[] arguments) {
+        execution.hasConstantPattern = operands.length > 1 && operands[1] instanceof Scalar.Constant;
+        try {
+            return applyTraced(execution, arguments);
+        } finally {
+            execution.hasConstantPattern = false;
+        }
     }
 
     private @Nullable Object evaluateOperand(int index, Frame frame) {
