@@ -58,6 +58,9 @@ final class OrderChecker {
     /** The lowest view in which the whole order is known to have been stable. */
     private long stableView;
 
+    /** Whether the sites use the quorums of cluster version 6 during a takeover. Set before any site starts. */
+    boolean permitsTieBreakers = true;
+
     OrderChecker(OrderState foundingState) {
         foundingSeqno = foundingState.getSeqno();
         configuration = foundingState.getConfiguration();
@@ -158,10 +161,11 @@ final class OrderChecker {
                         .anyMatch(next -> next.version() == configuration.version() + 1 && isMajority(siteIds, next));
     }
 
-    private static boolean isMajority(Set<Integer> siteIds, Configuration configuration) {
+    private boolean isMajority(Set<Integer> siteIds, Configuration configuration) {
         Configuration.Takeover takeover = configuration.takeover();
         return isMajorityWithout(0, siteIds, configuration)
-                || (takeover != null
+                || (permitsTieBreakers
+                        && takeover != null
                         && isMajorityWithout(takeover.predecessorId(), siteIds, configuration)
                         && isMajorityWithout(takeover.successorId(), siteIds, configuration));
     }

@@ -26,6 +26,8 @@ final class RandomSimulation {
         TIMESTAMP_ORDER,
         /** Regions have standbys, which take over on commands and after short absences. */
         STANDBYS,
+        /** As {@link #STANDBYS}, with the quorums of cluster version 5. */
+        STANDBYS_WITHOUT_TIE_BREAKERS,
         /** The failure timeout and the sites' bandwidths are random too. */
         RANDOM_LIMITS
     }
@@ -48,12 +50,13 @@ final class RandomSimulation {
                 ? loop.random.nextLong(150 * MILLISECOND, 600 * MILLISECOND)
                 : BroadcastSettings.DEFAULT.failureTimeoutNanos();
         ClusterOptions options = drawOptions(ordering, failureTimeoutNanos);
-        if (variant == Variant.STANDBYS) {
+        if (variant == Variant.STANDBYS || variant == Variant.STANDBYS_WITHOUT_TIE_BREAKERS) {
             options = options.withStandbys(
                     loop.random.nextInt(Math.min(3, options.siteCount())) + 1,
                     loop.drawDuration(100 * MILLISECOND, 3 * SECOND));
         }
         cluster = new SimulatedCluster(loop, options, applicationFactory);
+        cluster.checker.permitsTieBreakers = variant != Variant.STANDBYS_WITHOUT_TIE_BREAKERS;
         loop.trace("options", cluster.options);
         long maxDelayNanos = loop.drawDuration(MILLISECOND, 160 * MILLISECOND);
         for (int firstId = 1; firstId <= SimulatedNetwork.MAX_SITE_COUNT; firstId++) {

@@ -68,7 +68,9 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
                 this::getClockNanos,
                 loop.random.split());
         broadcast.setTakeoverTimeout(cluster.options.takeoverTimeoutNanos());
-        broadcast.enableTieBreakers();
+        if (cluster.checker.permitsTieBreakers) {
+            broadcast.enableTieBreakers();
+        }
         site.process = this;
         site.disk.incarnations.add(broadcast.getIncarnation());
         if (site.disk.hasUsableCheckpoint()) {

@@ -27,12 +27,20 @@ class StandbySimulationTest {
 
     @Test
     void keepsInvariantUnderRandomFaults() {
-        runRandomFaults(300, BroadcastSimulationTest::createApplication);
+        runRandomFaults(300, RandomSimulation.Variant.STANDBYS, BroadcastSimulationTest::createApplication);
+    }
+
+    @Test
+    void keepsInvariantWithTheQuorumsOfClusterVersion5() {
+        runRandomFaults(
+                300,
+                RandomSimulation.Variant.STANDBYS_WITHOUT_TIE_BREAKERS,
+                BroadcastSimulationTest::createApplication);
     }
 
     @Test
     void keepsPromisesUnderRandomFaults() {
-        runRandomFaults(40, SqlApplication::new);
+        runRandomFaults(40, RandomSimulation.Variant.STANDBYS, SqlApplication::new);
     }
 
     @ParameterizedTest
@@ -138,11 +146,13 @@ class StandbySimulationTest {
         assertThat(getVoterIds()).containsExactly(2, STANDBY_1);
     }
 
-    private static void runRandomFaults(int seedCount, Function<SimulatedCluster, Application> applicationFactory) {
+    private static void runRandomFaults(
+            int seedCount,
+            RandomSimulation.Variant variant,
+            Function<SimulatedCluster, Application> applicationFactory) {
         LongAdder stepCount = new LongAdder();
         SeedRunner.runSeeds(seedCount, seed -> {
-            RandomSimulation simulation =
-                    new RandomSimulation(seed, applicationFactory, RandomSimulation.Variant.STANDBYS);
+            RandomSimulation simulation = new RandomSimulation(seed, applicationFactory, variant);
             simulation.run();
             stepCount.add(simulation.countTakeoverSteps());
         });
