@@ -4,14 +4,15 @@ Status: fixed
 
 Found by the independent test of operations at e16199f4.
 
-Symptom: below the reserve, a DELETE that spilled got 53100 or 53400.
+Symptom: below the reserve, a DELETE that spilled got 53100 or 53400. So did any DELETE within a WITH query.
 
 Cause: each chunk of an upload checked the free space, and temporary files had no space below the reserve.
 
 Fix: only chunks that add rows check it. Below the reserve, temporary files may take half of what is free beyond half of the reserve.
+A transaction whose writes are all deletions passes, whatever its command tags.
 
 Failed attempts: none.
 
-Cost: sorts of queries may use that space too. A DELETE inside a WITH query still counts as growth.
+Cost: sorts of queries may use that space too.
 
-Test: `SpilledTransactionTest.diskShortagePermitsOnlyDeletions` and `DiskSpillSpaceTest`.
+Test: `MaintenanceTest`, `SpilledTransactionTest.diskShortagePermitsOnlyDeletions` and `DiskSpillSpaceTest`.

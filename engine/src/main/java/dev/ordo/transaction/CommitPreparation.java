@@ -114,7 +114,7 @@ final class CommitPreparation {
             throw WouldBlockException.INSTANCE;
         }
         if (state.mayGrow) {
-            committer.checkDiskSpace();
+            committer.checkDiskSpace(current);
         }
         // Replay finds the role by its name, which may denote another role by now.
         context.checkRole(current.database.loadLatestCatalog(mode));

@@ -28,6 +28,19 @@ class MaintenanceTest {
     }
 
     @Test
+    void diskShortagePermitsDeletionWithinQuery() {
+        TestClient client = cluster.connect(1);
+        client.run("CREATE TABLE seats AS SELECT generate_series(1, 2) AS id");
+        cluster.getSite(1).diskShortage = "the disk is nearly full";
+        String deletion = "WITH deleted AS (DELETE FROM seats WHERE id = 1 RETURNING *) ";
+
+        assertThat(catchError(() -> client.run(deletion + "INSERT INTO seats SELECT 3 FROM deleted"))
+                        .code())
+                .isEqualTo("53100");
+        assertThat(client.run(deletion + "SELECT count(*) FROM deleted")).containsExactly("1");
+    }
+
+    @Test
     void diskShortagePermitsOnlyReadsAndDeletions() {
         TestClient client = cluster.connect(1);
         client.run("CREATE TABLE seats (id int)");

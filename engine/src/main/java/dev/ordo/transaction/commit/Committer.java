@@ -59,9 +59,9 @@ public final class Committer {
         return transaction.isLarge() || transaction.findSpill() != null || ChangeRecorder.mayBlock(transaction);
     }
 
-    /** Throws 53100 while the disks are nearly full. */
-    public void checkDiskSpace() {
-        DiskFullGuard.checkDiskSpace(path.cluster());
+    /** Throws 53100 while the disks are nearly full, unless transaction has only deleted. */
+    public void checkDiskSpace(RecordingTransaction transaction) {
+        DiskFullGuard.checkDiskSpace(path.cluster(), transaction);
     }
 
     /** Starts the commit and takes over the transaction's resources, unless it throws. The future never fails. */

@@ -3,6 +3,7 @@ package dev.ordo.transaction.commit;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.transaction.record.RecordingTransaction;
 
 /** Refuses a transaction while the disks are nearly full, unless all its updates delete. */
 public final class DiskFullGuard {
@@ -13,11 +14,17 @@ public final class DiskFullGuard {
         return !(commandTag.startsWith("DELETE") || commandTag.startsWith("DROP") || commandTag.startsWith("TRUNCATE"));
     }
 
-    static void checkDiskSpace(Cluster cluster) {
+    static void checkDiskSpace(Cluster cluster, RecordingTransaction transaction) {
         String shortage = cluster.findDiskShortage();
-        if (shortage != null) {
+        if (shortage != null && !hasOnlyDeleted(transaction)) {
             throw new SqlException(SqlState.DISK_FULL, "update not submitted: " + shortage)
                     .withHint("Free or enlarge the disks. Reads, backups, DROP, TRUNCATE and DELETE still work.");
         }
+    }
+
+    /** A DELETE within a query has another command tag. The upload of spilled writes checks those. */
+    private static boolean hasOnlyDeleted(RecordingTransaction transaction) {
+        return transaction.getWriteCount() > 0
+                && transaction.getResidentNetWrites().stream().allMatch(write -> write.value() == null);
     }
 }
