@@ -55,7 +55,6 @@ public final class Upstreams implements BulkTransport {
                         .add(InetSocketAddress.createUnresolved(address.host(), address.peerPort())));
         addressesById.forEach(transport::putBulkPeer);
         candidateIds = List.copyOf(addressesById.keySet());
-        MembersFile.recordMembers(configuration, members);
     }
 
     /** Returns the preferred upstream's id, and then the sites'. */

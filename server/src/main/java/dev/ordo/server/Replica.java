@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.ordo.archive.ArchiveStatus;
+import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.coordinator.Cluster;
@@ -22,7 +23,6 @@ import dev.ordo.recovery.verification.VerificationStatus;
 import dev.ordo.replica.AppliedLog;
 import dev.ordo.replica.Feed;
 import dev.ordo.replica.Follower;
-import dev.ordo.replica.MembersFile;
 import dev.ordo.replica.ReplicaCluster;
 import dev.ordo.replica.ReportRouter;
 import dev.ordo.replica.UpstreamLink;
@@ -91,6 +91,9 @@ final class Replica implements Node, Follower.Listener {
         Files.write(directory.getUnflushedMarker(), new byte[0]);
         StateFile.syncPath(directory.getPath());
         OrderState state = StoredOrderState.findPublishedState(store);
+        if (state != null) {
+            MembersFile.recordMembers(configuration, state.getConfiguration());
+        }
 
         EventLoopGroup laneLoops =
                 new MultiThreadIoEventLoopGroup(1, threads.createFactory("lanes"), NioIoHandler.newFactory());
@@ -164,7 +167,7 @@ final class Replica implements Node, Follower.Listener {
                     link,
                     router,
                     store,
-                    this::deliverEntries,
+                    entries -> deliverEntries(configuration, entries),
                     this,
                     failureTimeout,
                     threads.createCommitPathFactory("follower"));
@@ -193,8 +196,11 @@ final class Replica implements Node, Follower.Listener {
         closer.register(PasswordReset.startPolling(configuration, engine, threads.createFactory("password-reset")));
     }
 
-    private void deliverEntries(List<Entry> entries) {
+    private void deliverEntries(SiteConfiguration configuration, List<Entry> entries) {
         for (Entry entry : entries) {
+            if (entry.body() instanceof Configuration members) {
+                MembersFile.recordMembers(configuration, members);
+            }
             pipeline.deliverOptimistic(entry);
             pipeline.deliverUniform(entry.seqno());
         }

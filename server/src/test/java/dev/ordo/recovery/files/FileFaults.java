@@ -13,7 +13,9 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /** Fails each fsync, rename, link and read of a scenario in turn, in a JVM that preloads file-faults.c. It needs gcc. */
@@ -23,11 +25,12 @@ public final class FileFaults {
     public static final int ENOSPC = 28;
 
     private static final String FAILURE_PREFIX = "Failed operation: ";
-    private static final long TIMEOUT_MINUTES = 5;
+    private static final long TIMEOUT_MINUTES = 10;
 
+    private final String kind;
     private final int operationIndex;
     private final int errorNumber;
-    private String failedOperation = "";
+    private List<String> seenKinds = List.of();
 
     /** Has a public constructor without parameters. */
     public interface Scenario {
@@ -39,18 +42,21 @@ public final class FileFaults {
         void run() throws Exception;
     }
 
-    private FileFaults(int operationIndex, int errorNumber) {
+    private FileFaults(String kind, int operationIndex, int errorNumber) {
+        this.kind = kind;
         this.operationIndex = operationIndex;
         this.errorNumber = errorNumber;
     }
 
-    /** Returns the operations that were failed, such as "fsync /CURRENT", if the scenario has passed with each. */
+    /** Returns the operations that were failed, without digits, such as "fsync /MANIFEST-", if the scenario has passed with each. */
     public static List<String> failEachOperation(Class<? extends Scenario> scenario, int errorNumber, Path directory)
             throws IOException, InterruptedException {
         Path source = Files.write(
                 directory.resolve("faults.c"), Resources.toByteArray(Resources.getResource("file-faults.c")));
         String library = directory.resolve("faults.so").toString();
-        runProcess(new ProcessBuilder("gcc", "-shared", "-fPIC", "-o", library, source.toString(), "-ldl"), directory);
+        runProcess(
+                new ProcessBuilder("gcc", "-shared", "-fPIC", "-o", library, source.toString(), "-ldl", "-pthread"),
+                directory);
         ProcessBuilder java = new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
                 "--enable-native-access=ALL-UNNAMED",
@@ -93,50 +99,53 @@ public final class FileFaults {
                     .asSubclass(Scenario.class)
                     .getConstructor()
                     .newInstance();
-            for (int operationIndex = 0; ; operationIndex++) {
-                FileFaults faults = new FileFaults(operationIndex, Integer.parseInt(arguments[1]));
-                Path directory = Files.createDirectory(Path.of(arguments[2], "run-" + operationIndex));
-                scenario.run(directory, faults);
-                StoreDirectories.deleteRecursively(directory);
-                if (faults.failedOperation.isEmpty()) {
-                    Runtime.getRuntime().halt(0);
+            int errorNumber = Integer.parseInt(arguments[1]);
+            Path directory = Path.of(arguments[2], "run");
+            // Background threads add operations at any time, so one count of all would skip some.
+            for (String kind : new TreeSet<>(new FileFaults("", 0, errorNumber).runScenario(scenario, directory))) {
+                int index = 0;
+                while (Collections.frequency(
+                                new FileFaults(kind, index, errorNumber).runScenario(scenario, directory), kind)
+                        > index) {
+                    index++;
                 }
             }
+            Runtime.getRuntime().halt(0);
         } catch (Exception | AssertionError e) {
             e.printStackTrace(System.out);
             Runtime.getRuntime().halt(1);
         }
     }
 
+    private List<String> runScenario(Scenario scenario, Path directory) throws Exception {
+        scenario.run(Files.createDirectory(directory), this);
+        StoreDirectories.deleteRecursively(directory);
+        return seenKinds;
+    }
+
     /** Runs action, during which at most one operation below directory fails, on any thread. */
     public void runWithFault(Path directory, Action action) throws Exception {
-        armFault(directory, operationIndex);
-        try {
+        try (Arena arena = Arena.ofConfined()) {
+            callLibrary(
+                    "arm_fault",
+                    FunctionDescriptor.ofVoid(ADDRESS, ADDRESS, JAVA_INT, JAVA_INT),
+                    arena.allocateFrom(directory.toString()),
+                    arena.allocateFrom(kind),
+                    operationIndex,
+                    errorNumber);
             action.run();
         } finally {
-            MemorySegment text = (MemorySegment) callLibrary("get_failed_operation", FunctionDescriptor.of(ADDRESS));
-            failedOperation = text.reinterpret(Long.MAX_VALUE).getString(0);
-            armFault(directory, -1);
-            if (!failedOperation.isEmpty()) {
-                System.out.println(FAILURE_PREFIX + failedOperation);
+            MemorySegment text = (MemorySegment) callLibrary("disarm_fault", FunctionDescriptor.of(ADDRESS));
+            seenKinds = text.reinterpret(Long.MAX_VALUE).getString(0).lines().toList();
+            if (!getFailedOperation().isEmpty()) {
+                System.out.println(FAILURE_PREFIX + kind);
             }
         }
     }
 
     /** Returns the operation that {@link #runWithFault} has failed, or an empty string. */
     public String getFailedOperation() {
-        return failedOperation;
-    }
-
-    private void armFault(Path directory, int index) {
-        try (Arena arena = Arena.ofConfined()) {
-            callLibrary(
-                    "arm_fault",
-                    FunctionDescriptor.ofVoid(ADDRESS, JAVA_INT, JAVA_INT),
-                    arena.allocateFrom(directory.toString()),
-                    index,
-                    errorNumber);
-        }
+        return Collections.frequency(seenKinds, kind) > operationIndex ? kind : "";
     }
 
     private static Object callLibrary(String name, FunctionDescriptor descriptor, Object... arguments) {

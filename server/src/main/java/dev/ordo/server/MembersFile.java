@@ -1,4 +1,4 @@
-package dev.ordo.replica;
+package dev.ordo.server;
 
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.OrderState;
@@ -11,13 +11,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The sites that a replica last knew. It needs them when it has lost its store, since no site dials a replica. */
-public final class MembersFile {
+final class MembersFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(MembersFile.class);
 
     private MembersFile() {}
 
     /** Without a readable file, it returns the sites in the settings. */
-    public static Configuration readMembers(SiteConfiguration configuration) {
+    static Configuration readMembers(SiteConfiguration configuration) {
         try {
             return OrderState.decode(StateFile.read(getFile(configuration)).bytes())
                     .getConfiguration();
