@@ -9,11 +9,12 @@ to the old one.
 
 Cause: a name was examined only when a table first appeared under it in any publication.
 
-Fix: it is examined whenever the table joins a publication. The row of a name keeps two published owners, so that the new table cannot displace the
-old one. Release 0.4.0 reads its first field as before.
+Fix: it is examined whenever the table joins a publication. The row of a name keeps its last table in each publication, and release 0.4.0 reads
+its first field as before. A join stops the stream if that publication had another table under the name, or if another one had, still exists and
+lacks the new table, since a consumer can have both.
 
-Failed attempts: none.
+Failed attempts: a stop at every later join of a table that had taken a name. It stopped publications that never had the former table.
 
-Cost: a table that has taken a name also stops a publication that it joins much later.
+Cost: the row of a name grows with its publications.
 
 Test: `PublicationChangeTest.streamStops`.

@@ -8,6 +8,7 @@ import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,18 +18,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class SchemaHistory {
     /**
-     * The oids of the tables that have had a name, or 0.
+     * The tables that have had a name.
      *
-     * @param lastPublishedOid the last one that was published under it
-     * @param earlierPublishedOid another one that was published under it
-     * @param lastOid the last one, published or not
+     * @param lastPublishedOid the last one that was published under it, or 0
+     * @param lastOid the last one, published or not, or 0
+     * @param members the last one in each publication
      */
-    record FormerTables(int lastPublishedOid, int earlierPublishedOid, int lastOid) {
-        /** Returns the oid of a table, other than that with oid, that was published under the name, or 0. */
-        int findOtherPublishedOid(int oid) {
-            return lastPublishedOid != oid ? lastPublishedOid : earlierPublishedOid;
-        }
-    }
+    record FormerTables(int lastPublishedOid, int lastOid, List<FormerMember> members) {}
+
+    /** A table that a publication has had. publicationOid is 0 if release 0.4.0 has recorded it, and then stands for any. */
+    record FormerMember(int tableOid, int publicationOid, String publicationName) {}
 
     /**
      * A publication that has lost a table, or its own name.
@@ -60,25 +59,36 @@ final class SchemaHistory {
     FormerTables getFormerTables(String qualifiedName) {
         byte[] value = transaction.get(StreamKeys.createFormerNameKey(0, qualifiedName));
         if (value == null) {
-            return new FormerTables(0, 0, 0);
+            return new FormerTables(0, 0, List.of());
         }
         ByteReader in = new ByteReader(value);
         int lastPublishedOid = in.readInt(); // Release 0.4.0 writes and reads only this.
-        return in.hasRemaining()
-                ? new FormerTables(lastPublishedOid, in.readInt(), in.readInt())
-                : new FormerTables(lastPublishedOid, 0, lastPublishedOid);
+        if (!in.hasRemaining()) {
+            return new FormerTables(
+                    lastPublishedOid, lastPublishedOid, List.of(new FormerMember(lastPublishedOid, 0, "")));
+        }
+        int lastOid = in.readInt();
+        List<FormerMember> members = new ArrayList<>();
+        while (in.hasRemaining()) {
+            members.add(new FormerMember(in.readInt(), in.readInt(), in.readString()));
+        }
+        return new FormerTables(lastPublishedOid, lastOid, members);
     }
 
-    /** Notes that the table with oid has lost qualifiedName, or is no longer published under it. */
-    void addFormerTable(String qualifiedName, int oid, boolean wasPublished) {
+    /** Notes that the table with oid has lost qualifiedName, or no longer has it in the publications of namesByOid. */
+    void addFormerTable(String qualifiedName, int oid, Map<Integer, String> namesByOid) {
         FormerTables former = getFormerTables(qualifiedName);
-        transaction.put(
-                StreamKeys.createFormerNameKey(0, qualifiedName),
-                new ByteWriter()
-                        .writeInt(wasPublished ? oid : former.lastPublishedOid())
-                        .writeInt(wasPublished ? former.findOtherPublishedOid(oid) : former.earlierPublishedOid())
-                        .writeInt(oid)
-                        .toByteArray());
+        List<FormerMember> members = new ArrayList<>(former.members());
+        members.removeIf(member ->
+                namesByOid.containsKey(member.publicationOid()) || namesByOid.containsValue(member.publicationName()));
+        namesByOid.forEach((publicationOid, name) -> members.add(new FormerMember(oid, publicationOid, name)));
+        ByteWriter out = new ByteWriter()
+                .writeInt(namesByOid.isEmpty() ? former.lastPublishedOid() : oid)
+                .writeInt(oid);
+        members.forEach(member -> out.writeInt(member.tableOid())
+                .writeInt(member.publicationOid())
+                .writeString(member.publicationName()));
+        transaction.put(StreamKeys.createFormerNameKey(0, qualifiedName), out.toByteArray());
     }
 
     /** Returns a new list of the publications, and names of publications, that the table has left. */
