@@ -203,7 +203,7 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
                 return false;
             }
             observedStorageIds.addAll(inputStorageIds); // The transaction may outlive the error.
-            throw e;
+            throw e instanceof SqlException error ? translateRowError(error) : e;
         }
         build.writeCount = transaction.getWriteCount();
         build.isRewrite = definition.copiesRows()
@@ -348,9 +348,35 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
 
     /** Waits until the commit will find little left to do. It returns at once if an earlier call still suffices. */
     public void prepareSites() {
-        OwnBuild.prepareCommit(
-                Lists.transform(builds, build -> build.handle),
-                transaction.initialClusterVersion >= ClusterVersion.SECOND_CORRECTIONS);
+        try {
+            OwnBuild.prepareCommit(
+                    Lists.transform(builds, build -> build.handle),
+                    transaction.initialClusterVersion >= ClusterVersion.SECOND_CORRECTIONS);
+        } catch (SqlException e) {
+            throw translateRowError(e);
+        }
+    }
+
+    /** A build reads the latest rows. After a change of the definitions that it uses, the error of a row may be one that no serial order gives. */
+    private SqlException translateRowError(SqlException error) {
+        return (error.code().startsWith("2") || error.state() == SqlState.INTERNAL_ERROR)
+                        && transaction
+                                .database
+                                .stateMachine
+                                .getCatalogCertifier()
+                                .getLog()
+                                .hasInvalidated(
+                                        transaction
+                                                .usedCatalog
+                                                .getCatalogLookups()
+                                                .copyKeys(),
+                                        transaction.getSnapshotSeqno())
+                ? new SqlException(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "could not serialize access: a concurrent schema change affects a build",
+                                error)
+                        .withHint("Retry the transaction.")
+                : error;
     }
 
     private void uploadSpill(TransactionSpill spill) {

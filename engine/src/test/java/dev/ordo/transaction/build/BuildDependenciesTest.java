@@ -3,6 +3,7 @@ package dev.ordo.transaction.build;
 import static dev.ordo.testkit.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
@@ -139,5 +140,28 @@ class BuildDependenciesTest {
         } else {
             assertThat(catchError(client::commit).code()).isEqualTo("40001");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rewriteOfTheParentIsAConflictAndNoViolation(boolean precedesStatement) {
+        createSchema(ClusterVersion.SUPPORTED, """
+                CREATE TABLE seats (id int PRIMARY KEY, price int);
+                INSERT INTO seats VALUES (1, 1);
+                CREATE TABLE sales AS SELECT 1 AS seat FROM generate_series(1, 1100)""");
+        Runnable rewrite = () -> {
+            other.run("ALTER TABLE seats ALTER price TYPE numeric USING price + 0");
+            other.run("INSERT INTO sales VALUES (1)");
+        };
+        Runnable statement = () -> client.execute("ALTER TABLE sales ADD FOREIGN KEY (seat) REFERENCES seats");
+        client.execute("SELECT FROM seats WHERE id = 0");
+
+        SqlException error = catchError(() -> {
+            (precedesStatement ? rewrite : statement).run();
+            (precedesStatement ? statement : rewrite).run();
+            client.commit();
+        });
+
+        assertThat(error.code()).isEqualTo("40001");
     }
 }

@@ -233,4 +233,17 @@ class BuildLimitsTest {
 
         assertThat(error.code()).isEqualTo("23503");
     }
+
+    @ParameterizedTest
+    @CsvSource({"<td>Bern 1</td>, <[^>]+>|&nbsp;, 1", "xxx, x|x.*y, 0"})
+    void globalSearchIsChargedForWhatItReads(String unit, String pattern, String expectedBuildCount) {
+        createDocuments(ClusterVersion.SUPPORTED);
+        other.run("UPDATE documents SET body = repeat('%s', %d) WHERE id = 1"
+                .formatted(unit, expectedBuildCount.equals("1") ? 10_000 : 4000));
+
+        client.execute("CREATE INDEX ON documents (length(regexp_replace(body, '%s', '', 'g')))".formatted(pattern));
+        cluster.settle();
+
+        assertThat(other.run("SELECT count(*) FROM ordo_builds")).containsExactly(expectedBuildCount);
+    }
 }

@@ -520,6 +520,11 @@ public final class Execution extends ForwardingContext implements CatalogContext
     }
 
     @Override
+    public boolean countsSearchedCharacters() {
+        return isWorkMetered && !isReplay;
+    }
+
+    @Override
     public void chargeCacheableWork(long units, boolean isCached) {
         if (isWorkMetered) {
             context.chargeBudget(hasConstantPattern ? 0 : units);

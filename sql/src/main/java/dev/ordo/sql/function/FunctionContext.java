@@ -27,6 +27,11 @@ public interface FunctionContext extends ValueContext {
         chargeWork(units);
     }
 
+    /** Returns whether a search must charge the characters that it has read, because the most that it can read would end valid work. */
+    default boolean countsSearchedCharacters() {
+        return false;
+    }
+
     /** Announces a result of about byteCount bytes before it is allocated. Throws if there is no memory for it. */
     default void reserveValue(long byteCount) {}
 

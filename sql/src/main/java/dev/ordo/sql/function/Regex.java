@@ -111,7 +111,10 @@ public final class Regex {
             }
             // The search for the longest match can read to the end of the text each time.
             searchedLength += text.length() - matcher.getEnd();
-            context.chargeBudget((long) (text.length() - matcher.getEnd()) * size / 16);
+            context.chargeBudget(
+                    context.countsSearchedCharacters()
+                            ? matcher.takeReadCount() * size
+                            : (long) (text.length() - matcher.getEnd()) * size / 16);
             if (searchedLength > 1L << 32) {
                 throw new SqlException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED,

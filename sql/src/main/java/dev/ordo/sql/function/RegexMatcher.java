@@ -17,12 +17,37 @@ final class RegexMatcher {
     private int @Nullable [] groupBounds;
     private int start;
     private int end;
+    private long readCount;
+
+    /** The text, whose reads it counts. */
+    private final class CountedText implements CharSequence {
+        @Override
+        public int length() {
+            return text.length();
+        }
+
+        @Override
+        public char charAt(int index) {
+            readCount++;
+            return text.charAt(index);
+        }
+
+        @Override
+        public CharSequence subSequence(int from, int to) {
+            return text.subSequence(from, to);
+        }
+
+        @Override
+        public String toString() {
+            return text;
+        }
+    }
 
     RegexMatcher(FunctionContext context, Regex regex, String text) {
         this.context = context;
         this.regex = regex;
         this.text = text;
-        this.matcher = regex.pattern.matcher(text);
+        this.matcher = regex.pattern.matcher(context.countsSearchedCharacters() ? new CountedText() : text);
         // RE2/J's word boundaries recognize only ASCII letters.
         if (regex.hasWordBoundary && !CharMatcher.ascii().matchesAllOf(text)) {
             context.denyReplay("a word boundary in a text with non-ASCII characters");
@@ -40,6 +65,13 @@ final class RegexMatcher {
             start = matcher.find(fromIndex) ? matcher.start() : -1;
         }
         return start >= 0;
+    }
+
+    /** Returns the number of characters that RE2/J has read since the last call, if the context counts them. */
+    long takeReadCount() {
+        long count = readCount;
+        readCount = 0;
+        return count;
     }
 
     int getStart() {
