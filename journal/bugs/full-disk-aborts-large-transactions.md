@@ -11,7 +11,7 @@ Cause: the origin aborted at any site's report of a failure.
 Fix: for a large transaction, a site that reports an I/O error counts like one that is down, as long as the others are a majority. Migrations and
 other failures still abort.
 
-Failed attempts: none.
+Failed attempts: the first version counted a dead site among those others, so the transaction then waited forever. Only running sites count now.
 
 Cost: that site stops at the commit, and restarts once its disk works.
 

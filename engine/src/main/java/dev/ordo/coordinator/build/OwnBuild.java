@@ -220,6 +220,11 @@ public final class OwnBuild {
         return status.phase() == phase && status.round() == getRound() && site.cluster.isTrueForMajority(this::isReady);
     }
 
+    private boolean mayBecomeReady(int siteId) {
+        return !hasDiskFailure(siteId)
+                && (siteId == site.siteId || site.listRunningSiteIds().contains(siteId));
+    }
+
     private boolean hasFinished(int siteId) {
         return isReady(siteId) || hasDiskFailure(siteId);
     }
@@ -234,7 +239,7 @@ public final class OwnBuild {
 
     private boolean isReady(int siteId) {
         Message.ReportBuild report = reportsBySiteId.get(siteId);
-        if (hasDiskFailure(siteId) && site.cluster.isTrueForMajority(id -> !hasDiskFailure(id))) {
+        if (hasDiskFailure(siteId) && site.cluster.isTrueForMajority(this::mayBecomeReady)) {
             return false;
         }
         if (report != null && !report.failure().isEmpty()) {
