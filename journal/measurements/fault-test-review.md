@@ -111,3 +111,55 @@ c7e5fd2c has the restorations.
 | `ConflictScopeTest` | The client has the default search path | As strict, with the same expected outcomes |
 | `GeneratedRequestIdTest` | An exclusion constraint instead of an index, which is now a build | As strict. It is still a change in steps, and the original statement has a test of its own |
 | The scenarios of `ordo fault-test` | Five more scenarios, and the slow copy also within a region | Stricter |
+
+## Tests that changed before 0.4.0
+
+A model that wrote none of these tests compared each with its original. The verdicts here and in the next section are model-labelled.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `ChangeSenderTest` | 3b4c0e1d removed its cases of migrations | Less strict. They asserted net changes and refusals that no longer exist, but random migrations alone replaced them. `MigrationScenarioTest` restores their SQL: 162 streams equal PostgreSQL's, and 121 real subscribers end with the right rows, 29 of them after an error and a new copy |
+| `PublishedMigrationTest` | 3b4c0e1d dropped type and key changes from `streamAndRowsAgree`, and accepts any number of refusals at version 4 | Justified: a rewrite sends no rows, and those refusals are documented. Version 5 permits none. The scenarios above cover the dropped statements. No test bounds the size of 0.3.0's records of previous definitions |
+| `BodyMigrationTest`, `StoredNamesTest` | 95d0eed8 removed cases | Less strict. They are ported to bound bodies, whose objects cannot be dropped, and pass. `EarlierDumpTest` has the restores, in the form that 0.3.0's dumps have |
+| `EarlierDefinitionsTest` | 95d0eed8 replaced edited definitions with keyspaces of the releases | Less strict. Nine tests are added for the lost cases, and pass. Those of verified indexes are obsolete, since the finalization rebuilds them |
+| `RestoreOrderTest` | A body needs USAGE only at its creation | Justified. It is PostgreSQL's rule |
+| `UpgradeGuardsTest` | Advisory locks get 0A000 at cluster version 2 | As strict for the new behavior, in which no such lock spans the upgrade |
+| `GeneratedRoutinesTest` | 6 seeds, and a replay only in their total | Less strict. 12 seeds and a replay in each are restored, and pass |
+| `ProcedureTransactionTest` | A conflict after `pg_sleep` became competing calls | Less strict. `pg_sleep` now prevents a repetition, so `conflictRepeatsOnlyTheLastTransaction` is restored with a lock. The competing calls must commit something |
+| The serial comparison's 23505 | It matched any error | Less strict than its reason needs. It now does so only in the last request. Seeds 1 to 6 pass |
+| Its `SKIP LOCKED` | Any subset, in any order and with repetitions | Less strict. Repetitions now fail. A check of the order [failed with every seed](../bugs/claimed-rows-ignore-order-by.md), so `ClaimOrderTest` is expected to fail |
+| `seeksPastRangeTombstone` | No compactions | Less strict. The case with a compaction [is expected to fail](../bugs/compacted-range-deletion-is-scanned.md) |
+| The database simulation | A wait for a block of ids gets 40001 | Justified, since nested waits distorted time, but nothing bounded the real wait. `CatalogIdBlocksTest` does: 25006 after 2.6 s |
+| `ShopFailoverTest` | The documented `socketTimeout` is 4 s instead of 1 s | The same assertions, with fewer abandoned requests. The pool behind HAProxy keeps 1 s. The overload from reconnections at 1 s is avoided, not fixed, and has no test |
+| `FaultToleranceTest` | None | It passed once on two cores of its own at 194b51d1, while the other 30 were busy |
+
+The journal's entries that named removed or renamed tests now name their successors.
+
+Not done:
+
+- The serial comparison still ignores 23505 in the last request of several, and any class 23 there beside `ALTER TABLE`, so it misses a spurious one. It does not check that an omitted row was locked.
+- The default window of `view-change-crash`, the checker's voters after a takeover, and other seeds of the link cap in two steps were not run. The verdicts above on `overload` and `TimestampOrderTest` stand.
+- The 5 s stall on half of the cores and the two dumps that do not restore are documented limits. They were not reproduced.
+- The restored tests were not run against the old bugs, whose code no longer exists.
+
+## The differences between e16199f4 and 42b352fb
+
+The scenarios of `ordo fault-test`, its checker, the models in `spec`, the existing frozen logs and the text of the promises are unchanged.
+
+| File | Change | Verdict |
+| --- | --- | --- |
+| `PointInTimeRecoveryTest`, `SpilledWritesTest` | New classes of the same names replaced them | Less strict: both tests were lost. They are restored unchanged as `RecoveryUnderLoadTest` and `SpillEquivalenceTest`, and pass |
+| The simulation's `OrderChecker` | During a takeover, a quorum may be a majority both without the predecessor and without the successor | As strict for the new rule. Such a set intersects every majority before, during and after the takeover |
+| The simulation's `SiteProcess` | It always enabled that rule | Less strict, since a cluster of version 5 lacks it. The same 300 seeds now also run without it, with the original checker, and pass. No run enables it at only some sites, as a finalization briefly does |
+| `PublishedMigrationTest` | Unchanged, but its versions 4 and 5 no longer included the latest | Less strict. Version 6 is added |
+| The simulation's `HistoryChecker` and `EngineReplica`, `VirtualCluster` | Outcomes are compared too, and sites have different hints | Stricter |
+| `AdvisoryLockTest`, `TableLockRetryTest` | They no longer write a table that another session has locked | Justified. That write was the bug, and the assertions are the same |
+| `ShortBatchTest`, `JobQueueTest` | Two aborted workers now commit, an expected failure became a plain test, and another has a new name | Stricter |
+| `MessageReaderTest` | A second large message waits instead of failing. An expected failure became `StalledUploadTest` | As strict |
+| `CatalogFormatTest` | The unknown version is 3 instead of 2 | As strict |
+| `ReleaseUpgradeTest`, `FrozenReplayTest`, `FrozenLog`, `ScriptedComparisonTest` | More releases, logs and scripts | Stricter |
+| `ApplyPipelineTest`, `BulkImportTest`, `RowLockOverloadTest`, `SpilledTransactionTest`, the fixtures | Hooks whose defaults keep the former behavior | As strict |
+
+A script searched the about 260 new test methods for missing assertions, assumptions and caught exceptions. Its five matches all assert, some in a helper.
+The others were not read one by one, nor run without their fixes. `refusesHistoryThatAForcedRecoveryHasDiscarded` has the same archive as
+`namesSiteThatMayHaveDiscardedTheHistory`, which requires the restore to succeed, so no fix can make both pass.

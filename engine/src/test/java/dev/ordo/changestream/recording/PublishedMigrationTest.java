@@ -43,7 +43,7 @@ class PublishedMigrationTest {
             "DROP INDEX IF EXISTS by_price");
 
     @ParameterizedTest
-    @ValueSource(ints = {4, 5})
+    @ValueSource(ints = {4, 5, 6})
     void streamYieldsTheRowsThatAnUnpublishedTableWouldHave(int clusterVersion) {
         VirtualCluster cluster = new VirtualCluster(1, clusterVersion);
         TestClient publisher = createPublisher(cluster);
