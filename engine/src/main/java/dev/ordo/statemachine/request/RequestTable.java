@@ -63,9 +63,18 @@ public final class RequestTable {
      *
      * @param lastSeqno later rows belong to another owner
      * @param isOfRole whether it belongs to the role that the attempt runs as, and not only to its user
-     * @param isProvisional whether the attempt may still set its role, so that a commit as another role says nothing yet
      */
-    public record OwnerKey(byte[] requestKey, long lastSeqno, boolean isOfRole, boolean isProvisional) {}
+    public record OwnerKey(byte[] requestKey, long lastSeqno, boolean isOfRole) {}
+
+    /** Returns whether key has a commit whose error depends on the role or the settings of the attempt that meets it. */
+    public static boolean hasScopedCommit(StoreReader state, OwnerKey key, BlockingMode mode) {
+        VersionedValue row = findRow(state, ClusterRecord.read(state, mode), key.requestKey(), mode);
+        if (row == null || row.seqno() > key.lastSeqno() || row.value()[0] != COMMITTED[0]) {
+            return false;
+        }
+        StoredResult result = StoredResult.decode(row.value());
+        return result.hasOtherRole() || result.settingsHash() != 0;
+    }
 
     /**
      * Returns the error for an attempt that began at snapshotSeqno, if one of keys has a final outcome or a later fence; else null.
@@ -93,7 +102,7 @@ public final class RequestTable {
         List<byte[]> keys = getRequestKeys(commit);
         List<OwnerKey> ownerKeys = new ArrayList<>(keys.size());
         for (int index = 0; index < keys.size(); index++) {
-            ownerKeys.add(new OwnerKey(keys.get(index), Long.MAX_VALUE, index == keys.size() - 1, false));
+            ownerKeys.add(new OwnerKey(keys.get(index), Long.MAX_VALUE, index == keys.size() - 1));
         }
         return ownerKeys;
     }
@@ -139,7 +148,7 @@ public final class RequestTable {
                                     + row.seqno());
         }
         return row.value()[0] == COMMITTED[0]
-                ? findDuplicateError(row, key, settingsHash)
+                ? createDuplicateError(row, key, settingsHash)
                 : new SqlException(
                                 SqlState.REQUEST_ABORTED,
                                 "this ordo.request_id was resolved as aborted, at seqno=" + row.seqno())
@@ -147,12 +156,8 @@ public final class RequestTable {
     }
 
     /** Only an attempt with the role and the settings of the commit gets its result, because a policy may hide it from any other. */
-    private static @Nullable SqlException findDuplicateError(
-            VersionedValue row, OwnerKey key, LongSupplier settingsHash) {
+    private static SqlException createDuplicateError(VersionedValue row, OwnerKey key, LongSupplier settingsHash) {
         StoredResult result = StoredResult.decode(row.value());
-        if (result.hasOtherRole() && key.isProvisional()) {
-            return null;
-        }
         if (result.hasOtherRole() && !key.isOfRole()) {
             // OD001 would tell one tenant of a pool that its request has committed, because another's has.
             return new SqlException(

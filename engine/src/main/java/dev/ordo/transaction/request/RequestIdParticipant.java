@@ -5,7 +5,9 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -22,6 +24,7 @@ import dev.ordo.transaction.participant.CommitBuilder;
 import dev.ordo.transaction.participant.RollbackCause;
 import dev.ordo.transaction.participant.Savepoint;
 import dev.ordo.transaction.participant.TransactionParticipant;
+import dev.ordo.transaction.retry.StatementAbort;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -46,6 +49,9 @@ public final class RequestIdParticipant implements TransactionParticipant {
     private @Nullable Subject checked;
 
     private long settingsHash;
+
+    /** Whether the id has committed, and the error waits for the role and the settings with which the attempt first uses a relation. */
+    private boolean isRefusalDeferred;
 
     /** That of the last update that returns rows, unless it has been rolled back. */
     private @Nullable RequestResult result;
@@ -102,7 +108,7 @@ public final class RequestIdParticipant implements TransactionParticipant {
         }
     }
 
-    /** Throws OD001 or OD002 if requestId has an outcome in snapshot, and 40001 if another attempt has fenced this one. Without isRoleFinal, SET ROLE may still follow. */
+    /** Throws OD001 or OD002 if requestId has an outcome in snapshot, and 40001 if another attempt has fenced this one. With isRoleFinal, it has used a relation. */
     public void checkUnused(@Nullable String requestId, boolean isRoleFinal, Snapshot snapshot, BlockingMode mode) {
         Subject subject = requestId == null
                 ? null
@@ -112,6 +118,25 @@ public final class RequestIdParticipant implements TransactionParticipant {
             throw refusal;
         }
         checked = subject;
+    }
+
+    /** Aborts the running statement, which is about to use the objects with oids, if one is a relation and a refusal was deferred. */
+    public void checkObjectUse(List<Integer> oids, Snapshot snapshot, BlockingMode mode) {
+        if (!isRefusalDeferred || checked == null) {
+            return;
+        }
+        Catalog catalog = database.loadCatalog(snapshot, mode);
+        if (oids.stream()
+                .map(catalog::findObject)
+                .anyMatch(object -> object instanceof Relation && !(object instanceof SystemRelation))) {
+            SqlException refusal = findRefusal(
+                    new Subject(checked.requestId(), client.getSessionRoleName(), snapshot.getSeqno(), true),
+                    snapshot,
+                    mode);
+            if (refusal != null) {
+                throw new StatementAbort(refusal);
+            }
+        }
     }
 
     /** Returns the error if the request id that was checked last has an outcome in snapshot, else null. It may block. */
@@ -138,12 +163,17 @@ public final class RequestIdParticipant implements TransactionParticipant {
                 keys.add(new RequestTable.OwnerKey(
                         RequestTable.createRequestKey(owner.name(), subject.requestId()),
                         owner.lastSeqno(),
-                        name.equals(subject.roleName()),
-                        !subject.isRoleFinal() && userName.equals(subject.roleName())));
+                        name.equals(subject.roleName())));
             }
         }
         SqlException refusal =
                 RequestTable.findRefusal(snapshot, keys, attemptSeqno, () -> computeSettingsHash(catalog), mode);
+        if (refusal != null
+                && !subject.isRoleFinal()
+                && keys.stream().anyMatch(key -> RequestTable.hasScopedCommit(snapshot, key, mode))) {
+            isRefusalDeferred = true;
+            return null;
+        }
         return refusal != null
                 ? refusal
                 : orphanedRequests.findRefusal(snapshot, catalog, roles, subject.requestId(), mode);

@@ -507,6 +507,10 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
         RecordingTransaction recording = getAttempt().findRecording();
         if (recording != null) {
             recording.usedCatalog.recordObjectUse(oids);
+            RequestIdParticipant requestId = participants.find(RequestIdParticipant.class);
+            if (requestId != null) {
+                requestId.checkObjectUse(oids, recording.getSnapshot(), recording.getReadMode());
+            }
         }
     }
 

@@ -103,6 +103,8 @@ class RequestOutcomeTest extends ServerFixture {
     @ValueSource(
             strings = {
                 "SELECT set_config('ordo.request_id', 'sale', true); SET LOCAL ROLE %s; ",
+                "SELECT set_config('ordo.request_id', 'sale', true); SET ROLE %s; ",
+                SET_ID + "DO $$ BEGIN SET LOCAL ROLE %s; END $$; ",
                 SET_ID + "SELECT set_config('role', '%s', true); ",
                 "SELECT set_config('ordo.request_id', 'sale', true), set_config('role', '%s', true); "
             })
@@ -113,6 +115,29 @@ class RequestOutcomeTest extends ServerFixture {
         assertThat(client.query(request.formatted("north"))).contains("C:COMMIT");
         assertThat(client.query(request.formatted("south"))).contains("E:42501");
         assertThat(client.query(request.formatted("north"))).contains("E:OD001");
+        assertThat(client.lastReport).containsEntry('D', "result=Ada");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                READ,
+                "DO $$ BEGIN PERFORM FROM seats; EXCEPTION WHEN OTHERS THEN NULL; END $$",
+                "COPY seats TO STDOUT"
+            })
+    void retryReadsNoEffectOfACommitAsAnotherRole(String read) throws IOException {
+        createTenants();
+        assertThat(book("SET LOCAL ROLE north; ")).contains("C:INSERT 0 1");
+        assertThat(client.query("BEGIN; " + SET_ID + read)).contains("E:OD001");
+    }
+
+    @Test
+    void tenantSettingMayFollowTheId() throws IOException {
+        createTenants();
+        String request = "ROLLBACK; BEGIN; SET LOCAL ROLE north; " + SET_ID
+                + "SELECT set_config('app.tenant', 'a', true); INSERT INTO bookings (passenger) VALUES ('Ada') RETURNING passenger; COMMIT";
+        assertThat(client.query(request)).contains("C:COMMIT");
+        assertThat(client.query(request)).contains("E:OD001");
         assertThat(client.lastReport).containsEntry('D', "result=Ada");
     }
 
