@@ -1,6 +1,6 @@
 # A former owner's grants and a captured call survive an upgrade from 0.2.0
 
-Status: no automatic repair is possible
+Status: open; no automatic repair is possible
 
 Found by the review of the project's records at e16199f4, and reproduced with a backup of 13a8d40.
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
-/** Marks the test of an open bug. docs/known-issues.md lists each such bug. */
+/** Marks the test of an open bug. The README lists each such bug. */
 public final class ExpectedFailure {
     private ExpectedFailure() {}
 
