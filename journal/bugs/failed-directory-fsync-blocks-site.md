@@ -14,7 +14,7 @@ Fix: `RecoveryFilter` declines that recovery. The store fails, and the site rest
 Failed attempts: a timeout that failed the store, with `cancelAllBackgroundWork` before the close. The close still hung, because the recovery had
 begun.
 
-Cost: a restart within the process, once the disk has space. That also follows ENOSPC in the MANIFEST, because RocksDB's Java binding then fails to
+Cost: a restart within the process, once the disk has space. That also follows ENOSPC in a flush of RocksDB's write buffer or in the MANIFEST, because RocksDB's Java binding then fails to
 call the listener, which declines the recovery too.
 
 Test: `FlushFaultTest` with ENOSPC.

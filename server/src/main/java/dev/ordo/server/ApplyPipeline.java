@@ -357,6 +357,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         progress = null; // The entry does not cause this wait.
         while (!isClosed && durablePrefix.blocksEntry(entry)) {
             Uninterruptibles.sleepUninterruptibly(LOG_POLL_INTERVAL);
+            store.getWriter().publish(); // It throws if the store has failed, which can have stopped the log.
         }
         return !isClosed;
     }

@@ -26,6 +26,8 @@ import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;
+import dev.ordo.storage.StorageException;
+import dev.ordo.storage.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
@@ -57,6 +59,7 @@ class ApplyPipelineTest {
     private final List<String> transferReasons = new CopyOnWriteArrayList<>();
     private volatile long donorSeqno;
     private volatile Duration publicationDelay = Duration.ZERO;
+    private volatile boolean hasStoreFailed;
     private int clusterVersion = ClusterVersion.SUPPORTED;
     private MemoryStore store;
     private ApplyPipeline pipeline;
@@ -100,9 +103,15 @@ class ApplyPipelineTest {
         payload = MessageCodec.encodeBatch(1, MessageCodec.encodeMessage(new Message.Command(command)));
         Cluster cluster = Reflection.newProxy(Cluster.class, (_, _, _) -> null);
         Engine engine = new Engine(new EngineConfig(1, 0, true, false), store, cluster, scheduler, random, List.of());
+        Store failingStore = Reflection.newProxy(Store.class, (_, method, arguments) -> {
+            if (hasStoreFailed && method.getName().equals("getWriter")) {
+                throw new StorageException("the store has failed");
+            }
+            return method.invoke(store, arguments);
+        });
         pipeline = new ApplyPipeline(
                 engine,
-                store,
+                failingStore,
                 new DurablePrefix(store, 1),
                 skip,
                 _ -> Uninterruptibles.sleepUninterruptibly(publicationDelay),
@@ -188,6 +197,23 @@ class ApplyPipelineTest {
         pipeline.reportDurable(4);
         waitForPublication(4);
         assertThat(store.getFlushedSeqno()).isEqualTo(4);
+        pipeline.close();
+    }
+
+    /** A store that has failed on a full disk stops the log, so only a restart ends this wait. */
+    @Test
+    void reportsStoreFailureWhileWaitingForTheLog() {
+        payload = BARRIER_PAYLOAD;
+        deliverPayloads(3, 3);
+        pipeline.deliverOptimistic(
+                new Entry(4, 0, 0, new Configuration(2, List.of(new Configuration.Site(1, true, "")))));
+        pipeline.deliverUniform(4);
+        waitForPublication(3);
+
+        hasStoreFailed = true;
+        await().until(() -> !failures.isEmpty());
+        assertThat(failures.removeFirst()).isInstanceOf(StorageException.class);
+        assertThat(store.getPublishedSeqno()).isEqualTo(3);
         pipeline.close();
     }
 

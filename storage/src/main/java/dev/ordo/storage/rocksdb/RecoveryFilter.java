@@ -8,7 +8,8 @@ import org.rocksdb.Status;
  * Keeps RocksDB from resuming by itself after a failed fsync of its directory. That failure leaves the flushed write buffer
  * in progress, so the next flush, and with it every close, would wait forever. The store has to be opened again instead.
  *
- * <p>The same follows a failed write of the MANIFEST, for which the Java binding has no reason to call a listener with.
+ * <p>The same follows any failed flush or write of the MANIFEST: the Java binding lacks their {@link BackgroundErrorReason}
+ * values, and declines the recovery without calling the listener.
  */
 final class RecoveryFilter extends AbstractEventListener {
     private volatile boolean isRecovering;
