@@ -8,7 +8,7 @@ Symptom: a statement at the backup site ran to its end although it was canceled.
 
 Cause: a cancel request is a new connection, which went to the first site. That site knew only its own sessions.
 
-Fix: it forwards the request to the site that the process id names, and closes the connection once that site has confirmed it, or after 1 s. A site of
+Fix: it forwards the request to the site that the process id names, and closes the connection once that site has confirmed it, or after a timeout. A site of
 0.4.0 ignores the new message. A request for a replica's session is not forwarded.
 
 Failed attempts: none.
