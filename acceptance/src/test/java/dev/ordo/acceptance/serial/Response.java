@@ -26,7 +26,7 @@ record Response(List<String> messages, String errorMessage) {
                 || (isLastRequest && getSqlState().equals("23505") && expected.isError());
     }
 
-    /** SKIP LOCKED may omit rows, but not repeat them. Their order is an open bug, which {@code ClaimOrderTest} shows. */
+    /** SKIP LOCKED may omit rows, but not repeat them. {@code ClaimOrderTest} checks their order. */
     private boolean isSubsetOf(Response expected) {
         return Multisets.containsOccurrences(HashMultiset.create(expected.messages), HashMultiset.create(messages));
     }

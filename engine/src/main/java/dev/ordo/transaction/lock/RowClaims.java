@@ -127,6 +127,11 @@ public final class RowClaims implements TransactionParticipant {
             }
 
             @Override
+            public boolean takesOutOfOrder() {
+                return true;
+            }
+
+            @Override
             public void reportExhaustion() {
                 scan.recordExhaustion();
             }

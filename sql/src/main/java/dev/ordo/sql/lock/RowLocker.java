@@ -54,6 +54,11 @@ public interface RowLocker {
          */
         Decision offerCandidate(List<RowLock> locks, boolean allowsDeferral);
 
+        /** Returns whether it may take a candidate while an earlier one, which it may still take, is deferred. The scan then restores their order. */
+        default boolean takesOutOfOrder() {
+            return false;
+        }
+
         /** Returns the number of deferred candidates at which the first of them is offered again. */
         default int getMaxDeferredCount() {
             return DEFAULT_MAX_DEFERRED_COUNT;

@@ -131,7 +131,10 @@ final class ResultClauses {
         PhysicalPlan plan = context.planner.plan(source);
         int[] slots = context.getReferencedOutputs(source);
         int[] inputSlots = context.getReferencedOutputs(unsortedSource);
-        UnaryOperator<Operator> lockFactory = rows -> new LockRows(rows, targets, slots, inputSlots);
+        LockRows.Demand demand = query.limit() == null || limit.isVolatile() || offset.isVolatile()
+                ? null
+                : new LockRows.Demand(limit, offset);
+        UnaryOperator<Operator> lockFactory = rows -> new LockRows(rows, targets, slots, inputSlots, demand);
         LogicalPlan.Planned locked = new LogicalPlan.Planned(
                 plan.withOperator(lockFactory.apply(plan.operator())), source, List.of(), new BitSet());
         locked.pushdown = new FilterPushdown(source, lockFactory, false);

@@ -2,10 +2,12 @@ package dev.ordo.sql.executor.operator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.executor.Cursor;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.sql.lock.RowLockMode;
@@ -28,8 +30,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param slots all slots that the consumer reads
  * @param inputSlots all slots that the input may read again
+ * @param demand null if the number of rows that the consumer needs is unknown
  */
-public record LockRows(Operator input, List<Target> targets, int[] slots, int[] inputSlots) implements Operator.Unary {
+public record LockRows(
+        Operator input,
+        List<Target> targets,
+        int[] slots,
+        int[] inputSlots,
+        @Nullable Demand demand) implements Operator.Unary {
+    /** The LIMIT and OFFSET of the query, neither of which is volatile. */
+    public record Demand(Scalar limit, Scalar offset) {
+        private long evaluateRowCount(Frame frame) {
+            return LongMath.saturatedAdd(
+                    Operators.Limit.evaluateLimit(limit, frame), Operators.Limit.evaluateOffset(offset, frame));
+        }
+    }
+
     /** A locked table, whose row's key is in keySlot. */
     public record Target(int keySlot, RowLockMode mode, Query.WaitPolicy waitPolicy) {
         public boolean isSkipLocked() {
@@ -84,6 +100,10 @@ public record LockRows(Operator input, List<Target> targets, int[] slots, int[] 
     }
 
     private static final class SkippingCursor extends Cursor.Forwarding {
+        /** @param index ascends in the order of the input */
+        @SuppressWarnings("ArrayRecordComponent")
+        private record SavedRow(long index, @Nullable Object[] values) {}
+
         private static final int MAX_SKIPPED_KEY_COUNT = 20_000;
 
         private final Set<ByteBuffer> skippedKeys = new HashSet<>();
@@ -91,7 +111,18 @@ public record LockRows(Operator input, List<Target> targets, int[] slots, int[] 
         private final Frame frame;
         private final List<Target> targets;
         private final RowLocker.Selection selection;
-        private final Deque<@Nullable Object[]> deferredRows = new ArrayDeque<>();
+        private final boolean allowsDeferral;
+        private final Deque<SavedRow> deferredRows = new ArrayDeque<>();
+
+        /** The rows that were taken while an earlier one was deferred, and have not been returned. */
+        private final Deque<SavedRow> takenRows = new ArrayDeque<>();
+
+        private long savedRowCount;
+        private long takenRowCount;
+
+        /** The value of the plan's demand, or -1 until it is needed. */
+        private long maxRowCount = -1;
+
         private @Nullable Object @Nullable [] lastInputRow;
         private boolean isInputExhausted;
 
@@ -101,6 +132,7 @@ public record LockRows(Operator input, List<Target> targets, int[] slots, int[] 
             this.frame = frame;
             this.targets = plan.targets.stream().filter(Target::isSkipLocked).toList();
             this.selection = frame.execution.getRowLocker().openSelection();
+            this.allowsDeferral = plan.demand != null || !selection.takesOutOfOrder();
             if (targets.size() == 1) {
                 frame.getCandidateReads().setBounds(targets.getFirst().keySlot, selection.findBounds());
             }
@@ -108,32 +140,56 @@ public record LockRows(Operator input, List<Target> targets, int[] slots, int[] 
 
         @Override
         public boolean next() {
-            while (true) {
-                boolean isRetry = deferredRows.size() >= selection.getMaxDeferredCount() || !advanceInput();
+            while (!isFirstTakenRowReady()) {
+                boolean isRetry =
+                        deferredRows.size() + takenRows.size() >= selection.getMaxDeferredCount() || !advanceInput();
+                if (isRetry && deferredRows.isEmpty()) {
+                    selection.checkSkippedRows(this::hasCandidate);
+                    selection.reportExhaustion();
+                    targets.forEach(target -> frame.getCandidateReads().recordReads(target.keySlot, skippedKeys));
+                    return false;
+                }
                 if (isRetry) {
-                    if (deferredRows.isEmpty()) {
-                        selection.checkSkippedRows(this::hasCandidate);
-                        selection.reportExhaustion();
-                        targets.forEach(target -> frame.getCandidateReads().recordReads(target.keySlot, skippedKeys));
-                        return false;
-                    }
-                    if (lastInputRow == null) {
-                        lastInputRow = frame.saveSlots(plan.inputSlots);
-                    }
-                    frame.restoreSlots(plan.slots, deferredRows.removeFirst());
+                    restoreRow(deferredRows.removeFirst());
                 }
                 List<RowLock> locks = createLocks(frame);
-                RowLocker.Decision decision = selection.offerCandidate(locks, !isRetry);
+                RowLocker.Decision decision = selection.offerCandidate(locks, !isRetry && allowsDeferral);
                 if (decision == RowLocker.Decision.TAKE) {
                     plan.takeRow(frame);
-                    return true;
-                }
-                if (decision == RowLocker.Decision.DEFER) {
-                    deferredRows.addLast(frame.saveSlots(plan.slots));
+                    takenRowCount++;
+                    // A deferred row precedes all rows that are still deferred or buffered.
+                    if (isRetry || deferredRows.isEmpty() || !selection.takesOutOfOrder()) {
+                        return true;
+                    }
+                    takenRows.addLast(new SavedRow(savedRowCount++, frame.saveSlots(plan.slots)));
+                } else if (decision == RowLocker.Decision.DEFER) {
+                    deferredRows.addLast(new SavedRow(savedRowCount++, frame.saveSlots(plan.slots)));
                 } else if (locks.size() == 1 && skippedKeys.size() < MAX_SKIPPED_KEY_COUNT) {
                     skippedKeys.add(ByteBuffer.wrap(locks.getFirst().key()));
                 }
             }
+            restoreRow(takenRows.removeFirst());
+            return true;
+        }
+
+        /** Returns whether takenRows has a row before which the query will take no other. */
+        private boolean isFirstTakenRowReady() {
+            if (takenRows.isEmpty()) {
+                return false;
+            }
+            if (maxRowCount < 0) {
+                maxRowCount = requireNonNull(plan.demand).evaluateRowCount(frame);
+            }
+            return takenRowCount >= maxRowCount
+                    || deferredRows.isEmpty()
+                    || takenRows.getFirst().index < deferredRows.getFirst().index;
+        }
+
+        private void restoreRow(SavedRow row) {
+            if (lastInputRow == null) {
+                lastInputRow = frame.saveSlots(plan.inputSlots);
+            }
+            frame.restoreSlots(plan.slots, row.values);
         }
 
         private List<RowLock> createLocks(Frame row) {
