@@ -62,6 +62,11 @@ public interface ExecutionContext extends FunctionContext {
      */
     default void reserveMemory(long byteCount) {}
 
+    /** Returns the size above which {@link #reserveWorkingMemory} throws at every site. Only contexts with the same value share cached plans. */
+    default long getMaxWorkingBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** As {@link #reserveWorkingMemory}, before a text that the client has not sent is parsed. */
     default void reserveParserMemory(String text) {}
 

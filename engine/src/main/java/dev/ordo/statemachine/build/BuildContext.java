@@ -82,6 +82,11 @@ final class BuildContext implements ExecutionContext {
     }
 
     @Override
+    public long getMaxWorkingBytes() {
+        return meter.getLimits().maxWorkingBytes();
+    }
+
+    @Override
     public void reportObjectUse(List<Integer> oids) {
         for (int oid : oids) {
             if (catalog.findObject(oid) instanceof Relation relation) {

@@ -81,8 +81,10 @@ final class PlanCache implements StatementRunner, PlanFactory {
         record Unusable() implements TemplatePlan {}
     }
 
+    /** @param maxWorkingBytes the limit under which all of its plans were made, so that a hit implies that a miss would succeed */
     private record Generation(
             Environment environment,
+            long maxWorkingBytes,
             Cache<Key, CachedStatement> statements,
             Cache<Key, TemplatePlan> templates,
             Cache<RoutineKey, CachedRoutine> routines) {}
@@ -120,13 +122,15 @@ final class PlanCache implements StatementRunner, PlanFactory {
         List<Generation> known = generations;
         for (int i = 0; i < known.size(); i++) {
             Environment environment = known.get(i).environment;
-            if (environment.getCatalog() == execution.getCatalog() && environment.isReplay() == execution.isReplay()) {
-
+            if (environment.getCatalog() == execution.getCatalog()
+                    && environment.isReplay() == execution.isReplay()
+                    && known.get(i).maxWorkingBytes == execution.getMaxWorkingBytes()) {
                 return known.get(i);
             }
         }
         Generation generation = new Generation(
                 createEnvironment(execution.getCatalog(), execution),
+                execution.getMaxWorkingBytes(),
                 createCache((key, statement) -> estimateTextBytes(key.text) + statement.getPlanBytes()),
                 createCache((key, template) -> estimateTextBytes(key.text)
                         + (template instanceof TemplatePlan.Usable usable ? usable.plan.estimateHeapBytes() : 0)),

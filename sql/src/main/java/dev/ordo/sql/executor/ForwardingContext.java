@@ -150,6 +150,11 @@ public abstract sealed class ForwardingContext implements ExecutionContext permi
     }
 
     @Override
+    public long getMaxWorkingBytes() {
+        return context.getMaxWorkingBytes();
+    }
+
+    @Override
     public void reserveParserMemory(String text) {
         context.reserveParserMemory(text);
     }
