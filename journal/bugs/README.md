@@ -24,7 +24,6 @@
 - [An unstaged large commit delays others](unstaged-large-commit-delays-others.md)
 - [Debezium's incremental snapshot fails on a hot row](debezium-incremental-snapshot-is-empty.md)
 - [One large message on slow links ends leases](large-message-on-slow-links-ends-leases.md)
-- [SKIP LOCKED returns claimed rows out of their ORDER BY](claimed-rows-ignore-order-by.md)
 - [The finalization from 0.3.0 stops all commits on a large schema](finalization-stalls-large-schema.md)
 - [The first queue after a deep fall of the bandwidth outlasts the deadline](deep-link-cap-outlasts-the-deadline.md)
 - [The key of a removed site stays valid](removed-sites-key-stays-valid.md)
@@ -157,6 +156,7 @@
 - [A former only voter deposes the majority](reverted-sole-voter-deposes-majority.md)
 - [A former owner kept its privileges](former-owner-keeps-privileges.md)
 - [A former serial column repeated its identity values after a restore](identity-after-serial-restarts-after-restore.md)
+- [A forwarded cancel request arrived late, and canceled the next statement](late-cancel-ends-next-statement.md)
 - [A function captured a call in a stored definition](replaced-function-captures-stored-call.md)
 - [A function with an empty search path stored any value in a generated column](hardened-function-stores-generated-value.md)
 - [A function's result was exempt like an escrow column](function-result-escapes-certification.md)
@@ -400,6 +400,7 @@
 - [After 40003, a statement's name had an unacknowledged text](retracted-deallocate-keeps-new-text.md)
 - [After 40003, psycopg's prepared statement was missing](retracted-parse-breaks-connection.md)
 - [After a change of `application_name`, a read lacked that client's commit](application-name-change-misses-own-commit.md)
+- [After a full disk, a site stayed `disk_failed`](site-never-resumes-after-full-disk.md)
 - [After a partial replay, `ctid` named another row](partial-replay-keeps-old-ctid.md)
 - [After a repeated join, a selected key did not identify its escrow row](repeated-join-misattributes-escrow-read.md)
 - [After a self-join, an escrow read counts for the wrong row](self-join-misattributes-escrow-read.md)
@@ -623,6 +624,7 @@
 - [Shifted unique values with a USING conversion stop a subscriber](converted-unique-values-stop-subscriber.md)
 - [SKIP LOCKED on a table that its transaction had built locked other rows at each site](skip-locked-after-build-diverges.md)
 - [SKIP LOCKED repeated its request behind a waiter](skip-locked-spins-behind-waiter.md)
+- [SKIP LOCKED returns claimed rows out of their ORDER BY](claimed-rows-ignore-order-by.md)
 - [Some statements lacked PostgreSQL's privilege checks](missing-privilege-checks.md)
 - [Spilled wide rows got 53200](spilled-wide-rows-run-out-of-memory.md)
 - [Statements queued for workers without a bound](statements-queue-for-workers.md)
@@ -643,6 +645,7 @@
 - [The idle timeout ended a client that was reading](idle-timeout-ends-reading-client.md)
 - [The last site quarantines the only copy](last-site-quarantines-only-copy.md)
 - [The LIMIT of a locking cursor counts skipped rows](locking-cursor-limit-counts-changed-rows.md)
+- [The outcome of a build depended on each site's cache of plans](build-commit-depends-on-plan-cache.md)
 - [The outcome of a build depended on each site's cache of regular expressions](build-commit-depends-on-regex-cache.md)
 - [The owner of a partitioned table ran its code as the owner of a partition](partition-runs-code-as-another-owner.md)
 - [The packaged PgBouncer configuration needed a driver setting that only its test had](pgbouncer-needs-undocumented-setting.md)
