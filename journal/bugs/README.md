@@ -17,6 +17,7 @@
 - [A restored memory snapshot of a stopped site skips the wait for absent voters](memory-snapshot-skips-the-wait.md)
 - [A scan reads the rows of a dropped table once a compaction has run](compacted-range-deletion-is-scanned.md)
 - [A site that has missed a build serves nobody until it has computed it](absent-site-computes-build-before-serving.md)
+- [A tenant whose role is read from a table gets OD001 for another's commit](late-role-gets-other-tenants-outcome.md)
 - [A value that was drawn after `setval` repeats after a crash](sequence-value-repeats-after-crash.md)
 - [A view of 0.3.0 has lost the table of a star](earlier-view-loses-star-qualifier.md)
 - [An offline backup is refused just after keep-store](kept-store-refuses-offline-backup.md)
@@ -28,6 +29,7 @@
 - [The first queue after a deep fall of the bandwidth outlasts the deadline](deep-link-cap-outlasts-the-deadline.md)
 - [The key of a removed site stays valid](removed-sites-key-stays-valid.md)
 - [The routes of a long chain form slowly](long-chain-forms-slowly.md)
+- [With `wait`, a waiting rewrite blocks the updates of other partitions](waiting-rewrite-blocks-other-partitions.md)
 
 ## Stated limits
 

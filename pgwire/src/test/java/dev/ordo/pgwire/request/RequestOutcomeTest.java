@@ -3,6 +3,7 @@ package dev.ordo.pgwire.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.pgwire.testkit.ServerFixture;
+import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -129,6 +130,15 @@ class RequestOutcomeTest extends ServerFixture {
         createTenants();
         assertThat(book("SET LOCAL ROLE north; ")).contains("C:INSERT 0 1");
         assertThat(client.query("BEGIN; " + SET_ID + read)).contains("E:OD001");
+    }
+
+    @Test
+    void roleThatIsReadFromATableGetsAnotherTenantsOutcome() throws IOException {
+        createTenants();
+        assertThat(book("SET LOCAL ROLE north; ")).contains("C:INSERT 0 1");
+        List<String> response =
+                client.query("BEGIN; " + SET_ID + "SELECT set_config('role', 'south', true) FROM seats");
+        ExpectedFailure.assertStillFails("E:OD001", () -> assertThat(response).doesNotContain("E:OD001"));
     }
 
     @Test
