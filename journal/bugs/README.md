@@ -4,6 +4,7 @@
 
 - [A backup after a second forced recovery is not rolled forward from a shared archive](backup-after-second-forced-recovery.md)
 - [A bridge that has just restarted stalls the sites behind it](restarted-bridge.md)
+- [A CHECK with a pattern in an array never commits beside many updates](pattern-in-array-exceeds-commit-work.md)
 - [A clock that leads by under 0.4 s makes a restore omit commits](slightly-fast-clock-shortens-restore.md)
 - [A contended `setval` gets its answer after a minute](contended-setval-answers-late.md)
 - [A filtered DELETE on partitions, or under a policy with a setting, conflicts with the rows that it rejects](filtered-scan-conflicts-with-rejected-rows.md)

@@ -2,10 +2,12 @@ package dev.ordo.statemachine.build;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,8 +25,18 @@ class RegexChargeTest {
         assertThat(runMigration(pattern + 2, isConstant, true)).isEqualTo(expectedOutcome);
     }
 
-    /** The first row for which the build evaluates pattern is written after its seal. */
+    @Test
+    void patternOfAConstantArrayIsChargedForEachRow() {
+        String outcome = runMigration("z[üu]rich-array", "ANY (ARRAY['z[üu]rich-array'])", false);
+        ExpectedFailure.assertStillFails("40001", () -> assertThat(outcome).isEqualTo("committed"));
+    }
+
     private static String runMigration(String pattern, boolean isConstant, boolean isCached) {
+        return runMigration(pattern, isConstant ? "'" + pattern + "'" : "note", isCached);
+    }
+
+    /** The first row for which the build evaluates pattern is written after its seal. */
+    private static String runMigration(String pattern, String operand, boolean isCached) {
         VirtualCluster cluster = new VirtualCluster(1);
         TestClient client = cluster.connect(1);
         TestClient writer = cluster.connect(1);
@@ -32,7 +44,7 @@ class RegexChargeTest {
         if (isCached) {
             client.run("SELECT $1::text ~* $2", "x", pattern);
         }
-        client.execute("CREATE INDEX ON orders (id) WHERE note ~* " + (isConstant ? "'" + pattern + "'" : "note"));
+        client.execute("CREATE INDEX ON orders (id) WHERE note ~* " + operand);
         cluster.await(client.getTransaction().prepareCommit(BlockingMode.BLOCKING));
         writer.run("INSERT INTO orders VALUES (0, $1)", pattern);
         try {
