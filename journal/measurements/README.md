@@ -6,6 +6,7 @@
 - [What a fault costs its region and the others](faults-by-region.md)
 - [Can the checks fail?](planted-bugs.md)
 - [Two generated tests, and whether they can fail](generated-tests.md)
+- [Independent checks of the fixes of 0.5.0](independent-checks-of-0.5.0.md)
 - [An independent check of release 0.4.0](independent-check-of-0.4.0.md)
 - [An independent check of row deltas, failover and the upgrade](independent-check-of-row-deltas.md)
 - [An independent check of partial replay, failover, storage and builds](independent-check-of-replay-failover-and-builds.md)
@@ -33,4 +34,5 @@
 - [The first run of checkouts on nine machines](first-run-of-checkouts-on-nine-machines.md)
 - [Releases 0.2.0 and 0.3.0 at 40 GB](earlier-releases-at-40-gb.md)
 - [Release 0.4.0 at 40 GB on nine machines](release-on-nine-machines.md)
+- [The cost of the fixes of 0.5.0](cost-of-the-fixes-of-0.5.0.md)
 - [The CPU time of 0.4.0 on one machine](cpu-time-of-0.4.0.md)

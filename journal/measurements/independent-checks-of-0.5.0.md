@@ -1,0 +1,29 @@
+# Independent checks of the fixes of 0.5.0
+
+All ran on one virtual machine of 32 cores, which other tests shared unless a row says otherwise. [The bugs](../bugs/README.md) have each find.
+
+## Tests that read the code
+
+| Part | Commit | Finds | The worst |
+| --- | --- | --- | --- |
+| Core | e16199f4 | 5 | A duplicate `regclass` key beside a build halted all sites |
+| Clients and connectors | e16199f4 | 11 | A COPY beside DDL lost rows; a procedure's ROLLBACK was committed |
+| Operator's tools | e16199f4 | 6 | A full disk beside a dead site stopped the cluster |
+| Fixes of SQL and privileges | To 367fb8c1 | 11 | Three more ways into another role |
+| Fixes of locks and builds | To 9346570b | 9 | A fix made a build depend on each site's cache of patterns, and lost a commit |
+| Fixes of the stream, backups and the upgrade | To 3e8844bb | 4 | A replaced publication hid changes |
+| Fixes of the store, takeovers and request ids | bbbb81e3 | 5 | A fix kept a site from resuming after a full disk |
+| The last fixes | e0775f93 | 3 | A tenant gets OD001 for another's commit |
+
+Of the 32 finds in the fixes, 19 were regressions (model-labelled). Only read, and not run, were the fixes of a replay's depth, of the voters of builds, of the plan cache in builds, and
+the second fixes of full disks and of cancel requests.
+
+## Records under faults
+
+| Run | Commit | Attempts | Faults | Result |
+| --- | --- | --- | --- | --- |
+| A mixed load that PostgreSQL repeats in the stream's order; 3 sites, a standby and a replica | 0ba0c430 | 58,603 and 29,398 | 26 and 12 | No loss, divergence or wrong answer. Six answers took 3.00 to 3.25 s while all sites restarted. The known conflict of filtered scans showed in 9 of 9 probes. A site with slow fsyncs left service for 6 s, as documented, and one lock violation was an error of the checker |
+| `ordo fault-test --sites 9 --standbys 1 --replicas 1 --consumers 1 --rate 500 --random 20 --seed 20270110` | 0ba0c430 | 1,392,757 | 20 | All checks passed. The longest answer at a connected site took 1,782 ms, and 30,079 transactions were in flight in the view change |
+
+The two ran at the same time, on 16 cores each, with a steal of about 6% and load averages of up to 63. The first covers 125 of 211 listed promises, at about 200 attempts a second,
+and had no full disk, overlapping faults or mixed releases.
