@@ -46,14 +46,9 @@ final class Connectivity {
             }
         }
         for (int site : sites) {
-            RangeSet<Long> faults = TreeRangeSet.create();
-            history.faults().stream()
-                    .filter(fault -> fault.effect() == Effect.UNAVAILABLE
-                            && fault.sites().contains(site))
-                    .forEach(fault -> faults.add(Range.closedOpen(fault.startMicros(), fault.endMicros())));
-            addOutages(site, faults);
+            addOutages(site, collectWindows(history, Effect.UNAVAILABLE, site));
         }
-        RangeSet<Long> majorityOutages = findMajorityOutages(isReplica);
+        RangeSet<Long> majorityOutages = findMajorityOutages(history, isReplica);
         sites.forEach(site -> addOutages(site, majorityOutages));
     }
 
@@ -67,6 +62,14 @@ final class Connectivity {
 
     List<Recovery> getRecoveries() {
         return recoveries;
+    }
+
+    private static RangeSet<Long> collectWindows(History history, Effect effect, int site) {
+        RangeSet<Long> windows = TreeRangeSet.create();
+        history.faults().stream()
+                .filter(fault -> fault.effect() == effect && fault.sites().contains(site))
+                .forEach(fault -> windows.add(Range.closedOpen(fault.startMicros(), fault.endMicros())));
+        return windows;
     }
 
     private void addOutages(int site, RangeSet<Long> faults) {
@@ -84,10 +87,12 @@ final class Connectivity {
         }
     }
 
-    private RangeSet<Long> findMajorityOutages(IntPredicate isReplica) {
+    private RangeSet<Long> findMajorityOutages(History history, IntPredicate isReplica) {
         var outageCountChanges = new TreeMap<Long, Integer>();
         var outagesByVoter = Maps.filterKeys(outagesBySite, site -> !isReplica.test(site));
-        for (RangeSet<Long> outages : outagesByVoter.values()) {
+        for (var voter : outagesByVoter.entrySet()) {
+            RangeSet<Long> outages = TreeRangeSet.create(voter.getValue());
+            outages.removeAll(collectWindows(history, Effect.REPLACED, voter.getKey()));
             for (Range<Long> outage : outages.asRanges()) {
                 outageCountChanges.merge(outage.lowerEndpoint(), 1, Integer::sum);
                 outageCountChanges.merge(outage.upperEndpoint(), -1, Integer::sum);

@@ -13,7 +13,9 @@ public record FaultWindow(String name, Effect effect, Set<Integer> sites, long s
         /** They may fail to answer. Without sites, the fault must disturb nobody. */
         UNAVAILABLE,
         /** They run, but reach no majority at any time in the window. An {@link #UNAVAILABLE} one encloses it. */
-        CUT_OFF
+        CUT_OFF,
+        /** Their connected standbys have their votes, so their outages do not count against the majority. */
+        REPLACED
     }
 
     public FaultWindow {

@@ -285,6 +285,16 @@ class HistoryAnalysisTest {
     }
 
     @Test
+    void countsStandbyTowardsMajorityAfterTakeover() {
+        excusesAllSitesWithoutMajority();
+        addFault(Effect.REPLACED, 500, 1000, 2);
+        assertFailures();
+        faults.removeLast();
+        addFault(Effect.REPLACED, 0, 1000, 2);
+        assertFailures(Check.AVAILABILITY);
+    }
+
+    @Test
     void findsStallAndMissingRecovery() {
         addAttempt(0, append(X, 1));
         addAttempt(70_000, append(X, 2));

@@ -13,6 +13,7 @@ import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ final class FaultInjector {
 
     private final PrintStream output;
     private final Map<Integer, Long> outageStartMicrosBySite = new ConcurrentSkipListMap<>();
+    private final Map<Integer, Long> takeoverMicrosByVoter = new HashMap<>();
     private final Set<Integer> pausedSites = new HashSet<>();
     private final Set<Integer> stoppedSites = new HashSet<>();
     private final List<String> failures = new ArrayList<>();
@@ -109,6 +111,11 @@ final class FaultInjector {
         sites.forEach(site -> outageStartMicrosBySite.putIfAbsent(site, HistoryClock.getMicros()));
     }
 
+    /** Counts the standby of {@code voter} towards the majority until the next {@link #repair}. No fault may hit it meanwhile. */
+    void recordTakeover(int voter) {
+        takeoverMicrosByVoter.put(voter, HistoryClock.getMicros());
+    }
+
     void kill(Set<Integer> sites) throws IOException, InterruptedException {
         expectOutage(sites);
         log("kill " + sites);
@@ -181,21 +188,18 @@ final class FaultInjector {
             cluster.startSite(site);
         }
         stoppedSites.clear();
-        recordOutages();
+        recordWindows(Effect.UNAVAILABLE, outageStartMicrosBySite);
         waitUntilActive(new TreeSet<>(cluster.getNodeIds()));
+        recordWindows(Effect.REPLACED, takeoverMicrosByVoter);
         StandbyFaults.restoreVoters(this);
     }
 
-    private void recordOutages() throws IOException {
-        for (var outage : outageStartMicrosBySite.entrySet()) {
+    private void recordWindows(Effect effect, Map<Integer, Long> startMicrosBySite) throws IOException {
+        for (var start : startMicrosBySite.entrySet()) {
             history.appendFault(new FaultWindow(
-                    faultName,
-                    Effect.UNAVAILABLE,
-                    Set.of(outage.getKey()),
-                    outage.getValue(),
-                    HistoryClock.getMicros()));
+                    faultName, effect, Set.of(start.getKey()), start.getValue(), HistoryClock.getMicros()));
         }
-        outageStartMicrosBySite.clear();
+        startMicrosBySite.clear();
     }
 
     /** A site that has exited is reported as a failure and started again, so that the other checks can run. */

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** Faults of a region's voter and its standby. Each ends with the votes back at the founding voters, which the history checks count. */
+/** Faults of a region's voter and its standby. Each ends with the votes back at the founding voters. */
 final class StandbyFaults {
     private record Region(int voter, int standby) {}
 
@@ -119,6 +119,7 @@ final class StandbyFaults {
             List<Integer> voters = listVoters(faults, region.standby());
             return voters.contains(region.standby()) && !voters.contains(region.voter());
         });
+        faults.recordTakeover(region.voter());
         faults.log("standby %d has the vote of %d".formatted(region.standby(), region.voter()));
     }
 
