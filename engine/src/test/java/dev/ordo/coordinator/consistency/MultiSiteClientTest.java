@@ -3,6 +3,7 @@ package dev.ordo.coordinator.consistency;
 import static dev.ordo.testkit.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import java.time.Duration;
@@ -48,6 +49,15 @@ class MultiSiteClientTest {
         cluster.getSite(2).setCutOff(true);
         cluster.connect(1, "reports").run(INCREMENT);
         assertThat(catchError(() -> otherReader.run(READ)).code()).isEqualTo("57P03");
+    }
+
+    @Test
+    void failoverFromSilentSiteDelaysCommitBeyondShortLease() {
+        cluster.getSite(2).setCutOff(true);
+        long delayMillis = measureMillis(() -> cluster.connect(1, "reports").run(INCREMENT));
+
+        assertThat(delayMillis).isLessThan(2000);
+        ExpectedFailure.assertStillFails("800L", () -> assertThat(delayMillis).isLessThan(800));
     }
 
     @ParameterizedTest

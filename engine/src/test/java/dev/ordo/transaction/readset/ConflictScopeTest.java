@@ -3,7 +3,9 @@ package dev.ordo.transaction.readset;
 import static dev.ordo.testkit.TestClient.catchError;
 import static dev.ordo.testkit.TestClient.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
@@ -214,6 +216,31 @@ class ConflictScopeTest {
         assertThat(catchError(client::commit).detail())
                 .endsWith(
                         "cannot be replayed: replay does not support pg_backend_pid(). Statement: UPDATE trips SET sold = sold + pg_backend_pid()");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TYPE state ADD VALUE 'paid'", "ALTER ROLE clerk RENAME TO cashier"})
+    void changeOfUnusedObjectAbortsCertifiedTransaction(String ddl) {
+        client.execute("CREATE TYPE state AS ENUM ('new')");
+        client.run("CREATE ROLE clerk");
+        cluster.settle();
+        client.execute("UPDATE trips SET sold = sold + pg_backend_pid()");
+        other.run(ddl);
+
+        ExpectedFailure.assertStillFails("SQLSTATE 40001", this::assertCommits);
+    }
+
+    @Test
+    void relativeUpdateWithUnreplayableFunctionAborts() {
+        client.execute("UPDATE trips SET sold = sold + length(to_char(1, 'FM9')) WHERE id = 1");
+        other.run("UPDATE trips SET sold = sold + 1 WHERE id = 1");
+
+        ExpectedFailure.assertStillFails("SQLSTATE 40001", this::assertCommits);
+    }
+
+    private void assertCommits() {
+        SqlException error = catchThrowableOfType(SqlException.class, client::commit);
+        assertThat(error).withFailMessage(() -> "SQLSTATE " + error.code()).isNull();
     }
 
     @Test
