@@ -66,7 +66,7 @@ The suite hardly counts the calls of volatile functions. 184 statements that do 
 | `hashtext`; `to_char` of a float; the last digit of transcendental functions | Stored indexes depend on the values |
 | `N'...'` keeps trailing spaces; a client's row limit does not stop a query with side effects | A change would silently drop data or writes of existing programs |
 | TRUNCATE under a cursor; `FOR UPDATE` in a read-only transaction; untyped parameters; arguments beside an infinite date | PostgreSQL only raises an error, and Ordo's result is consistent |
-| Volatile calls in `EXISTS`, in equal window calls, and in a set-returning SQL function under a limit | The counts follow from PostgreSQL's plans. Not attempted |
+| Volatile calls in the select list of `EXISTS`, and in a set-returning SQL function under a limit | The counts follow from PostgreSQL's plans. Not attempted |
 
 ## Decisions
 

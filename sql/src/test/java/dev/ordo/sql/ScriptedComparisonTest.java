@@ -53,6 +53,7 @@ class ScriptedComparisonTest {
                 "printed_definitions",
                 "volatile_evaluation",
                 "side_effects",
+                "volatile_conditions",
                 "names_and_records",
                 "analysis"
             })

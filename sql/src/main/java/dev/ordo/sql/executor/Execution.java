@@ -29,6 +29,8 @@ import dev.ordo.sql.type.WorkBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -113,6 +115,7 @@ public final class Execution extends ForwardingContext implements CatalogContext
     public boolean isMaintainingIndex;
 
     private @Nullable SqlTimeZone overridingZone;
+    private @Nullable Random seededRandom;
     private @Nullable ProcedureCalls procedureCalls;
     private @Nullable Boolean isRestoringDump;
     private @Nullable Map<Integer, long[]> keyHashesByIndexOid;
@@ -557,6 +560,22 @@ public final class Execution extends ForwardingContext implements CatalogContext
     @Override
     public SqlTimeZone getTimeZone() {
         return overridingZone != null ? overridingZone : context.getTimeZone();
+    }
+
+    @Override
+    public long nextRandomLong() {
+        return seededRandom != null ? seededRandom.nextLong() : context.nextRandomLong();
+    }
+
+    /** Returns the result of condition, whose random values seed determines. */
+    public boolean runWithRandomSeed(long seed, BooleanSupplier condition) {
+        Random outerRandom = seededRandom;
+        seededRandom = new Random(seed); // Its algorithm is the same in every JDK.
+        try {
+            return condition.getAsBoolean();
+        } finally {
+            seededRandom = outerRandom;
+        }
     }
 
     /** Runs action as if the session had zone. */

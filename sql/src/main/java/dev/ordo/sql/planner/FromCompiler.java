@@ -28,6 +28,7 @@ import dev.ordo.sql.planner.optimizer.NamedValue;
 import dev.ordo.sql.planner.optimizer.PhysicalPlan;
 import dev.ordo.sql.planner.optimizer.ScalarFactory;
 import dev.ordo.sql.planner.optimizer.UnusedJoins;
+import dev.ordo.sql.planner.optimizer.VolatileConditions;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -81,7 +82,19 @@ final class FromCompiler {
 
     private From compileItem(BoundFromItem item, RangeScope lateralScope) {
         int volatileCount = context.volatileCount;
-        From from = context.budget.descend(1, () -> switch (item) {
+        VolatileConditions.Position position = item instanceof BoundFromItem.SubqueryRange range && range.isLateral()
+                ? VolatileConditions.Position.LATERAL_ITEM
+                : VolatileConditions.Position.FROM_ITEM;
+        From from = context.budget.descend(
+                1, () -> context.volatileConditions.compileItem(position, () -> compileSource(item, lateralScope)));
+        if (context.volatileCount != volatileCount) {
+            context.volatileSources.registerItem(from.source);
+        }
+        return from;
+    }
+
+    private From compileSource(BoundFromItem item, RangeScope lateralScope) {
+        return switch (item) {
             case BoundFromItem.RelationRange range -> compileRelation(range);
             case BoundFromItem.ExpandedView view -> compileView(view);
             case BoundFromItem.SiteRange range -> compileSiteRelation(range);
@@ -95,11 +108,7 @@ final class FromCompiler {
                         CompiledRange::ofPositions);
             case BoundFromItem.FunctionRange range -> compileFunction(range, lateralScope);
             case BoundFromItem.Join join -> compileJoin(join, lateralScope);
-        });
-        if (context.volatileCount != volatileCount) {
-            context.volatileSources.registerItem(from.source);
-        }
-        return from;
+        };
     }
 
     private QueryPosition getPositionOf(BoundFromItem.Range range) {
@@ -339,7 +348,9 @@ final class FromCompiler {
         List<Scalar> conditions =
                 new ExpressionCompiler(context, new RangeScope(outerScope, ranges)).compileConjuncts(join.condition());
         LogicalPlan source = switch (type) {
-            case INNER -> LogicalPlan.InnerJoin.create(List.of(left.source, right.source), conditions);
+            case INNER ->
+                context.volatileConditions.filter(
+                        LogicalPlan.InnerJoin.create(List.of(left.source, right.source), List.of()), conditions);
             case LEFT, FULL -> new LogicalPlan.OuterJoin(left.source, right.source, conditions, type == JoinType.FULL);
             case RIGHT -> new LogicalPlan.OuterJoin(right.source, left.source, conditions, false);
         };

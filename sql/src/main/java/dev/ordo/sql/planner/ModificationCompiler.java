@@ -136,7 +136,8 @@ final class ModificationCompiler {
         isolateConditions(true);
         FromCompiler.From from = joinTarget(update.from());
         ExpressionCompiler expressions = new ExpressionCompiler(context, from.createScope(outerScope));
-        LogicalPlan source = from.source().filter(expressions.compileConjuncts(update.where()));
+        LogicalPlan source =
+                context.volatileConditions.filter(from.source(), expressions.compileConjuncts(update.where()));
         Map<Integer, Scalar> assignments = compileAssignments(update.assignments(), expressions);
         TableTriggers.Selection triggers = selectTriggers(TriggerEvent.UPDATE, assignments.keySet());
         List<NamedValue> returning = compileReturning(update.returning(), expressions);
@@ -184,7 +185,8 @@ final class ModificationCompiler {
         TableTriggers.Selection triggers = selectTriggers(TriggerEvent.DELETE, Set.of());
         FromCompiler.From from = joinTarget(delete.using());
         ExpressionCompiler expressions = new ExpressionCompiler(context, from.createScope(outerScope));
-        LogicalPlan source = from.source().filter(expressions.compileConjuncts(delete.where()));
+        LogicalPlan source =
+                context.volatileConditions.filter(from.source(), expressions.compileConjuncts(delete.where()));
         List<NamedValue> returning = compileReturning(delete.returning(), expressions);
         restrictRows(PolicyCommand.Operation.DELETE);
         CompiledQuery prepared = prepareInput(source, List.of(), readWholeRow(), true);

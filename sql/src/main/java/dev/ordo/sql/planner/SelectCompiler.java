@@ -75,9 +75,11 @@ final class SelectCompiler {
 
     private CompiledQuery compileClauses() {
         targets = expressions.compileColumns(select.columns());
+        block.windows.endSelectList();
         Scalar fetchCondition = context.isLockingCursor ? addRowVersions() : null;
         int columnCount = targets.size();
-        source = EvaluationOrder.orderConditions(source.filter(expressions.compileConjuncts(select.where())), context);
+        source = EvaluationOrder.orderConditions(
+                context.volatileConditions.filter(source, expressions.compileConjuncts(select.where())), context);
         List<Scalar> having = compileHaving(select.having());
         List<Integer> sortTargets = query.orderBy().stream()
                 .map(key -> findOrAddTarget(key.value()))
@@ -233,7 +235,8 @@ final class SelectCompiler {
             block.setCalls.removeIf(call -> groupedSetSlots.get(call.slot()));
         }
         BitSet groupSlots = LogicalPlan.intersect(collectReadSlots(having), source.outputs);
-        source = new LogicalPlan.Grouping(source, keys, groupSlots, block.aggregates).filter(having);
+        source = context.volatileConditions.filter(
+                new LogicalPlan.Grouping(source, keys, groupSlots, block.aggregates), having);
     }
 
     /** Returns the slots that the expressions after the grouping read. */

@@ -5,6 +5,7 @@ import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.expression.Call;
+import dev.ordo.sql.executor.expression.MemoizedCondition;
 import dev.ordo.sql.executor.expression.Quantified;
 import dev.ordo.sql.executor.expression.SpecialFormExpression;
 import dev.ordo.sql.executor.expression.Subquery;
@@ -31,6 +32,7 @@ final class SubqueryCompiler {
     /** With the scope that gives its ids their meaning, it identifies the value. */
     private final BoundExpression expression;
 
+    private final List<MemoizedCondition> memoizedConditions = new ArrayList<>();
     private final CompiledQuery query;
     private final boolean isVolatile;
 
@@ -39,7 +41,11 @@ final class SubqueryCompiler {
         this.context = expressions.context;
         this.expression = expression;
         int volatileCount = context.volatileCount;
-        this.query = context.queries.compile(bound, expressions.scope, QueryPosition.REPEATED);
+        this.query = context.volatileConditions.compileSubquery(
+                expression instanceof BoundExpression.Subquery subquery
+                        && subquery.kind() == BoundExpression.SubqueryKind.EXISTS,
+                memoizedConditions,
+                () -> context.queries.compile(bound, expressions.scope, QueryPosition.REPEATED));
         this.isVolatile = context.volatileCount != volatileCount;
         context.planDependentCount += context.isPlanDependent(query.source()) ? 1 : 0;
     }
@@ -226,6 +232,7 @@ final class SubqueryCompiler {
                 value,
                 outerSlots,
                 isVolatile && isCorrelated,
+                memoizedConditions,
                 context.allocateState());
         context.subqueries.add(subquery);
         return subquery;

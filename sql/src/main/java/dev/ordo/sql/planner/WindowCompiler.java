@@ -14,9 +14,11 @@ import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles the window function calls of one SELECT. */
@@ -38,6 +40,11 @@ final class WindowCompiler {
     private final List<Scalar> inputExpressions = new ArrayList<>();
     private final Map<Scalar, Scalar.Slot> volatileKeySlots = new LinkedHashMap<>();
 
+    /** The slots of the results of the calls with a volatile argument or filter. */
+    private final Set<Scalar> volatileResults = new HashSet<>();
+
+    private boolean isInSelectList = true;
+
     WindowCompiler(CompilerContext context) {
         this.context = context;
     }
@@ -56,11 +63,16 @@ final class WindowCompiler {
         return results.isEmpty();
     }
 
-    /** Returns the slot of the result of call, or of an equal earlier one. */
+    /** Lets the keys of ORDER BY and DISTINCT ON refer to the volatile calls of the select list. */
+    void endSelectList() {
+        isInSelectList = false;
+    }
+
+    /** Returns the slot of the result of call, or of an equal earlier one. Each volatile call of the select list has its own. */
     Scalar compileCall(ExpressionCompiler expressions, BoundExpression.WindowCall call) {
         context.budget.chargeSteps(calls.size());
         int index = calls.indexOf(call);
-        if (index >= 0) {
+        if (index >= 0 && !(isInSelectList && volatileResults.contains(results.get(index)))) {
             return results.get(index);
         }
         results.add(addCall(expressions, call));
@@ -88,6 +100,9 @@ final class WindowCompiler {
                 aggregate == null ? compileArguments(expressions, call.call()) : aggregate.getExpressions();
         inputExpressions.addAll(arguments);
         Scalar.Slot result = context.createSlot(call.type(), name);
+        if (arguments.stream().anyMatch(Scalar::isVolatile) && !context.catalog.hasVersion5Semantics()) {
+            volatileResults.add(result);
+        }
         callsByWindow
                 .computeIfAbsent(key, _ -> new ArrayList<>())
                 .add(new Window.WindowCall(

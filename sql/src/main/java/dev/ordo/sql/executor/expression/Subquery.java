@@ -32,11 +32,13 @@ public final class Subquery extends Scalar {
     private final Operator input;
     private final Scalar value;
     private final int[] outerSlots;
+    private final List<MemoizedCondition> memoizedConditions;
     private final int stateIndex;
 
     /**
      * @param identity equal for subqueries that compute the same value
      * @param isVolatile whether every evaluation has to run the query
+     * @param memoizedConditions those of input, which have new results in each run
      */
     public Subquery(
             Kind kind,
@@ -46,12 +48,14 @@ public final class Subquery extends Scalar {
             Scalar value,
             BitSet outerSlots,
             boolean isVolatile,
+            List<MemoizedCondition> memoizedConditions,
             int stateIndex) {
         super(type, List.of(kind, identity, outerSlots), isVolatile, List.of());
         this.kind = kind;
         this.input = input;
         this.value = value;
         this.outerSlots = outerSlots.stream().toArray();
+        this.memoizedConditions = List.copyOf(memoizedConditions);
         this.stateIndex = stateIndex;
     }
 
@@ -71,6 +75,9 @@ public final class Subquery extends Scalar {
                 return cached.value;
             }
             cached.memory.release();
+        }
+        for (MemoizedCondition condition : memoizedConditions) {
+            condition.reset(frame);
         }
         MemoryAccount memory = new MemoryAccount(frame.execution);
         Object result;

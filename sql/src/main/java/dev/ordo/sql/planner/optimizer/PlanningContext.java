@@ -25,6 +25,7 @@ public abstract class PlanningContext {
     public final ScalarFactory scalars;
     public final PhysicalPlanner planner;
     public final VolatileSources volatileSources;
+    public final VolatileConditions volatileConditions;
     public final WidenedDates widenedDates;
     final Selectivities selectivities;
 
@@ -67,6 +68,7 @@ public abstract class PlanningContext {
         this.scalars = new ScalarFactory(this);
         this.planner = new PhysicalPlanner(this);
         this.volatileSources = new VolatileSources(this);
+        this.volatileConditions = new VolatileConditions(this);
         this.widenedDates = new WidenedDates(this);
         this.selectivities = new Selectivities(this);
     }

@@ -44,6 +44,12 @@ public final class VolatileSources {
         }
     }
 
+    /** Returns source as one input of a join, which runs it once. */
+    LogicalPlan isolate(LogicalPlan source) {
+        indivisibleSources.add(source);
+        return new LogicalPlan.Projection(source, List.of(), List.of());
+    }
+
     /** Returns whether running source for each lookup would differ from looking its rows up in the result of one run. */
     boolean isIndivisible(LogicalPlan source) {
         return contains(source, indivisibleSources::contains);
