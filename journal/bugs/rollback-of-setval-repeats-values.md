@@ -15,7 +15,7 @@ client have applied it.
 
 Rejected: advancing the counter at the draw. Other sessions would continue after it, and the commit would set it back.
 
-Cost: a new message, from cluster version 4; until then the values repeat. Such a ROLLBACK takes two commit latencies. As in
-PostgreSQL, a crash can repeat the values of a transaction that was open.
+Cost: a new message, from cluster version 4; until then the values repeat. Such a ROLLBACK takes two commit latencies. A crash
+needs [a deferred skip](sequence-value-repeats-after-crash.md).
 
 Test: `SetvalRollbackTest`, `SequenceCounterTest`.

@@ -1,14 +1,22 @@
 # A value that was drawn after `setval` repeats after a crash
 
-Status: open
+Status: fixed
 
 Found by the independent test of recorded bugs at e16199f4.
 
 Symptom: `BEGIN; SELECT setval('s', 100); SELECT nextval('s')` gives 101, the site is killed, and another site later gives 101. The first transaction has not committed.
 
-Cause: `setval` is a write of its transaction, and only [a rollback](rollback-of-setval-repeats-values.md) skips the values that were drawn after it.
+Cause: `setval` is a write of its transaction, and only [a rollback](rollback-of-setval-repeats-values.md) skipped the values that were drawn after it.
 
-Not yet tried: a message before each such draw that names the values, and takes effect only if the site is lost before the transaction ends. Advancing the counter at
-once is wrong, because the commit would set it back below the values that other sessions have drawn meanwhile.
+Fix: before such a draw returns, the site orders a deferred skip (`DeferredSkipTable`). It takes effect when the site leaves the view, rejoins or is removed, when a replica's
+run ends, and in a restore. The end of the transaction cancels it. If it has taken effect, the commit gets 40001, because it would set the counter back below later draws.
 
-Test: `SetvalRollbackTest.crashOfTheSiteRepeatsAValueThatWasDrawnAfterSetval` is expected to fail.
+A block that a failed range reservation had left to its connection ignored all skips, and so repeated values too. It is dropped now.
+
+Rejected: advancing the counter at once, or excluding the drawn range at once. Other sessions would continue after it, and the commit would set the counter back below their
+values. So while the transaction is open, other sessions still draw from the sequence's earlier position.
+
+Cost: from cluster version 6, two new messages. The first draw after `setval` takes a commit latency. The skip runs ahead by 32 values, and then by eight times as many each time, so
+a million draws wait seven times. A crash leaves that gap.
+
+Test: `SetvalRollbackTest`, from `crashOfTheSiteRepeatsNoValueThatWasDrawnAfterSetval` on.

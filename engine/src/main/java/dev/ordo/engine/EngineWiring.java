@@ -153,6 +153,7 @@ final class EngineWiring {
         intents = new RowIntents(config.siteId(), scheduler, submitter);
         schemaChangeQueue = new SchemaChangeQueue(scheduler, submitter, intents);
         sequences = new SequenceBlocks(scheduler, submitter);
+        stateMachine.getDeferredSkips().setSkipListener(sequences::dropSkippedValues);
         buildRunner = new BuildRunner(stateMachine.getBuilds(), scheduler, submitter);
         builds = new BuildCoordinator(config.siteId(), store, stateMachine.getBuilds(), cluster, scheduler, submitter);
         replicas = new ReplicaRuns(config.siteId(), store, attachments, submitter, scheduler.getNanoTime());

@@ -49,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the entries of the order to a store. One thread calls {@link #apply} and {@link #publish}. */
@@ -63,6 +64,7 @@ public final class StateMachine {
     private final RecentConflicts conflicts = new RecentConflicts();
     private final StoreWriter writer;
     private final SequenceCounters sequences;
+    private final DeferredSkipTable deferredSkips;
 
     /** Null while the store is empty. Such a site applies nothing: it waits for a copy of a peer's store. */
     private final @Nullable OrderState storedOrderState;
@@ -96,6 +98,7 @@ public final class StateMachine {
 
         this.writer = store.getWriter();
         this.sequences = new SequenceCounters(writer, catalogStore);
+        this.deferredSkips = new DeferredSkipTable(writer, sequences);
         this.storedOrderState = ClusterRecord.readOrderState(writer);
         this.record = ClusterRecord.read(writer, BlockingMode.BLOCKING);
         this.dictionary = new StatementDictionary(writer);
@@ -178,6 +181,7 @@ public final class StateMachine {
         }) {
             writer.deleteRange(SystemKeys.begin(kind).toByteArray(), SystemKeys.getEnd(kind));
         }
+        new DeferredSkipTable(writer, new SequenceCounters(writer, sqlEngine.getCatalogStore())).applySkips(_ -> true);
         SlotTable.dropRestoredSlots(writer, restoreTime);
         // The new cluster has no site and no entry of an earlier release.
         ClusterRecord record = ClusterRecord.read(writer, BlockingMode.BLOCKING);
@@ -209,6 +213,10 @@ public final class StateMachine {
 
     public BuildTable getBuilds() {
         return builds;
+    }
+
+    public DeferredSkipTable getDeferredSkips() {
+        return deferredSkips;
     }
 
     public LockTable getLocks() {
@@ -304,17 +312,17 @@ public final class StateMachine {
                 if (view.reason() == View.Reason.FORCED) {
                     changes.handleForcedView();
                 }
-                locks.handleView(
-                        entry.getSeqno(),
-                        siteId -> !ReplicaTable.isReplicaId(siteId)
-                                && !view.memberSiteIds().contains(siteId),
-                        record.getOrderedTimeMillis());
+                IntPredicate isAbsentSite = siteId -> !ReplicaTable.isReplicaId(siteId)
+                        && !view.memberSiteIds().contains(siteId);
+                locks.handleView(entry.getSeqno(), isAbsentSite, record.getOrderedTimeMillis());
+                deferredSkips.applySkips(isAbsentSite);
             }
             case Configuration configuration ->
                 previousConfiguration.sites().stream()
                         .filter(site -> configuration.findSite(site.id()).isEmpty())
                         .forEach(site -> {
                             chunks.discardSite(site.id());
+                            deferredSkips.applySkips(siteId -> siteId == site.id());
                             locks.handleRemoval(entry.getSeqno(), site.id(), record.getOrderedTimeMillis());
                         });
         }
@@ -358,6 +366,7 @@ public final class StateMachine {
     private void forgetSessions(int lostSiteId) {
         chunks.discardSite(lostSiteId);
         builds.discardSite(lostSiteId);
+        deferredSkips.applySkips(siteId -> siteId == lostSiteId);
         locks.releaseSites(getOrderState().getSeqno(), siteId -> siteId == lostSiteId);
     }
 
@@ -397,8 +406,9 @@ public final class StateMachine {
 
     private Outcome applyCommit(int originSiteId, Message.Commit commit, @Nullable SqlException refusal) {
         ChainLink link = ChainLink.findLink(commit);
+        SqlException earlierRefusal = refusal == null && link != null ? link.findRefusal(writer) : refusal;
         Outcome outcome = transactions.process(
-                originSiteId, commit, refusal == null && link != null ? link.findRefusal(writer) : refusal);
+                originSiteId, commit, earlierRefusal != null ? earlierRefusal : deferredSkips.findRefusal(commit));
         if (link != null && outcome.isCommitted()) {
             link.recordCommit(writer);
         }
@@ -433,6 +443,10 @@ public final class StateMachine {
                 return new Outcome.Answer(builds.updateBuild(originSiteId, update, record.getOrderedTimeMillis()));
             }
             case Message.SkipSequenceValues skip -> sequences.skipValues(skip);
+            case Message.DeferSequenceSkip deferred -> {
+                return new Outcome.Answer(deferredSkips.deferSkip(originSiteId, deferred));
+            }
+            case Message.CancelDeferredSkips cancel -> deferredSkips.cancelSkips(cancel.ticket());
             case Message.ReturnSequenceValues unused -> sequences.returnValues(unused);
             case Message.ChangeLock change -> {
                 return new Outcome.Answer(locks.change(getOrderState().getSeqno(), originSiteId, change));

@@ -82,16 +82,28 @@ public final class SequenceBlocks {
     public CompletableFuture<Submitter.Delivery> submitSkip(Message.SkipSequenceValues skip) {
         dropSkippedValues(skip);
         CompletableFuture<Submitter.Delivery> attempt = submitter.submit(skip);
-        retrySkip(skip, attempt);
+        retrySubmission(skip, attempt);
         return attempt;
     }
 
-    private void retrySkip(Message.SkipSequenceValues skip, CompletableFuture<Submitter.Delivery> attempt) {
+    /** Submits the cancellation of the deferred skips with ticket until it is ordered. */
+    public void cancelDeferredSkips(long ticket) {
+        Message cancel = new Message.CancelDeferredSkips(ticket);
+        retrySubmission(cancel, submitter.submit(cancel));
+    }
+
+    private void retrySubmission(Message message, CompletableFuture<Submitter.Delivery> attempt) {
         Futures.whenDone(attempt, delivery -> {
             if (!(delivery instanceof Submitter.Applied)) {
-                scheduler.schedule(() -> retrySkip(skip, submitter.submit(skip)), SKIP_RETRY_NANOS);
+                scheduler.schedule(() -> retrySubmission(message, submitter.submit(message)), SKIP_RETRY_NANOS);
             }
         });
+    }
+
+    /** Returns whether a skip has dropped the reserved values of sequence up to value. */
+    public boolean isSkipped(Sequence sequence, long value) {
+        Supply supply = suppliesByOid.get(sequence.oid());
+        return supply != null && supply.sequence.generation() == sequence.generation() && supply.isSkipped(value);
     }
 
     public void dropSkippedValues(Message.SkipSequenceValues skip) {
@@ -171,7 +183,7 @@ public final class SequenceBlocks {
         }
 
         synchronized void restoreValue(long value) {
-            if (value != lastRemovedValue || (skippedValue != null && !sequence.isBefore(skippedValue, value))) {
+            if (value != lastRemovedValue || isSkipped(value)) {
                 return;
             }
             if (usedCountOfFirstBlock == 0) {
@@ -183,6 +195,10 @@ public final class SequenceBlocks {
             }
             remainingCount++;
             lastRemovedValue = value - sequence.increment();
+        }
+
+        synchronized boolean isSkipped(long value) {
+            return skippedValue != null && !sequence.isBefore(skippedValue, value);
         }
 
         synchronized void skipValues(long lastValue) {

@@ -28,6 +28,7 @@ public final class SystemKeys {
     public static final char CHANGE_LOG = 'X';
     public static final char COMMIT_CHAIN = 'Z';
     public static final char BUILD = 'Y';
+    public static final char DEFERRED_SKIP = 'q';
 
     public static final byte[] REQUEST_BACKFILL = begin('Q').toByteArray();
     public static final byte[] ABSENT_LOCK_HOLDERS = begin(ROW_LOCKS).toByteArray();

@@ -151,6 +151,17 @@ public sealed interface Message {
     /** Makes a sequence continue after lastValue, unless it has passed it. Sites drop their reserved values up to it. */
     record SkipSequenceValues(int sequenceOid, int generation, long lastValue) implements Message {}
 
+    /**
+     * Stores skip, which takes effect if the origin is lost before {@link CancelDeferredSkips}. The answer is false if that has happened.
+     *
+     * @param ticket the random identity of the transaction that has drawn the values
+     * @param isFirst whether ticket has no earlier skip
+     */
+    record DeferSequenceSkip(long ticket, boolean isFirst, SkipSequenceValues skip) implements Message {}
+
+    /** Deletes the deferred skips of a transaction that has ended. */
+    record CancelDeferredSkips(long ticket) implements Message {}
+
     /** Has no effect on the state. Each site answers with {@link ReturnSequenceValues} if it has unused values. */
     record RecallSequenceValues(int sequenceOid) implements Message {}
 

@@ -71,6 +71,8 @@ public final class MessageCodec {
     // From cluster version 6.
     private static final int SEAL_BUILD = 118;
     private static final int REPORT_SEAL = 119;
+    private static final int DEFER_SEQUENCE_SKIP = 63;
+    private static final int CANCEL_DEFERRED_SKIPS = 64;
 
     private static final int ACQUIRE_ROW_LOCKS = 70;
     private static final int ACQUIRE_NEXT_LOCK = 71;
@@ -211,11 +213,15 @@ public final class MessageCodec {
                         .writeVarInt(reserve.valueCount());
             case Message.Define define ->
                 out.writeByte(DEFINE).writeSizedBytes(define.definition().getEncoding());
-            case Message.SkipSequenceValues skip ->
-                out.writeByte(SKIP_SEQUENCE_VALUES)
-                        .writeVarInt(skip.sequenceOid())
-                        .writeVarInt(skip.generation())
-                        .writeLong(skip.lastValue());
+            case Message.SkipSequenceValues skip -> encodeSkip(skip, out.writeByte(SKIP_SEQUENCE_VALUES));
+            case Message.DeferSequenceSkip deferred ->
+                encodeSkip(
+                        deferred.skip(),
+                        out.writeByte(DEFER_SEQUENCE_SKIP)
+                                .writeLong(deferred.ticket())
+                                .writeBoolean(deferred.isFirst()));
+            case Message.CancelDeferredSkips cancel ->
+                out.writeByte(CANCEL_DEFERRED_SKIPS).writeLong(cancel.ticket());
             case Message.RecallSequenceValues recall ->
                 out.writeByte(RECALL_SEQUENCE_VALUES).writeVarInt(recall.sequenceOid());
             case Message.ReturnSequenceValues unused ->
@@ -295,8 +301,9 @@ public final class MessageCodec {
             case BAR_GENERATED_REQUEST -> new Message.BarGeneratedRequest(GeneratedRequestId.parse(in.readString()));
             case IDENTIFIED_CHANGE -> new Message.IdentifiedChange(in.readLong(), in.readVarLong(), decodeMessage(in));
             case RESERVE_SEQUENCE -> new Message.ReserveSequence(in.readVarInt(), in.readVarInt(), in.readVarInt());
-            case SKIP_SEQUENCE_VALUES ->
-                new Message.SkipSequenceValues(in.readVarInt(), in.readVarInt(), in.readLong());
+            case SKIP_SEQUENCE_VALUES -> decodeSkip(in);
+            case DEFER_SEQUENCE_SKIP -> new Message.DeferSequenceSkip(in.readLong(), in.readBoolean(), decodeSkip(in));
+            case CANCEL_DEFERRED_SKIPS -> new Message.CancelDeferredSkips(in.readLong());
             case RECALL_SEQUENCE_VALUES -> new Message.RecallSequenceValues(in.readVarInt());
             case RETURN_SEQUENCE_VALUES ->
                 new Message.ReturnSequenceValues(in.readVarInt(), in.readVarInt(), in.readLong(), in.readLong());
@@ -319,6 +326,16 @@ public final class MessageCodec {
             case COMMAND -> new Message.Command(in.readSizedBytes());
             default -> throw new IllegalStateException("unknown message: type=" + type + "; upgrade this site");
         };
+    }
+
+    public static ByteWriter encodeSkip(Message.SkipSequenceValues skip, ByteWriter out) {
+        return out.writeVarInt(skip.sequenceOid())
+                .writeVarInt(skip.generation())
+                .writeLong(skip.lastValue());
+    }
+
+    public static Message.SkipSequenceValues decodeSkip(ByteReader in) {
+        return new Message.SkipSequenceValues(in.readVarInt(), in.readVarInt(), in.readLong());
     }
 
     private static ByteWriter encodeLease(Message.Lease lease, ByteWriter out) {

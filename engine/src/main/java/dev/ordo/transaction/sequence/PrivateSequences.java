@@ -116,6 +116,16 @@ final class PrivateSequences implements TransactionParticipant {
         return generations != null && generations.encloses(Range.openClosed(earlier.generation(), later.generation()));
     }
 
+    /** Returns whether a rollback must skip the values that {@link #nextValue} has drawn from sequence. */
+    boolean needsSkip(Sequence sequence) {
+        Position position = positionsByTag.get(CapturedValues.getSequenceTag(sequence));
+        return position != null && needsSkip(position);
+    }
+
+    private boolean needsSkip(Position position) {
+        return position.committed() != null && differsOnlyBySetval(position.committed(), position.sequence());
+    }
+
     /** Unless the transaction has committed, keeps the values that its client may have seen from repeating. */
     @Override
     public void complete(CommitResult result) {
@@ -124,10 +134,8 @@ final class PrivateSequences implements TransactionParticipant {
         }
         createdOids.forEach(session.currentValuesByOid::remove);
         if (result != CommitResult.Discarded.SUPERSEDED) {
-            session.submitSkips(createSkips(positionsByTag.values().stream()
-                    .filter(position -> position.committed() != null
-                            && differsOnlyBySetval(position.committed(), position.sequence()))
-                    .toList()));
+            session.submitSkips(createSkips(
+                    positionsByTag.values().stream().filter(this::needsSkip).toList()));
         }
     }
 

@@ -67,7 +67,8 @@ final class RangeReservations {
         OwnBlock block = blocksByOid.remove(sequence.oid());
         if (block == null
                 || block.sequence().generation() != sequence.generation()
-                || block.valueCount() < valueCount) {
+                || block.valueCount() < valueCount
+                || site.blocks.isSkipped(sequence, block.nextValue())) {
             return null;
         }
         blocksByOid.put(

@@ -13,6 +13,8 @@ import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.client.ClientContext;
+import dev.ordo.transaction.participant.CommitBuilder;
+import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.participant.RollbackCause;
 import dev.ordo.transaction.participant.Savepoint;
 import dev.ordo.transaction.participant.TransactionParticipant;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Implements the sequence functions for one transaction. A statement that restarts draws the same values again. */
@@ -41,6 +44,10 @@ public final class SequenceParticipant implements TransactionParticipant {
     private final RangeReservations reservations;
     private final LocalDatabase database;
     private final ClientContext client;
+    private final RandomGenerator random;
+
+    /** Null until the transaction draws after its own setval. */
+    private @Nullable DeferredSkips deferredSkips;
 
     /** Null unless a value has changed since the last savepoint, to which a restart returns. */
     private @Nullable SavedValues savedValues;
@@ -54,11 +61,12 @@ public final class SequenceParticipant implements TransactionParticipant {
     private @Nullable Catalog latestCatalog;
     private long latestCatalogSeqno;
 
-    public SequenceParticipant(SessionSequences session, ClientContext client) {
+    public SequenceParticipant(SessionSequences session, ClientContext client, RandomGenerator random) {
         this.session = session;
         this.reservations = session.rangeReservations;
         this.database = session.site.database;
         this.client = client;
+        this.random = random;
         reservations.beginStatement();
     }
 
@@ -135,6 +143,10 @@ public final class SequenceParticipant implements TransactionParticipant {
         long value = own != null && sequence.isInRange(own) ? own : privateSequences.nextValue(sequence, committed);
         if (committed == null) {
             privateSequences.recordCreation(sequence.oid());
+        } else if (privateSequences.needsSkip(sequence)
+                && database.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS) {
+            deferredSkips = deferredSkips != null ? deferredSkips : new DeferredSkips(session, random.nextLong());
+            deferredSkips.coverValue(committed, value);
         }
         return value;
     }
@@ -322,5 +334,19 @@ public final class SequenceParticipant implements TransactionParticipant {
     @Override
     public void endStatement() {
         unusedValuesByTag.clear();
+    }
+
+    @Override
+    public void prepareCommit(CommitBuilder commit) {
+        if (deferredSkips != null) {
+            deferredSkips.prepareCommit(commit);
+        }
+    }
+
+    @Override
+    public void complete(CommitResult result) {
+        if (deferredSkips != null) {
+            deferredSkips.cancelSkips();
+        }
     }
 }

@@ -6,9 +6,13 @@ import dev.ordo.coordinator.commit.SequenceBlocks;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
+import dev.ordo.statemachine.DeferredSkipTable;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.transaction.retry.StatementAbort;
 import dev.ordo.transaction.snapshot.LocalDatabase;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** A site's access to the counters of sequences, which it changes through the order. Its methods block. Thread-safe. */
@@ -53,6 +57,15 @@ public final class SiteSequences {
 
     SequenceStore.Counter readLatestCounter(Sequence sequence) {
         return database.readLatest(BlockingMode.BLOCKING, latest -> SequenceStore.readCounter(latest, sequence));
+    }
+
+    /** Returns once deferred is ordered. It throws 40001 if the earlier skips of its ticket have taken effect. */
+    void deferSkip(Message.DeferSequenceSkip deferred) {
+        CompletableFuture<Submitter.Delivery> delivery = submitter.submit(deferred);
+        scheduler.awaitCompletion(delivery);
+        if (!((Outcome.Answer) Futures.getOutcome(delivery.join())).value()) {
+            throw new StatementAbort(DeferredSkipTable.createSkippedError());
+        }
     }
 
     /** Makes sequence continue at nextValue, unless a site has reserved values after lastValue. */

@@ -152,7 +152,9 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
 
     public SequenceParticipant getSequences() {
         SequenceParticipant known = participants.find(SequenceParticipant.class);
-        return known != null ? known : participants.add(new SequenceParticipant(session.getSequences(), client));
+        return known != null
+                ? known
+                : participants.add(new SequenceParticipant(session.getSequences(), client, environment.random()));
     }
 
     private StatementNotices getNotices() {

@@ -60,6 +60,8 @@ class MessageCodecTest {
                 new Message.ResolveRequest(KEY),
                 new Message.ReserveSequence(16384, 2, 32),
                 new Message.SkipSequenceValues(16384, 2, -5),
+                new Message.DeferSequenceSkip(-7, true, new Message.SkipSequenceValues(16384, 2, -5)),
+                new Message.CancelDeferredSkips(-7),
                 new Message.RecallSequenceValues(16384),
                 new Message.ReturnSequenceValues(16384, 2, -6, -32),
                 new Message.Define(new StatementDefinition(KEY)),

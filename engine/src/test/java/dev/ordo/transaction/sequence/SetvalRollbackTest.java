@@ -1,14 +1,24 @@
 package dev.ordo.transaction.sequence;
 
+import static dev.ordo.testkit.TestClient.catchError;
 import static dev.ordo.testkit.TestClient.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ordo.broadcast.entry.Rejoin;
+import dev.ordo.broadcast.entry.View;
 import dev.ordo.sql.ExpectedFailure;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SetvalRollbackTest {
     private static final String NEXTVAL_QUERY = "SELECT nextval('tickets')";
@@ -28,17 +38,107 @@ class SetvalRollbackTest {
     }
 
     @Test
-    void crashOfTheSiteRepeatsAValueThatWasDrawnAfterSetval() {
+    void crashOfTheSiteRepeatsNoValueThatWasDrawnAfterSetval() {
         client.run("CREATE SEQUENCE tickets");
         client.execute("SELECT setval('tickets', 10)");
         assertThat(readRows(client.execute(NEXTVAL_QUERY))).containsExactly("11");
         cluster.getSite(1).setCutOff(true);
+        excludeFirstSite();
 
-        ExpectedFailure.assertStillFails(
-                "repeated value",
-                () -> assertThat(remoteClient.run(NEXTVAL_QUERY + " FROM generate_series(1, 20)"))
-                        .as("repeated value")
-                        .doesNotContain("11"));
+        assertThat(remoteClient.run(NEXTVAL_QUERY + " FROM generate_series(1, 20)"))
+                .doesNotContain("11");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, -3})
+    void restartOfTheSiteDropsTheDrawnValuesFromAllBlocks(int increment) {
+        client.run("CREATE SEQUENCE tickets INCREMENT " + increment);
+        String firstValue = remoteClient.run(NEXTVAL_QUERY).getFirst();
+        client.execute("SELECT setval('tickets', %s)".formatted(firstValue));
+        List<String> drawnValues = readRows(client.execute(NEXTVAL_QUERY + " FROM generate_series(1, 500)"));
+        cluster.getSite(1).setCutOff(true);
+        cluster.settle();
+        cluster.orderEntry(new Rejoin(1, 2));
+        cluster.settle();
+
+        assertThat(remoteClient.run(NEXTVAL_QUERY)).doesNotContainAnyElementsOf(drawnValues);
+        assertThat(cluster.getSite(2).countSystemRows(SystemKeys.DEFERRED_SKIP)).isZero();
+    }
+
+    @Test
+    void siteThatWasAbsentNeitherSetsTheCounterBackNorDrawsUnskippedValues() {
+        client.run("CREATE SEQUENCE tickets");
+        TestClient drawingClient = cluster.connect(1);
+        client.execute("SELECT setval('tickets', 10), nextval('tickets')");
+        drawingClient.execute("SELECT setval('tickets', 10), nextval('tickets')");
+        excludeFirstSite();
+
+        assertThat(catchError(client::commit).state()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+        assertThat(catchError(() -> drawingClient.execute(NEXTVAL_QUERY + " FROM generate_series(1, 40)"))
+                        .state())
+                .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    }
+
+    @Test
+    void crashLeavesValuesOfAShortSequence() {
+        client.run("CREATE SEQUENCE tickets MAXVALUE 20");
+        client.execute("SELECT setval('tickets', 11), nextval('tickets')");
+        excludeFirstSite();
+
+        assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly("17");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void crashAfterTheTransactionLeavesNoGap(boolean isCommitted) {
+        client.run("CREATE SEQUENCE tickets");
+        client.execute("SELECT setval('tickets', 10), nextval('tickets')");
+        if (isCommitted) {
+            client.commit();
+        } else {
+            client.rollback();
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.getSite(2).countSystemRows(SystemKeys.DEFERRED_SKIP)).isZero();
+        excludeFirstSite();
+
+        assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly("12");
+    }
+
+    @Test
+    void clusterOfThePreviousVersionDefersNoSkip() {
+        VirtualCluster previous = new VirtualCluster(3, 5);
+        TestClient previousClient = previous.connect(1);
+        previousClient.run("CREATE SEQUENCE tickets");
+        previousClient.execute("SELECT setval('tickets', 10), nextval('tickets')");
+        previous.settle();
+
+        assertThat(previous.getSite(2).countSystemRows(SystemKeys.DEFERRED_SKIP))
+                .isZero();
+    }
+
+    /** The failed reservation leaves a block for the connection's next attempt. */
+    @Test
+    void blockOfAFailedRangeReservationDropsSkippedValues() throws Exception {
+        client.run("CREATE SEQUENCE tickets");
+        client.run(NEXTVAL_QUERY);
+        remoteClient.run(NEXTVAL_QUERY);
+        assertThatThrownBy(
+                        () -> client.queryOnWorker(
+                                "DO $$ BEGIN RAISE NOTICE 'start'; PERFORM setval('tickets', nextval('tickets') + 99); RAISE 'end'; END $$"))
+                .hasCauseInstanceOf(SqlException.class);
+        client.rollback();
+        remoteClient.execute("SELECT setval('tickets', 1)");
+        List<String> drawnValues = readRows(remoteClient.execute(NEXTVAL_QUERY + " FROM generate_series(1, 500)"));
+        remoteClient.rollback();
+        cluster.settle();
+
+        assertThat(client.queryOnWorker(NEXTVAL_QUERY)).doesNotContainAnyElementsOf(drawnValues);
+    }
+
+    private void excludeFirstSite() {
+        cluster.orderEntry(new View(0, 2, List.of(2, 3), View.Reason.MEMBERS_CHANGED));
+        cluster.settle();
     }
 
     @Test
