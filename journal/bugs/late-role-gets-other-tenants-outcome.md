@@ -6,8 +6,16 @@ Found by the independent test of the last fixes at e0775f93.
 
 Symptom: two tenants of one login use the same id, and run `SELECT set_config('role', name, true) FROM tenants` after setting it. The second gets OD001, without a result, and its booking is not stored.
 
-Cause: [the error is decided](request-result-shows-hidden-row.md) when the transaction first uses a relation. It then runs as its login, like a retry that is about to read its own sale.
+Cause: [the error was decided](request-result-shows-hidden-row.md) when the transaction first used a relation. It then runs as its login, like a retry that is about to read its own sale.
+
+Fix: a statement that runs as its login gets the error at its end, before its result, and with the role that it has set by then. From cluster version 6, the id's row also lists the
+relations that the commit had used before it set its role, and has not written (`RoleLookups`). They show a retry none of its effects, so an attempt may read them in any number of statements.
+
+Still open: one statement reads the role from a table, a later one sets it, and the committed transaction has written that table or has not read it first. The same holds for a role that is reset
+before COMMIT, and for tenants that differ only in a setting. At that read, the site cannot tell another tenant from a retry that must not see its own effects.
 
 Failed attempts: deciding at the first update let such a retry answer "sold out". 42501 for both would be true, but would break the retries that the manual tells to expect OD001.
 
-Test: `RequestOutcomeTest.roleThatIsReadFromATableGetsAnotherTenantsOutcome` is expected to fail.
+Cost: 4 bytes in the row for each such relation, up to 32. A retry that runs as its login executes its statement before it gets the error, and so may draw sequence values or wait for locks.
+
+Test: `RequestOutcomeTest.roleMayFollowALookup`. `roleAfterALookupInAWrittenTableGetsAnotherTenantsOutcome` is expected to fail.

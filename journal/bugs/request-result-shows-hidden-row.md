@@ -19,6 +19,6 @@ Rejected: separate ids for each role. A retry without `SET ROLE` would then comm
 
 Cost: 10 bytes more in such a row. A retry under a policy gets no result if its custom settings differ,
 as with a trace id. Before the finalization, a role under a policy that has custom settings gets no result. Tenants that differ only in a setting still share their ids, and so do those
-that use a table before they set their role, or reset it before COMMIT.
+that reset their role before COMMIT, and [some that read it from a table](late-role-gets-other-tenants-outcome.md).
 
 Test: `RequestOutcomeTest`, from `otherRoleOfAPoolLearnsNeitherTheResultNorThatItsRequestHasCommitted` on.

@@ -124,7 +124,7 @@ final class CommitPreparation {
         }
         String requestId = state.getUsedRequestId();
         if (requestId != null) {
-            state.getRequestIdParticipant().markUsed(requestId, current.getSnapshot(), mode);
+            state.getRequestIdParticipant().markUsed(requestId, current, mode);
         }
         state.enlistSessionLocks();
         CommitBuilder commit =

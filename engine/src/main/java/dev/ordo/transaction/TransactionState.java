@@ -150,9 +150,7 @@ final class TransactionState {
     private void checkRequestUnused(RecordingTransaction current, BlockingMode mode) {
         if (!options.isReadOnly()
                 && (options.requestId() != null || context.participants.find(RequestIdParticipant.class) != null)) {
-            getRequestIdParticipant()
-                    .checkUnused(
-                            options.requestId(), current.hasReadRows() || hasWrites(), current.getSnapshot(), mode);
+            getRequestIdParticipant().checkUnused(options.requestId(), current, mode);
         }
     }
 

@@ -66,14 +66,14 @@ public final class RequestTable {
      */
     public record OwnerKey(byte[] requestKey, long lastSeqno, boolean isOfRole) {}
 
-    /** Returns whether key has a commit whose error depends on the role or the settings of the attempt that meets it. */
-    public static boolean hasScopedCommit(StoreReader state, OwnerKey key, BlockingMode mode) {
+    /** Returns null unless key has a commit whose error depends on the role or the settings of the attempt that meets it. */
+    public static @Nullable StoredResult findScopedCommit(StoreReader state, OwnerKey key, BlockingMode mode) {
         VersionedValue row = findRow(state, ClusterRecord.read(state, mode), key.requestKey(), mode);
         if (row == null || row.seqno() > key.lastSeqno() || row.value()[0] != COMMITTED[0]) {
-            return false;
+            return null;
         }
         StoredResult result = StoredResult.decode(row.value());
-        return result.hasOtherRole() || result.settingsHash() != 0;
+        return result.hasOtherRole() || result.settingsHash() != 0 ? result : null;
     }
 
     /**
@@ -87,15 +87,34 @@ public final class RequestTable {
     }
 
     public static @Nullable SqlException findRefusal(StoreReader state, ClusterRecord record, Message.Commit commit) {
-        return commit.requestKey() == null
-                ? null
-                : findRefusal(
-                        state,
-                        record,
-                        listOwnerKeys(commit),
-                        commit.snapshotSeqno(),
-                        () -> StoredResult.getSettingsHash(commit),
-                        BlockingMode.BLOCKING);
+        if (commit.requestKey() == null) {
+            return null;
+        }
+        SqlException refusal = findRefusal(
+                state,
+                record,
+                listOwnerKeys(commit),
+                commit.snapshotSeqno(),
+                () -> StoredResult.getSettingsHash(commit),
+                BlockingMode.BLOCKING);
+        return refusal != null ? refusal : findExpiredCommitError(state, record, commit);
+    }
+
+    /** Returns OD003 if the id of commit, which has no final row, has committed before its retention. */
+    private static @Nullable SqlException findExpiredCommitError(
+            StoreReader state, ClusterRecord record, Message.Commit commit) {
+        if (record.requestGeneration < 2 || record.getClusterVersion() < ClusterVersion.SECOND_CORRECTIONS) {
+            return null;
+        }
+        for (byte[] requestKey : getRequestKeys(commit)) {
+            if (TimedRequestIds.findRowKey(requestKey) == null && RequestFilter.hasFingerprint(state, requestKey)) {
+                return new SqlException(
+                                SqlState.REQUEST_EXPIRED,
+                                "a transaction with this ordo.request_id has already committed, and its result has expired")
+                        .withHint("Give each request its own id.");
+            }
+        }
+        return null;
     }
 
     private static List<OwnerKey> listOwnerKeys(Message.Commit commit) {
@@ -207,17 +226,19 @@ public final class RequestTable {
         if (commit.requestKey() == null) {
             return;
         }
-        boolean storesRole = record.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS;
+        boolean isCorrected = record.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS;
         for (OwnerKey key : listOwnerKeys(commit)) {
             byte[] requestKey = key.requestKey();
+            boolean hasOtherRole = isCorrected && !key.isOfRole();
             byte[] result = new StoredResult(
-                            storesRole && !key.isOfRole(),
+                            hasOtherRole,
                             StoredResult.getSettingsHash(commit),
+                            hasOtherRole ? StoredResult.getLookupOids(commit) : List.of(),
                             RequestResult.getFinalText(commit, outcome))
                     .encode();
             if (putRow(writer, record, requestKey, Bytes.concat(COMMITTED, result))
                     && record.getClusterVersion() >= ClusterVersion.COMMIT_GUARDS) {
-                RequestFilter.add(writer, requestKey);
+                RequestFilter.add(writer, requestKey, isCorrected);
             }
         }
     }

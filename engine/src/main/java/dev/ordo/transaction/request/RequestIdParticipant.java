@@ -5,9 +5,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
-import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -24,6 +22,8 @@ import dev.ordo.transaction.participant.CommitBuilder;
 import dev.ordo.transaction.participant.RollbackCause;
 import dev.ordo.transaction.participant.Savepoint;
 import dev.ordo.transaction.participant.TransactionParticipant;
+import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.record.StatementAttempt;
 import dev.ordo.transaction.retry.StatementAbort;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.nio.charset.StandardCharsets;
@@ -48,10 +48,18 @@ public final class RequestIdParticipant implements TransactionParticipant {
     private @Nullable String usedRequestId;
     private @Nullable Subject checked;
 
+    private final RoleLookups roleLookups;
     private long settingsHash;
+    private List<Integer> lookupOids = List.of();
 
-    /** Whether the id has committed, and the error waits for the role and the settings with which the attempt first uses a relation. */
+    /** The execution that {@link #checked} belongs to. */
+    private @Nullable RecordingTransaction execution;
+
+    /** Whether the id has committed, and the error waits for the role and the settings with which the attempt first uses a relation other than a lookup. */
     private boolean isRefusalDeferred;
+
+    /** Whether the running statement has used such a relation as its user. It may still set a role, so its end decides the error. */
+    private boolean isRefusalDue;
 
     /** That of the last update that returns rows, unless it has been rolled back. */
     private @Nullable RequestResult result;
@@ -62,13 +70,17 @@ public final class RequestIdParticipant implements TransactionParticipant {
         this.database = database;
         this.orphanedRequests = orphanedRequests;
         this.client = client;
+        this.roleLookups = new RoleLookups(client.getSessionRoleName());
     }
 
-    /** Makes the commit carry requestId. The order refuses only a fence after snapshot, so this throws for an earlier one. */
-    public void markUsed(String requestId, Snapshot snapshot, BlockingMode mode) {
+    /** Makes the commit carry requestId. The order refuses only a fence after the snapshot of current, so this throws for an earlier one. */
+    public void markUsed(String requestId, RecordingTransaction current, BlockingMode mode) {
+        Snapshot snapshot = current.getSnapshot();
         usedRequestId = requestId;
         if (database.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS) {
             settingsHash = computeSettingsHash(database.loadCatalog(snapshot, mode));
+            roleLookups.recordRole(client.getSessionRoleName(), current);
+            lookupOids = isRunningAsUser() ? List.of() : roleLookups.listLookupOids(current);
         }
         SqlException refusal = checked == null || checked.snapshotSeqno() == snapshot.getSeqno()
                 ? null
@@ -99,17 +111,27 @@ public final class RequestIdParticipant implements TransactionParticipant {
             if (settingsHash != 0) {
                 commit.setSection(StoredResult.SETTINGS_SECTION_TAG, Longs.toByteArray(settingsHash));
             }
+            if (!lookupOids.isEmpty()) {
+                commit.setSection(StoredResult.LOOKUPS_SECTION_TAG, StoredResult.encodeOids(lookupOids));
+            }
             commit.setRequestId(
                     usedRequestId,
                     RequestTable.createRequestKey(client.getUserName(), usedRequestId),
-                    client.getSessionRoleName().equals(client.getUserName())
+                    isRunningAsUser()
                             ? null
                             : RequestTable.createRequestKey(client.getSessionRoleName(), usedRequestId));
         }
     }
 
-    /** Throws OD001 or OD002 if requestId has an outcome in snapshot, and 40001 if another attempt has fenced this one. With isRoleFinal, it has used a relation. */
-    public void checkUnused(@Nullable String requestId, boolean isRoleFinal, Snapshot snapshot, BlockingMode mode) {
+    private boolean isRunningAsUser() {
+        return client.getSessionRoleName().equals(client.getUserName());
+    }
+
+    /** Throws OD001 or OD002 if requestId has an outcome in the snapshot of current, and 40001 if another attempt has fenced this one. */
+    public void checkUnused(@Nullable String requestId, RecordingTransaction current, BlockingMode mode) {
+        execution = current;
+        Snapshot snapshot = current.getSnapshot();
+        boolean isRoleFinal = !isRefusalDue && (current.hasReadRows() || current.getWriteCount() > 0);
         Subject subject = requestId == null
                 ? null
                 : new Subject(requestId, client.getSessionRoleName(), snapshot.getSeqno(), isRoleFinal);
@@ -120,23 +142,61 @@ public final class RequestIdParticipant implements TransactionParticipant {
         checked = subject;
     }
 
-    /** Aborts the running statement, which is about to use the objects with oids, if one is a relation and a refusal was deferred. */
-    public void checkObjectUse(List<Integer> oids, Snapshot snapshot, BlockingMode mode) {
-        if (!isRefusalDeferred || checked == null) {
+    /** Call it before current records the use of further objects. */
+    public void prepareObjectUse(RecordingTransaction current) {
+        roleLookups.recordRole(client.getSessionRoleName(), current);
+    }
+
+    /** Aborts attempt, which is about to use the objects with oids, if one is a relation and a refusal was deferred. */
+    public void checkObjectUse(List<Integer> oids, StatementAttempt attempt) {
+        if (!isRefusalDeferred) {
             return;
         }
-        Catalog catalog = database.loadCatalog(snapshot, mode);
-        if (oids.stream()
-                .map(catalog::findObject)
-                .anyMatch(object -> object instanceof Relation && !(object instanceof SystemRelation))) {
-            SqlException refusal = findRefusal(
-                    new Subject(checked.requestId(), client.getSessionRoleName(), snapshot.getSeqno(), true),
-                    snapshot,
-                    mode);
-            if (refusal != null) {
-                throw new StatementAbort(refusal);
-            }
+        RecordingTransaction current = attempt.getRecording();
+        execution = current;
+        if (RoleLookups.listRelationOids(oids, database.loadCatalog(current.getSnapshot(), current.getReadMode()))
+                .isEmpty()) {
+            return;
         }
+        if (isRunningAsUser() && attempt.isInStatementLoop() && !attempt.isStreaming()) {
+            isRefusalDue = true;
+        } else {
+            throwDeferredRefusal();
+        }
+    }
+
+    private void throwDeferredRefusal() {
+        if (checked == null || execution == null) {
+            return;
+        }
+        Snapshot snapshot = execution.getSnapshot();
+        SqlException refusal = findRefusal(
+                new Subject(checked.requestId(), client.getSessionRoleName(), snapshot.getSeqno(), true),
+                snapshot,
+                execution.getReadMode());
+        if (refusal != null) {
+            throw new StatementAbort(refusal);
+        }
+    }
+
+    @Override
+    public int createSavepoint() {
+        isRefusalDue = false;
+        return 0;
+    }
+
+    @Override
+    public void completeAttempt() {
+        if (isRefusalDue) {
+            isRefusalDue = false;
+            throwDeferredRefusal();
+        }
+    }
+
+    /** The error may stem from the effects of the commit. */
+    @Override
+    public void handleAttemptError(SqlException error) {
+        completeAttempt();
     }
 
     /** Returns the error if the request id that was checked last has an outcome in snapshot, else null. It may block. */
@@ -169,14 +229,23 @@ public final class RequestIdParticipant implements TransactionParticipant {
         SqlException refusal =
                 RequestTable.findRefusal(snapshot, keys, attemptSeqno, () -> computeSettingsHash(catalog), mode);
         if (refusal != null
-                && !subject.isRoleFinal()
-                && keys.stream().anyMatch(key -> RequestTable.hasScopedCommit(snapshot, key, mode))) {
+                && keys.stream()
+                        .map(key -> RequestTable.findScopedCommit(snapshot, key, mode))
+                        .anyMatch(commit ->
+                                commit != null && (!subject.isRoleFinal() || hasUsedOnlyLookups(commit, catalog)))) {
             isRefusalDeferred = true;
             return null;
         }
         return refusal != null
                 ? refusal
                 : orphanedRequests.findRefusal(snapshot, catalog, roles, subject.requestId(), mode);
+    }
+
+    private boolean hasUsedOnlyLookups(StoredResult commit, Catalog catalog) {
+        return execution != null
+                && !commit.lookupOids().isEmpty()
+                && commit.lookupOids()
+                        .containsAll(RoleLookups.listRelationOids(execution.usedCatalog.getUsedObjectOids(), catalog));
     }
 
     /** Returns {@link StoredResult#settingsHash}. Policies commonly take the tenant from a custom setting. */

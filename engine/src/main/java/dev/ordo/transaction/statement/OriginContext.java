@@ -508,10 +508,13 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
     public void reportObjectUse(List<Integer> oids) {
         RecordingTransaction recording = getAttempt().findRecording();
         if (recording != null) {
-            recording.usedCatalog.recordObjectUse(oids);
             RequestIdParticipant requestId = participants.find(RequestIdParticipant.class);
             if (requestId != null) {
-                requestId.checkObjectUse(oids, recording.getSnapshot(), recording.getReadMode());
+                requestId.prepareObjectUse(recording);
+            }
+            recording.usedCatalog.recordObjectUse(oids);
+            if (requestId != null) {
+                requestId.checkObjectUse(oids, getAttempt());
             }
         }
     }

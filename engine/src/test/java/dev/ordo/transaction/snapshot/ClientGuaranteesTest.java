@@ -401,9 +401,9 @@ class ClientGuaranteesTest {
         assertThat(catchError(() -> writer.run(INCREMENT)).code()).isEqualTo("OD001");
 
         cluster.runFor(Duration.ofSeconds(12));
-        writer.run(INCREMENT);
+        assertThat(catchError(() -> writer.run(INCREMENT)).code()).isEqualTo("OD003");
         cluster.settle();
-        assertThat(reader.run(READ)).containsExactly("2");
+        assertThat(reader.run(READ)).containsExactly("1");
     }
 
     @Test

@@ -133,12 +133,65 @@ class RequestOutcomeTest extends ServerFixture {
     }
 
     @Test
-    void roleThatIsReadFromATableGetsAnotherTenantsOutcome() throws IOException {
+    void roleThatIsReadFromATableDoesNotGetAnotherTenantsOutcome() throws IOException {
         createTenants();
         assertThat(book("SET LOCAL ROLE north; ")).contains("C:INSERT 0 1");
         List<String> response =
                 client.query("BEGIN; " + SET_ID + "SELECT set_config('role', 'south', true) FROM seats");
+        assertThat(response).contains("E:42501").doesNotContain("E:OD001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                SET_ID + "SELECT set_config('role', name, true) FROM tenants WHERE name = '%s'; ",
+                SET_ID + "SELECT name FROM tenants; SET LOCAL ROLE %s; ",
+                SET_ID
+                        + "SELECT name FROM tenant_names; SELECT count(*) FROM seats; SELECT set_config('role', '%s', true); ",
+                SET_ID + "DO $$ BEGIN PERFORM FROM tenants; SET LOCAL ROLE %s; END $$; ",
+                "SELECT name FROM tenants; SELECT set_config('ordo.request_id', 'sale', true); SET LOCAL ROLE %s; "
+            })
+    void roleMayFollowALookup(String settings) throws IOException {
+        createTenantTable();
+        roleMayFollowTheId(settings);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"bookings", "passengers", "(SELECT 1 / (count(*) - 1) FROM bookings) AS counts"})
+    void retryReadsNoEffectBeforeItSetsItsRole(String source) throws IOException {
+        createTenants();
+        client.queryRows("CREATE VIEW passengers AS SELECT passenger FROM bookings");
+        String lookup = "BEGIN; " + SET_ID + "SELECT * FROM " + source;
+        client.queryRows(lookup + "; SET LOCAL ROLE north; INSERT INTO bookings (passenger) VALUES ('Ada'); COMMIT");
+
+        assertThat(client.query(lookup)).contains("E:OD001").noneMatch(message -> message.startsWith("D:"));
+    }
+
+    @Test
+    void retryThatEndsAfterItsLookupLearnsOfTheCommit() throws IOException {
+        createTenants();
+        String lookup = "BEGIN; " + SET_ID + READ;
+        client.queryRows(lookup + "; SET LOCAL ROLE north; INSERT INTO bookings (passenger) VALUES ('Ada'); COMMIT");
+
+        assertThat(client.query(lookup + "; COMMIT")).contains("E:OD001");
+    }
+
+    @Test
+    void roleAfterALookupInAWrittenTableGetsAnotherTenantsOutcome() throws IOException {
+        createTenants();
+        createTenantTable();
+        client.queryRows("GRANT ALL ON tenants TO PUBLIC");
+        String request = "BEGIN; " + SET_ID
+                + "SELECT name FROM tenants; SET LOCAL ROLE %s; UPDATE tenants SET name = name WHERE name = current_user; COMMIT";
+        client.queryRows(request.formatted("north"));
+        List<String> response = client.query(request.formatted("south"));
         ExpectedFailure.assertStillFails("E:OD001", () -> assertThat(response).doesNotContain("E:OD001"));
+    }
+
+    private void createTenantTable() throws IOException {
+        client.queryRows("""
+                CREATE TABLE tenants (name text); INSERT INTO tenants VALUES ('north'), ('south');
+                CREATE VIEW tenant_names AS SELECT name FROM tenants""");
     }
 
     @Test
