@@ -74,7 +74,7 @@ generators started with the schedule, so some were still connecting during its f
 | --- | --- | --- |
 | After the power loss of all sites, two active sites committed 3 to 12 updates a second for 12 s | Sites that were catching up counted in the majority's delay, and the throttled rate was probably then taken for the capacity, which is kept for 8 s | `3dae63d`. In the second run, no recorded attempt at a connected site got 53000 after the same fault |
 | A site needed 60.5 s to recover | After three kills, it had 325,000 entries to apply, and did so at 2.5 times the live rate. It then answered 53000 for 5 s | Open |
-| A site became the sequencer 11 s before it had caught up | The role moved for its round trips | Open; no check failed |
+| A site became the sequencer 11 s before it had caught up | The role moved for its round trips | `f3750da8`, with `LatencyScenarioTest.givesNoSequencerRoleToSiteThatCatchesUp` |
 
 ## Defaults, `88ba45c`
 

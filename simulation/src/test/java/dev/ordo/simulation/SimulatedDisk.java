@@ -4,6 +4,7 @@ import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.log.RecoveredLog;
+import dev.ordo.broadcast.log.RunRecord;
 import dev.ordo.broadcast.log.Vote;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,9 @@ final class SimulatedDisk {
     Vote vote = Vote.LOST;
     final List<Long> incarnations = new ArrayList<>();
     boolean hasInvalidTail;
+
+    /** What the records outside this disk say about it. */
+    RunRecord runRecord = RunRecord.UNAVAILABLE;
 
     /** The flushed applied state, or null. */
     Application.Checkpoint checkpoint;
@@ -67,6 +71,7 @@ final class SimulatedDisk {
                 : RecoveredLog.createWithoutState(logBase);
         entries.forEach(log::add);
         log.setPastIncarnations(incarnations);
+        log.setRunRecord(runRecord);
         if (hasInvalidTail) {
             log.markTailUncertain();
         }

@@ -28,6 +28,12 @@ final class AbsentVoterWait {
 
     private long heardSet;
 
+    /**
+     * Whether a running peer has followed this site's recovered log to its end. A later run would have connected to that peer. A
+     * {@link RunRecord#COMPLETE} record alone does not rule one out, because a memory snapshot restores it together with the disk.
+     */
+    private boolean hasWitness;
+
     /** For how long the first site to start after a total outage had run when this site started. */
     private long earlierWaitNanos;
 
@@ -55,6 +61,9 @@ final class AbsentVoterWait {
                 && !report.stablePosition().isAfter(estimateOrderEnd())) {
             earlierWaitNanos = Math.max(earlierWaitNanos, heartbeat.sentNanos() - site.getElapsedNanos());
         }
+        hasWitness |= !SiteSet.contains(heardSet, peerId)
+                && heartbeat.seenAck().view() != 0
+                && !recoveredStablePosition.isAfter(report.lastPosition());
         heardSet |= SiteSet.of(peerId);
     }
 
@@ -65,7 +74,7 @@ final class AbsentVoterWait {
     }
 
     boolean isWaiting() {
-        if (runRecord == RunRecord.COMPLETE) {
+        if (runRecord == RunRecord.COMPLETE && hasWitness) {
             return false;
         }
         if (awaitsLaterLog()) {

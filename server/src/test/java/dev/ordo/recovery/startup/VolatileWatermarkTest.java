@@ -11,7 +11,6 @@ import dev.ordo.recovery.evidence.VolatileWatermark;
 import dev.ordo.server.RestoredDiskTest;
 import dev.ordo.server.TestSites;
 import dev.ordo.server.status.SiteState;
-import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -151,7 +150,7 @@ class VolatileWatermarkTest {
             createDiskImage(directory.resolve("site-2"), directory.resolve("image"));
             sites.startSite(2);
             sites.waitForState(2, SiteState.ACTIVE);
-            waitForCommits(sites);
+            long committedSeqno = waitForCommits(sites);
             sites.stopSite(2);
             sites.stopSite(1);
             MoreFiles.deleteRecursively(directory.resolve("site-2"));
@@ -161,14 +160,17 @@ class VolatileWatermarkTest {
             sites.startSite(2);
             sites.startSite(3);
 
-            ExpectedFailure.assertStillFails(
-                    "a sequencer without the holder",
-                    () -> await().during(Duration.ofSeconds(60))
-                            .atMost(Duration.ofSeconds(70))
-                            .failFast(
-                                    "a sequencer without the holder",
-                                    () -> sites.getServer(3).getStatus().sequencerId() != 0)
-                            .until(() -> true));
+            // Without the wait, the two sites elect a sequencer within three failure timeouts.
+            await().during(Duration.ofSeconds(12))
+                    .atMost(Duration.ofSeconds(30))
+                    .failFast(
+                            "a sequencer without the holder",
+                            () -> sites.getServer(3).getStatus().sequencerId() != 0)
+                    .until(() -> true);
+            sites.startAll();
+            assertThat(sites.getServer(2).getStatus().appliedSeqno()).isGreaterThan(committedSeqno);
+            assertThat(sites.getConfiguration(1).getDataDirectory().resolve("discarded"))
+                    .doesNotExist();
         }
     }
 
