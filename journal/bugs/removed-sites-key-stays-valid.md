@@ -1,19 +1,22 @@
-# The key of a removed site stays valid
+# The key of a removed site or replica stayed valid
 
-Status: open
+Status: fixed
 
 Found by reading the project's records at e16199f4.
 
-Symptom: a member follows a removed site that announces itself as the sequencer of a later view. That takes a modified program with the site's key.
+Symptom: a member followed a removed site that announced itself as the sequencer of a later view. A replica followed a removed site or replica that its settings named, and
+sent it its updates. A removed replica that stopped reading could submit for 30 s more. Each takes a modified program with the removed key.
 
-Cause: certificates cannot be revoked, and a site cannot tell a removed site from one that was added again, and elected, in its own absence.
+Cause: a site could not tell a removed site from one that was added, and elected, in its own absence.
 
-Fix: none. [Rotate the certificates](../../docs/reference/security.md#rotating-certificates) after a key has leaked. That holds for a replica's key
-too, which can submit any write until its id is removed.
+Fix: the certificate tells them apart. `KeyRevocation` records when the applied configuration was current under a lease, and a site outside it needs a certificate that was issued later.
+`RemovedSites` also drops a site whose removal it has seen, while it follows a working majority. A member with a later log can confirm either. A removed site still gets
+heartbeats, from which it learns of its removal. A replica applies the same test to its upstreams and donors, and refuses a replica that its rows show as removed.
 
-Failed attempts: none was built. Barring removed ids would forbid adding them again, and would not cover the old key of a replaced site. Ignoring
-non-members while a majority works would hide a forced recovery from the lost sites.
+Failed attempts: none was built. Barring removed ids would forbid adding them again. Ignoring all non-members beside a working majority, or all keys older than the last
+applied entry, would hide the cluster from a reverted former only voter.
 
-Cost: none.
+Cost: a file and a thread. A returning site waits if the only sites that it reaches were added in its absence with old keys. A forced recovery at a site that the majority has
+removed no longer stops that majority. [A member's key](members-key-is-trusted-fully.md) is still trusted.
 
-Test: `UndetectableFaultTest.ignoresRemovedSiteThatClaimsToBeTheSequencer`, which is expected to fail.
+Test: `RemovedSiteTest`, `KeyRevocationTest`, `FeedTest.stopsTakingThePayloadsOfARemovedReplica`.

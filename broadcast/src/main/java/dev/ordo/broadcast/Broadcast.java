@@ -19,6 +19,7 @@ import dev.ordo.broadcast.log.Vote;
 import dev.ordo.broadcast.membership.Heartbeats;
 import dev.ordo.broadcast.membership.Membership;
 import dev.ordo.broadcast.membership.Placement;
+import dev.ordo.broadcast.membership.RemovedSites;
 import dev.ordo.broadcast.message.Channel;
 import dev.ordo.broadcast.message.Message;
 import dev.ordo.broadcast.message.Message.Ack;
@@ -93,6 +94,7 @@ public final class Broadcast {
     private final Placement placement;
     private final Membership membership;
     private final Heartbeats heartbeats;
+    private final RemovedSites removedSites;
     private final TimestampOrder timestampOrder;
 
     private boolean isStarted;
@@ -144,6 +146,7 @@ public final class Broadcast {
         placement = new Placement(site, peers, log, disk, election, sequencer);
         membership = new Membership(site, peers, log, election, sequencer, placement);
         heartbeats = new Heartbeats(site, peers, log, disk, election, delivery, stability, rejoining, placement, forks);
+        removedSites = new RemovedSites(peers, log, network, heartbeats);
         PhasePolicy policy = new PhasePolicy(site, peers, log, heartbeats, placement);
         timestampOrder = new TimestampOrder(site, peers, log, pool, election, sequencer, outbox, policy);
     }
@@ -201,6 +204,10 @@ public final class Broadcast {
     public void handleFrame(int sourceSiteId, byte[] frame) {
         beginEvent();
         Peer peer = getSender(sourceSiteId);
+        if (removedSites.isRemoved(peer.id)) {
+            peer.droppedFrameNanos = site.getNowNanos();
+            return;
+        }
         Message message = MessageCodec.decode(frame);
         if (!(message instanceof Relayed relayed)) {
             receiveMessage(peer, message, true);
@@ -226,12 +233,12 @@ public final class Broadcast {
                 && next.sourceSiteId() == relayed.sourceSiteId()
                 && next.destinationSiteId() != site.id) {
             peers.forward(next, relayed.frame());
-        } else {
+        } else if (!removedSites.isRemoved(getSender(relayed.sourceSiteId()).id)) {
             receiveMessage(getSender(relayed.sourceSiteId()), message, false);
         }
     }
 
-    /** A removed site can still connect. It may neither read rows nor steer the cluster. */
+    /** A site outside the configuration may neither read rows nor steer the cluster. */
     private static boolean needsMembership(Message message) {
         return switch (message) {
             case Submission _, PayloadRequest _, Handover _, ConfigurationRequest _, RejoinRequest _, Relayed _ -> true;
@@ -544,6 +551,7 @@ public final class Broadcast {
         Configuration configuration = log.getConfiguration();
         if (!configuration.equals(announcedConfiguration)) {
             announcedConfiguration = configuration;
+            removedSites.recordConfiguration();
             peers.updateConfiguration(configuration);
         }
     }

@@ -2,6 +2,7 @@ package dev.ordo.coordinator;
 
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,10 +61,11 @@ public final class CancelForwarder {
         localHandler = handler;
     }
 
-    /** Returns whether the site with siteId has handled the request in time. That tells nothing about the key. The future never fails. */
+    /** Returns whether the site or replica with siteId has handled the request in time. That tells nothing about the key. The future never fails. */
     public CompletableFuture<Boolean> forwardRequest(int siteId, int processId, int secretKey) {
         if (pendingResponses.size() >= MAX_PENDING_COUNT
-                || cluster.getSites().stream().noneMatch(site -> site.id() == siteId)) {
+                || !(ReplicaTable.isReplicaId(siteId)
+                        || cluster.getSites().stream().anyMatch(site -> site.id() == siteId))) {
             return CompletableFuture.completedFuture(false);
         }
         Request request = new Request(processId, secretKey);

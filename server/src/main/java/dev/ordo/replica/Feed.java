@@ -157,8 +157,16 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
     }
 
     void receiveMessages(FeedChannel channel) throws IOException {
+        long lastConfirmationNanos = System.nanoTime();
         while (true) {
             FeedMessage message = channel.receive(TIMEOUT);
+            // The sending thread checks too, but a replica that does not read can block it.
+            if (System.nanoTime() - lastConfirmationNanos >= MEMBERSHIP_INTERVAL_NANOS) {
+                if (!isMember(channel.getPeerId())) {
+                    throw new IOException("replica %d has been removed".formatted(channel.getPeerId()));
+                }
+                lastConfirmationNanos = System.nanoTime();
+            }
             if (message instanceof FeedMessage.Report report) {
                 router.routeReport(report, true);
             } else if (message instanceof FeedMessage.Submit submit) {

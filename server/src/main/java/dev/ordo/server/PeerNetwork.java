@@ -11,6 +11,7 @@ import dev.ordo.coordinator.Timeouts;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.storage.Store;
 import dev.ordo.storage.platform.ThreadPriority;
 import dev.ordo.transport.ConnectionClass;
 import dev.ordo.transport.Transport;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ final class PeerNetwork implements Network, AutoCloseable {
     private final SiteConfiguration configuration;
     private final ProtocolThread protocolThread;
     private final Transport transport;
+    private final KeyRevocation revocation;
     private final Map<Integer, TopicHandler> topicHandlers = new ConcurrentHashMap<>();
     /** By site id, the address that each peer has announced for itself. Protocol thread only. */
     private final Map<Integer, SiteAddress> announcedAddresses = new HashMap<>();
@@ -57,7 +60,8 @@ final class PeerNetwork implements Network, AutoCloseable {
     private @Nullable Configuration currentMembers;
     private final RateLimiter warningLimiter = RateLimiter.create(0.1);
 
-    PeerNetwork(SiteConfiguration configuration, ProtocolThread protocolThread) throws IOException {
+    PeerNetwork(SiteConfiguration configuration, ProtocolThread protocolThread, Store store, SiteThreads threads)
+            throws IOException {
         this.configuration = configuration;
         this.protocolThread = protocolThread;
         transport = new Transport(
@@ -66,6 +70,7 @@ final class PeerNetwork implements Network, AutoCloseable {
                 configuration.loadPeerSecurity(),
                 protocolThread.getEventLoop(),
                 this::receiveMessage);
+        revocation = new KeyRevocation(configuration.getDataDirectory(), store, transport, threads);
         transport.setSilenceTimeout(Duration.ofNanos(
                 Timeouts.deriveFrom(configuration.get(Setting.FAILURE_TIMEOUT).toNanos())
                         .connectionSilenceNanos()));
@@ -88,7 +93,8 @@ final class PeerNetwork implements Network, AutoCloseable {
     }
 
     /** Starts to accept connections. The protocol thread must have started. */
-    void start() {
+    void start(BooleanSupplier hasLease) {
+        revocation.start(hasLease);
         transport.setDisconnectListener(peerId -> protocolThread.post(core -> core.handleDisconnect(peerId)));
         setTopicHandler(ADDRESS_TOPIC, this::handleAddress);
         transport.setCongestionListener(
@@ -133,6 +139,11 @@ final class PeerNetwork implements Network, AutoCloseable {
         return transport.isConnected(siteId);
     }
 
+    @Override
+    public boolean hasRevokedKey(int siteId) {
+        return revocation.hasRevokedKey(siteId);
+    }
+
     /** Sends a small message from any thread. */
     void sendMessage(int peerId, int topic, byte[] message) {
         protocolThread.post(_ -> transport.send(peerId, ConnectionClass.CONTROL, topic, message));
@@ -141,6 +152,7 @@ final class PeerNetwork implements Network, AutoCloseable {
     @Override
     public void updateConfiguration(Configuration members) {
         currentMembers = members;
+        revocation.setMembers(members);
         members.sites().forEach(member -> transport.putPeer(member.id(), listAddresses(member)));
         // A site that was added while this one was absent may be the only donor.
         announcedAddresses.forEach((peerId, address) -> {
@@ -171,7 +183,7 @@ final class PeerNetwork implements Network, AutoCloseable {
     private void receiveMessage(int peerId, int topic, byte[] message) {
         if (topic != BROADCAST_TOPIC) {
             TopicHandler handler = topicHandlers.get(topic);
-            if (handler != null) {
+            if (handler != null && !hasRevokedKey(peerId)) {
                 handler.handleMessage(peerId, message);
             }
         } else if (protocolThread.isCurrentThread()) {
@@ -193,6 +205,7 @@ final class PeerNetwork implements Network, AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        revocation.close();
         transport.close();
     }
 }

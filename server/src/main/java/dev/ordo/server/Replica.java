@@ -62,6 +62,7 @@ final class Replica implements Node, Follower.Listener {
     private final SiteAddress address;
     private final RocksStore store;
     private final Transport transport;
+    private final KeyRevocation revocation;
     private final UpstreamLink link;
     private final ReplicaTransfer transfer;
     private final ReplicaCluster cluster;
@@ -106,11 +107,11 @@ final class Replica implements Node, Follower.Listener {
                 laneLoops.next(),
                 (_, _, _) -> {}));
         link = new UpstreamLink(configuration.get(Setting.REPLICA_UPSTREAM), failureTimeout);
-        Upstreams upstreams = new Upstreams(
-                configuration,
-                transport,
-                link,
-                state == null ? MembersFile.readMembers(configuration) : state.getConfiguration());
+        Configuration members = state == null ? MembersFile.readMembers(configuration) : state.getConfiguration();
+        revocation = new KeyRevocation(directory.getPath(), store, transport, threads);
+        closer.register(revocation::close);
+        revocation.setMembers(members);
+        Upstreams upstreams = new Upstreams(configuration, transport, link, members);
         transfer = new ReplicaTransfer(
                 configuration,
                 upstreams,
@@ -175,6 +176,7 @@ final class Replica implements Node, Follower.Listener {
             follower.startThreads();
         }
         engine.start();
+        revocation.start(engine::isCurrent);
         ClientSessionFactory sessions = new ClientSessionFactory(engine, metrics.getClientOutcomes());
         try {
             clientListener = PgServer.start(
@@ -200,6 +202,7 @@ final class Replica implements Node, Follower.Listener {
         for (Entry entry : entries) {
             if (entry.body() instanceof Configuration members) {
                 MembersFile.recordMembers(configuration, members);
+                revocation.setMembers(members);
             }
             pipeline.deliverOptimistic(entry);
             pipeline.deliverUniform(entry.seqno());

@@ -115,7 +115,7 @@ final class Site implements Node, SiteMonitor.Source {
         preloader.awaitOtherLibraries();
         protocolThread = new ProtocolThread(threads);
         closer.register(protocolThread::close);
-        network = new PeerNetwork(configuration, protocolThread);
+        network = new PeerNetwork(configuration, protocolThread, store, threads);
         closer.register(network::close);
         diskSpace = new DiskSpaceMonitor(configuration.getSiteId());
         logStore = new DurableLogStore(
@@ -246,7 +246,7 @@ final class Site implements Node, SiteMonitor.Source {
                 threads)::close);
         network.setTopicHandler(PeerNetwork.ENGINE_TOPIC, engine::handlePeerMessage);
         network.setTopicHandler(PeerNetwork.SKIP_TOPIC, skip::handleVote);
-        network.start();
+        network.start(engine::isCurrent);
         sendSkipVotes(skip, scheduler);
         engine.start();
         ClientSessionFactory sessions = new ClientSessionFactory(engine, metrics.getClientOutcomes());

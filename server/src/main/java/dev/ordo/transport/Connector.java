@@ -15,9 +15,12 @@ import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.channels.SocketChannel;
 import java.security.SecureRandom;
-import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -42,10 +45,12 @@ final class Connector {
 
     /** The certificate of a connection's other end, and the trust under which it was last accepted. */
     private static final class PeerCertificate {
-        final Certificate certificate;
+        final int peerId;
+        final X509Certificate certificate;
         volatile PeerSecurity verifiedSecurity;
 
-        PeerCertificate(Certificate certificate, PeerSecurity verifiedSecurity) {
+        PeerCertificate(int peerId, X509Certificate certificate, PeerSecurity verifiedSecurity) {
+            this.peerId = peerId;
             this.certificate = certificate;
             this.verifiedSecurity = verifiedSecurity;
         }
@@ -81,6 +86,13 @@ final class Connector {
             }
             peer.verifiedSecurity = current;
         }
+    }
+
+    Optional<Instant> findOldestIssueTime(int peerId) {
+        return peerCertificates.values().stream()
+                .filter(peer -> peer.peerId == peerId)
+                .map(peer -> peer.certificate.getNotBefore().toInstant().plus(PeerSecurity.CLOCK_TOLERANCE))
+                .min(Comparator.naturalOrder());
     }
 
     /** Connects to {@code address}, and exchanges preambles with the site {@code peerId}. */
@@ -179,7 +191,10 @@ final class Connector {
             Channel channel = context.channel();
             peerCertificates.put(
                     channel,
-                    new PeerCertificate(tls.engine().getSession().getPeerCertificates()[0], handshakeSecurity));
+                    new PeerCertificate(
+                            peerId,
+                            (X509Certificate) tls.engine().getSession().getPeerCertificates()[0],
+                            handshakeSecurity));
             channel.closeFuture().addListener(_ -> peerCertificates.remove(channel));
             initializer.accept(context.pipeline());
             context.pipeline().remove(this);

@@ -17,6 +17,7 @@ import java.security.Principal;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
@@ -27,6 +28,9 @@ import javax.security.auth.x500.X500Principal;
 
 /** Mutual TLS 1.3 between the sites of one cluster. A site's identity is its certificate's subject, not its host. */
 public final class PeerSecurity {
+    /** How long before its issue a certificate is valid, for clocks that lag. */
+    public static final Duration CLOCK_TOLERANCE = Duration.ofDays(1);
+
     private static final List<String> CIPHERS = List.of("TLS_AES_128_GCM_SHA256");
 
     private final UUID clusterId;

@@ -26,12 +26,14 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -40,6 +42,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -103,6 +106,7 @@ public final class Transport implements BulkTransport, Closeable {
     private @Nullable DatagramPort datagrams;
     private volatile @Nullable Handler bulkHandler;
     private volatile @Nullable Handler replicaHandler;
+    private volatile IntPredicate hasRevokedKey = _ -> false;
     private volatile IntConsumer congestionListener = _ -> {};
     private volatile Duration silenceTimeout = Duration.ofSeconds(2);
     private volatile IntConsumer disconnectListener = _ -> {};
@@ -247,7 +251,21 @@ public final class Transport implements BulkTransport, Closeable {
         SocketChannel socket = dialPeer(peerId, Preamble.BULK_CHANNEL).socket();
         channels.add(connector.secureConnection(
                 socket, peerId, true, backgroundLoops.next(), timeout, bulkChannel::addHandlers));
+        if (hasRevokedKey.test(peerId)) {
+            bulkChannel.close();
+            throw new IOException("the peer with id=%d has been removed from the cluster".formatted(peerId));
+        }
         return bulkChannel;
+    }
+
+    /** Sets the test for the peers that get no bulk channel. The handler of replicas decides for the channels that those open. */
+    public void setRevocationTest(IntPredicate hasRevokedKey) {
+        this.hasRevokedKey = hasRevokedKey;
+    }
+
+    /** Returns when the oldest certificate among the open connections to the peer was issued. */
+    public Optional<Instant> findOldestIssueTime(int peerId) {
+        return connector.findOldestIssueTime(peerId);
     }
 
     @Override
@@ -360,8 +378,10 @@ public final class Transport implements BulkTransport, Closeable {
 
     private void serveBulkChannel(BulkChannel channel) {
         try (channel) {
-            Handler handler = channel.getPeerId() > MAX_SITE_ID ? replicaHandler : bulkHandler;
-            if (handler != null && !removedPeerIds.contains(channel.getPeerId())) {
+            int peerId = channel.getPeerId();
+            Handler handler = peerId > MAX_SITE_ID ? replicaHandler : bulkHandler;
+            if (handler != null
+                    && (peerId > MAX_SITE_ID || !(removedPeerIds.contains(peerId) || hasRevokedKey.test(peerId)))) {
                 handler.serveChannel(channel);
             }
         } catch (IOException exception) {

@@ -55,6 +55,20 @@ class FeedTest {
     }
 
     @Test
+    void stopsTakingThePayloadsOfARemovedReplica() {
+        Feed feed = createFeed(Reflection.newProxy(Cluster.class, (_, _, _) -> null));
+        byte[] frame =
+                FeedCodec.encodeMessage(new FeedMessage.Submit(new ReplicaHeader(65, 1, 1).prependTo(new byte[0])));
+        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(10).toNanos();
+        FeedChannel channel = new FeedChannel(Reflection.newProxy(BulkChannel.class, (_, method, _) -> {
+            assertThat(System.nanoTime() - deadlineNanos).isNegative();
+            return method.getName().equals("getPeerId") ? (Object) 64 : frame;
+        }));
+
+        assertThatThrownBy(() -> feed.receiveMessages(channel)).hasMessage("replica 64 has been removed");
+    }
+
+    @Test
     void endsTheFeedOfAReplicaWhoseMessagesDoNotArrive() throws IOException {
         Feed feed = createFeed(Reflection.newProxy(Cluster.class, (_, _, _) -> null));
         List<byte[]> frames = new ArrayList<>();

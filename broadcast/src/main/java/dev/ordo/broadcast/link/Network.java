@@ -21,6 +21,11 @@ public interface Network {
         return true;
     }
 
+    /** Returns whether the key of a site outside the configuration is older than that configuration, and so a removed site's. */
+    default boolean hasRevokedKey(int siteId) {
+        return false;
+    }
+
     /** Announces the latest configuration in the log, whose sites must become reachable. It may not be stable yet. */
     void updateConfiguration(Configuration configuration);
 }

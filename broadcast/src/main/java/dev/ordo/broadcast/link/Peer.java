@@ -38,6 +38,9 @@ public final class Peer {
     /** When a frame from it last arrived, by any route. */
     public long heardNanos;
 
+    /** When a frame from it was last dropped because it is removed. Heartbeats then tell it so. */
+    public long droppedFrameNanos;
+
     /** When a frame from it last arrived on the direct link. */
     public long heardDirectlyNanos;
     /** When its last report arrived. */

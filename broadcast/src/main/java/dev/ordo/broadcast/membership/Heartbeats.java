@@ -146,7 +146,10 @@ public final class Heartbeats {
                 placement.getAdvertisedCostMillis(),
                 peers.getRoundTripMicros());
         for (Peer peer : peers.getAll()) {
-            if (SiteSet.contains(log.getRecipientSet(), peer.id) || peer.isAlive() || forks.hasConflict(peer.id)) {
+            if (SiteSet.contains(log.getRecipientSet(), peer.id)
+                    || peer.isAlive()
+                    || forks.hasConflict(peer.id)
+                    || site.isRecent(peer.droppedFrameNanos)) {
                 Heartbeat heartbeat = new Heartbeat(
                         site.incarnation,
                         site.getElapsedNanos(),

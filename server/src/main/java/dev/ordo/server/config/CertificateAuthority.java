@@ -41,7 +41,6 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 /** A cluster's own certificate authority. A site's certificate has the subject {@code O=clusterId, CN=site-N}. */
 final class CertificateAuthority {
     private static final Duration VALIDITY = Duration.ofDays(20 * 365);
-    private static final Duration CLOCK_TOLERANCE = Duration.ofDays(1);
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final String CERTIFICATE_FILE = "ca.crt";
     private static final String KEY_FILE = "ca.key";
@@ -108,7 +107,7 @@ final class CertificateAuthority {
         return new JcaX509v3CertificateBuilder(
                 issuer,
                 new BigInteger(127, RANDOM),
-                Date.from(now.minus(CLOCK_TOLERANCE)),
+                Date.from(now.minus(PeerSecurity.CLOCK_TOLERANCE)),
                 Date.from(now.plus(VALIDITY)),
                 subject,
                 keys.getPublic());

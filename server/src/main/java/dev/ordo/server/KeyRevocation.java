@@ -1,0 +1,153 @@
+package dev.ordo.server;
+
+import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.entry.SiteSet;
+import dev.ordo.engine.Engine;
+import dev.ordo.log.StateFile;
+import dev.ordo.statemachine.cluster.ReplicaTable;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.SnapshotExpiredException;
+import dev.ordo.storage.StorageException;
+import dev.ordo.storage.Store;
+import dev.ordo.transport.Transport;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether a peer's key is that of a removed site or replica. Thread-safe.
+ *
+ * <p>A site outside the known configuration was either removed, or added in this process's absence. The second kind got its
+ * certificate after that configuration was current, and the first kind before. So a file records such a time.
+ */
+final class KeyRevocation implements AutoCloseable {
+    static final String FILE_NAME = "confirmed-sites";
+    private static final Logger LOGGER = LoggerFactory.getLogger(KeyRevocation.class);
+    private static final Duration UPDATE_INTERVAL = Duration.ofSeconds(1);
+
+    /** Covers a lease, a certificate's precision of one second, and synchronized clocks. */
+    private static final Duration TIME_TOLERANCE = Duration.ofSeconds(3);
+
+    /** That the configuration with version and siteSet was the cluster's latest at time. */
+    private record Confirmation(long version, long siteSet, Instant time) {}
+
+    private final Path file;
+    private final Store store;
+    private final Transport transport;
+    private final SystemScheduler scheduler;
+    private volatile @Nullable Confirmation confirmation;
+    private volatile long memberSet;
+    private volatile Set<Integer> removedReplicaIds = Set.of();
+
+    /** A new configuration is confirmed again until then, to cover a certificate that is younger than the tolerance. */
+    private Instant finalConfirmationTime = Instant.MIN;
+
+    private boolean isRecorded = true;
+
+    /** Also makes transport refuse the bulk channels of revoked keys. */
+    KeyRevocation(Path directory, Store store, Transport transport, SiteThreads threads) {
+        this.file = directory.resolve(FILE_NAME);
+        this.store = store;
+        this.transport = transport;
+        this.confirmation = readConfirmation(file);
+        this.scheduler = new SystemScheduler("key-revocation", threads);
+        readStore(() -> false);
+        transport.setRevocationTest(this::hasRevokedKey);
+    }
+
+    /** Starts to record each configuration that the store has while hasLease holds. */
+    void start(BooleanSupplier hasLease) {
+        scheduler.schedule(
+                () -> {
+                    readStore(hasLease);
+                    start(hasLease);
+                },
+                UPDATE_INTERVAL.toNanos());
+    }
+
+    /** Sets the latest known configuration, whose sites are never revoked. */
+    void setMembers(Configuration members) {
+        memberSet = members.getSiteSet();
+    }
+
+    boolean hasRevokedKey(int peerId) {
+        if (peerId > Configuration.MAX_SITE_ID) {
+            return removedReplicaIds.contains(peerId);
+        }
+        Confirmation confirmed = confirmation;
+        return confirmed != null
+                && !SiteSet.contains(memberSet | confirmed.siteSet(), peerId)
+                && transport
+                        .findOldestIssueTime(peerId)
+                        .map(issueTime -> issueTime.isBefore(confirmed.time().minus(TIME_TOLERANCE)))
+                        .orElse(true);
+    }
+
+    private void confirmConfiguration(Configuration members, Instant now) {
+        Confirmation confirmed = confirmation;
+        if (confirmed == null
+                || confirmed.version() != members.version()
+                || confirmed.siteSet() != members.getSiteSet()) {
+            finalConfirmationTime = now.plus(TIME_TOLERANCE);
+        } else if (isRecorded && confirmed.time().isAfter(finalConfirmationTime)) {
+            return;
+        }
+        confirmation = new Confirmation(members.version(), members.getSiteSet(), now);
+        try {
+            StateFile.writePortable(
+                    file,
+                    ByteBuffer.allocate(3 * Long.BYTES)
+                            .putLong(members.version())
+                            .putLong(members.getSiteSet())
+                            .putLong(now.toEpochMilli())
+                            .array());
+            isRecorded = true;
+        } catch (IOException exception) {
+            if (isRecorded) {
+                LOGGER.warn("Cannot record the sites in file={}: {}", file, exception.toString());
+            }
+            isRecorded = false;
+        }
+    }
+
+    private void readStore(BooleanSupplier hasLease) {
+        Instant now = Instant.now();
+        boolean isCurrent = hasLease.getAsBoolean();
+        try (Snapshot snapshot = store.acquireSnapshot()) {
+            removedReplicaIds = ReplicaTable.readAll(snapshot).stream()
+                    .filter(row -> !row.isMember())
+                    .map(ReplicaTable.Row::id)
+                    .collect(Collectors.toUnmodifiableSet());
+            OrderState state = isCurrent ? Engine.readOrderState(snapshot) : null;
+            // No removal precedes the founding configuration.
+            if (state != null && state.getConfiguration().version() > 0) {
+                confirmConfiguration(state.getConfiguration(), now);
+            }
+        } catch (StorageException | SnapshotExpiredException exception) {
+            LOGGER.debug("Cannot read the members: {}", exception.toString());
+        }
+    }
+
+    private static @Nullable Confirmation readConfirmation(Path file) {
+        try {
+            ByteBuffer content = ByteBuffer.wrap(StateFile.read(file).bytes());
+            return new Confirmation(content.getLong(), content.getLong(), Instant.ofEpochMilli(content.getLong()));
+        } catch (IOException _) {
+            return null;
+        }
+    }
+
+    @Override
+    public void close() {
+        scheduler.close();
+    }
+}
