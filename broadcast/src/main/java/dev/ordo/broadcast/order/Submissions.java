@@ -101,7 +101,7 @@ public final class Submissions {
         unsentBytes = 0;
         sentBytes = 0;
         startsEpoch = true;
-        pool.startEpoch(site.id, lastCounter + 1);
+        pool.startEpoch(site.id, site.incarnation, lastCounter + 1);
     }
 
     /** Forgets the stable payloads, and sends those that fit the window. */

@@ -218,8 +218,12 @@ public final class PayloadPool {
     }
 
     /** Keeps the earlier payloads, which the sequencer may have ordered already, but offers them to no sequencer. */
-    public void startEpoch(int originSiteId, long firstCounter) {
-        getQueue(originSiteId).epochStartCounter = firstCounter;
+    public void startEpoch(int originSiteId, long incarnation, long firstCounter) {
+        OriginQueue queue = getQueue(originSiteId);
+        // A restarted origin can hold fetched payloads of its previous run, whose counters are unrelated.
+        if (queue.incarnation == incarnation) {
+            queue.epochStartCounter = firstCounter;
+        }
     }
 
     /** Lets a gap be requested again if the request or a part of its answer is lost. A queue would explain the delay too. */
