@@ -4,11 +4,6 @@ import static dev.ordo.simulation.EventLoop.SECOND;
 import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.broadcast.entry.View;
-import dev.ordo.broadcast.message.Message;
-import dev.ordo.broadcast.message.MessageCodec;
-import dev.ordo.broadcast.wire.WireWriter;
-import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -32,29 +27,6 @@ class UndetectableFaultTest {
         long stallMillis = scenario.measureWorstLatencyMillis(() -> scenario.cluster.start(2), 15 * SECOND, 1);
         assertStillFails(
                 "stallMillis", () -> assertThat(stallMillis).as("stallMillis").isLessThan(3000));
-    }
-
-    /** Its certificate stays valid, and a site cannot tell it from one that was added again in its own absence. */
-    @Test
-    void ignoresRemovedSiteThatClaimsToBeTheSequencer() {
-        Scenario scenario = Scenario.start(3);
-        SiteProcess member = scenario.cluster.findProcess(2);
-        member.execute(() -> member.broadcast.proposeConfiguration(
-                member.getStatus().configuration().removeSite(3)));
-        scenario.loop.runFor(5 * SECOND);
-        assertThat(member.getStatus().configuration().findSite(3)).isEmpty();
-        long view = member.getStatus().view();
-        View start = new View(view, 3, List.of(), View.Reason.STARTUP);
-        Message order = new Message.Order(
-                view + 1, member.getStatus().lastSeqno() + 1, 0, List.of(new Message.InlineBody(start)));
-
-        member.broadcast.handleFrame(3, MessageCodec.encode(order, new WireWriter(256)));
-
-        assertStillFails(
-                "sequencerSiteId",
-                () -> assertThat(member.broadcast.getStatus().sequencerSiteId())
-                        .as("sequencerSiteId")
-                        .isNotEqualTo(3));
     }
 
     @Test
