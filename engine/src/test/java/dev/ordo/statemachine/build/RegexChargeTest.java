@@ -2,12 +2,10 @@ package dev.ordo.statemachine.build;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,10 +23,18 @@ class RegexChargeTest {
         assertThat(runMigration(pattern + 2, isConstant, true)).isEqualTo(expectedOutcome);
     }
 
-    @Test
-    void patternOfAConstantArrayIsChargedForEachRow() {
-        String outcome = runMigration("z[üu]rich-array", "ANY (ARRAY['z[üu]rich-array'])", false);
-        ExpectedFailure.assertStillFails("40001", () -> assertThat(outcome).isEqualTo("committed"));
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            ANY (ARRAY['z[üu]rich-array'])                             | committed
+            ALL ('{z[üu]rich-all, z[üu]rich}')                         | committed
+            CASE WHEN id = 0 THEN 'z[üu]rich-case' ELSE 'b' END        | committed
+            '.' AND matches(note, 'z[üu]rich-parameter')               | committed
+            '.' AND matches_variable(note)                             | committed
+            ANY (ARRAY[note])                                          | 40001
+            '.' AND matches(note, note)                                | 40001
+            """)
+    void onlyAPatternThatIsNoConstantIsChargedForEachRow(String operand, String expectedOutcome) {
+        assertThat(runMigration("z[üu]rich-row", operand, false)).isEqualTo(expectedOutcome);
     }
 
     private static String runMigration(String pattern, boolean isConstant, boolean isCached) {
@@ -41,6 +47,10 @@ class RegexChargeTest {
         TestClient client = cluster.connect(1);
         TestClient writer = cluster.connect(1);
         client.run("CREATE TABLE orders AS SELECT generate_series(1, 1100) AS id, NULL::text AS note");
+        client.run("CREATE FUNCTION matches(note text, pattern text) RETURNS bool IMMUTABLE RETURN note ~* pattern");
+        client.run("""
+                CREATE FUNCTION matches_variable(note text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS
+                $$ DECLARE pattern text := 'z[üu]rich-local'; BEGIN RETURN note ~* pattern; END $$""");
         if (isCached) {
             client.run("SELECT $1::text ~* $2", "x", pattern);
         }

@@ -1,5 +1,6 @@
 package dev.ordo.sql.executor;
 
+import com.google.common.collect.Iterables;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.catalog.AccessControl;
@@ -27,9 +28,11 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
 import dev.ordo.sql.type.WorkBudget;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -50,6 +53,9 @@ public final class Execution extends ForwardingContext implements CatalogContext
     private static final int HEAP_BYTES_PER_VALUE_BYTE = 4;
 
     private static final int HASH_TABLE_THRESHOLD_FACTOR = 5;
+
+    /** More patterns may not fit the cache of compiled ones. */
+    private static final int MAX_ROW_CONSTANT_ARRAY_LENGTH = 128;
 
     public static final int WORK_UNITS_PER_ROW = 256;
 
@@ -75,8 +81,8 @@ public final class Execution extends ForwardingContext implements CatalogContext
 
     private @Nullable Delegation delegation;
 
-    /** Whether the second argument of the running built-in function is a constant. As a pattern, it is then not compiled for each row. */
-    public boolean hasConstantPattern;
+    /** In a build, the string constants that the current row has evaluated. As a pattern, such a text is not compiled for each row. */
+    private @Nullable Set<String> rowConstants;
 
     private boolean isWriteAllowed = true;
     private boolean isWorkMetered;
@@ -510,6 +516,7 @@ public final class Execution extends ForwardingContext implements CatalogContext
     /** Starts a row of a build. The context is told of its work, and of its memory whatever earlier rows have reserved. */
     public void beginMeteredRow() {
         isWorkMetered = true;
+        rowConstants = new HashSet<>();
         memoryBytes = 0;
         reservedBytes = 0;
         reservedValueBytes = 0;
@@ -527,10 +534,22 @@ public final class Execution extends ForwardingContext implements CatalogContext
         return isWorkMetered && !isReplay;
     }
 
+    /** Reports that a constant of a plan has been evaluated. */
+    void recordConstant(@Nullable Object value) {
+        if (rowConstants == null) {
+            return;
+        }
+        if (value instanceof String text) {
+            rowConstants.add(text);
+        } else if (value instanceof List<?> elements && elements.size() <= MAX_ROW_CONSTANT_ARRAY_LENGTH) {
+            Iterables.addAll(rowConstants, Iterables.filter(elements, String.class));
+        }
+    }
+
     @Override
-    public void chargeCacheableWork(long units, boolean isCached) {
+    public void chargeCacheableWork(String source, long units, boolean isCached) {
         if (isWorkMetered) {
-            context.chargeBudget(hasConstantPattern ? 0 : units);
+            context.chargeBudget(rowConstants != null && rowConstants.contains(source) ? 0 : units);
         } else if (!isCached) {
             chargeWork(units);
         }

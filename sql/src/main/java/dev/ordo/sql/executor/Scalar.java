@@ -173,6 +173,7 @@ public abstract class Scalar {
 
         @Override
         public @Nullable Object compute(Frame frame) {
+            frame.execution.recordConstant(value);
             return value;
         }
 

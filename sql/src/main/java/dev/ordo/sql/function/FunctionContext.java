@@ -22,8 +22,8 @@ public interface FunctionContext extends ValueContext {
     /** Charges work that grows with the arguments, in units of about one byte processed; throws past the budget. */
     default void chargeWork(long units) {}
 
-    /** Charges the work of computing a result that a site caches. Only a context that no other site repeats may use isCached. */
-    default void chargeCacheableWork(long units, boolean isCached) {
+    /** Charges the work of compiling source, whose result a site caches. Only a context that no other site repeats may use isCached. */
+    default void chargeCacheableWork(String source, long units, boolean isCached) {
         chargeWork(units);
     }
 

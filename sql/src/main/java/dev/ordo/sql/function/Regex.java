@@ -82,7 +82,7 @@ public final class Regex {
             regex = translate(context, source, options);
             CACHE.put(key, regex);
         } else if (regex.caseWork > 0) {
-            context.chargeCacheableWork(regex.caseWork, true);
+            context.chargeCacheableWork(source, regex.caseWork, true);
         }
         return regex;
     }
@@ -133,7 +133,7 @@ public final class Regex {
         boolean addsCases = (flags & Pattern.CASE_INSENSITIVE) != 0
                 && NON_ASCII.matcher(source).find();
         if (addsCases) {
-            context.chargeCacheableWork(estimateCaseWork(syntax), false);
+            context.chargeCacheableWork(source, estimateCaseWork(syntax), false);
             flags &= ~Pattern.CASE_INSENSITIVE;
         }
         try {

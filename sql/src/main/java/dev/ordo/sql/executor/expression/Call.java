@@ -1,6 +1,5 @@
 package dev.ordo.sql.executor.expression;
 
-import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.function.FunctionBody;
@@ -117,16 +116,7 @@ public final class Call extends Scalar {
                 ? frame.execution.<@Nullable Object>runOnSnapshot(frame.reader, () -> apply(frame.execution, arguments))
                 : body instanceof RoutineBody
                         ? apply(frame.execution, arguments)
-                        : applyBuiltIn(frame.execution, arguments);
-    }
-
-    private @Nullable Object applyBuiltIn(Execution execution, @Nullable Object[] arguments) {
-        execution.hasConstantPattern = operands.length > 1 && operands[1] instanceof Scalar.Constant;
-        try {
-            return applyTraced(execution, arguments);
-        } finally {
-            execution.hasConstantPattern = false;
-        }
+                        : applyTraced(frame.execution, arguments);
     }
 
     private @Nullable Object evaluateOperand(int index, Frame frame) {
