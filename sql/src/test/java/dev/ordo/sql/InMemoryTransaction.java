@@ -1,5 +1,6 @@
 package dev.ordo.sql;
 
+import com.google.common.collect.Iterables;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.ArrayList;
@@ -7,7 +8,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** A keyspace in memory with one transaction on it, which records its reads and writes. */
 public final class InMemoryTransaction implements KeyValueTransaction {
@@ -27,11 +31,16 @@ public final class InMemoryTransaction implements KeyValueTransaction {
     private final List<Undo> undoLog = new ArrayList<>();
     private final List<Read> reads = new ArrayList<>();
 
+    /** The positions of each written key in undoLog. */
+    private final NavigableMap<byte[], List<Integer>> undoIndexesByKey = new TreeMap<>(Arrays::compareUnsigned);
+
+    private int visibleWriteCount = Integer.MAX_VALUE;
     private int openCursorCount;
 
     /** Makes the writes permanent and forgets the reads. */
     public void commit() {
         undoLog.clear();
+        undoIndexesByKey.clear();
         reads.clear();
     }
 
@@ -54,18 +63,18 @@ public final class InMemoryTransaction implements KeyValueTransaction {
     @Override
     public byte[] get(byte[] key) {
         reads.add(new Read(key, null, false));
-        return entries.get(key);
+        return findValue(key);
     }
 
     @Override
     public boolean exists(byte[] key) {
         reads.add(new Read(key, null, true));
-        return entries.containsKey(key);
+        return findValue(key) != null;
     }
 
     @Override
     public byte[] getUnrecorded(byte[] key) {
-        return entries.get(key);
+        return findValue(key);
     }
 
     @Override
@@ -81,12 +90,39 @@ public final class InMemoryTransaction implements KeyValueTransaction {
 
     @Override
     public void put(byte[] key, byte[] value) {
-        undoLog.add(new Undo(key, entries.put(key, value)));
+        logUndo(key, entries.put(key, value));
     }
 
     @Override
     public void delete(byte[] key) {
-        undoLog.add(new Undo(key, entries.remove(key)));
+        logUndo(key, entries.remove(key));
+    }
+
+    private void logUndo(byte[] key, byte[] oldValue) {
+        undoIndexesByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(undoLog.size());
+        undoLog.add(new Undo(key, oldValue));
+    }
+
+    private byte[] findValue(byte[] key) {
+        if (visibleWriteCount < undoLog.size()) {
+            for (int undoIndex : undoIndexesByKey.getOrDefault(key, List.of())) {
+                if (undoIndex >= visibleWriteCount) {
+                    return undoLog.get(undoIndex).oldValue;
+                }
+            }
+        }
+        return entries.get(key);
+    }
+
+    @Override
+    public <T> T readAtSavepoint(int savepoint, Supplier<T> read) {
+        int outerCount = visibleWriteCount;
+        visibleWriteCount = Math.min(outerCount, savepoint);
+        try {
+            return read.get();
+        } finally {
+            visibleWriteCount = outerCount;
+        }
     }
 
     @Override
@@ -103,6 +139,7 @@ public final class InMemoryTransaction implements KeyValueTransaction {
     public void rollbackToSavepoint(int savepoint) {
         while (undoLog.size() > savepoint) {
             Undo undo = undoLog.removeLast();
+            undoIndexesByKey.get(undo.key).removeLast();
             entries.compute(undo.key, (_, _) -> undo.oldValue);
         }
     }
@@ -129,7 +166,9 @@ public final class InMemoryTransaction implements KeyValueTransaction {
 
         @Override
         public boolean next() {
-            current = current == null ? range.firstEntry() : range.higherEntry(current.getKey());
+            current = visibleWriteCount < undoLog.size()
+                    ? findEarlierEntry()
+                    : current == null ? range.firstEntry() : range.higherEntry(current.getKey());
             if (readIndex >= 0) {
                 reads.set(
                         readIndex,
@@ -140,6 +179,23 @@ public final class InMemoryTransaction implements KeyValueTransaction {
                                         : new Read(start, Arrays.copyOf(getKey(), getKey().length + 1), false));
             }
             return current != null;
+        }
+
+        /** Returns the next entry of the state at the savepoint, whose key may have been deleted since. */
+        private Map.Entry<byte[], byte[]> findEarlierEntry() {
+            NavigableSet<byte[]> ascending = undoIndexesByKey.navigableKeySet().subSet(start, true, end, false);
+            List<NavigableSet<byte[]>> keySets =
+                    List.of(range.navigableKeySet(), isReverse ? ascending.descendingSet() : ascending);
+            byte[] key = current == null ? null : current.getKey();
+            do {
+                byte[] previousKey = key;
+                key = keySets.stream()
+                        .map(keys -> previousKey == null ? Iterables.getFirst(keys, null) : keys.higher(previousKey))
+                        .filter(Objects::nonNull)
+                        .min(range.comparator())
+                        .orElse(null);
+            } while (key != null && findValue(key) == null);
+            return key == null ? null : Map.entry(key, findValue(key));
         }
 
         @Override

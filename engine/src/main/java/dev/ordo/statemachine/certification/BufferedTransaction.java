@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,6 +193,17 @@ public class BufferedTransaction implements KeyValueTransaction {
     public final void rollbackToSavepoint(int savepoint) {
         buffer.truncate(savepoint);
         handleRollback(savepoint);
+    }
+
+    @Override
+    public final <T extends @Nullable Object> T readAtSavepoint(int savepoint, Supplier<T> read) {
+        int outerCount = buffer.getVisibleWriteCount();
+        buffer.setVisibleWriteCount(Math.min(outerCount, savepoint));
+        try {
+            return read.get();
+        } finally {
+            buffer.setVisibleWriteCount(outerCount);
+        }
     }
 
     @Override

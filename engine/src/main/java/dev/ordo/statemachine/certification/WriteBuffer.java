@@ -48,6 +48,10 @@ final class WriteBuffer {
         visibleWriteCount = visibleCount;
     }
 
+    int getVisibleWriteCount() {
+        return visibleWriteCount;
+    }
+
     int getWriteCount() {
         return writeCount;
     }

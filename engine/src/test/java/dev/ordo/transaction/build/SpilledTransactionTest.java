@@ -257,4 +257,18 @@ class SpilledTransactionTest {
         cluster.await(client.getTransaction().prepareCommit(BlockingMode.BLOCKING));
         assertThat(observer.run("SELECT work FROM ordo_builds")).containsExactly("large transaction");
     }
+
+    @Test
+    void stableCheckSeesTheRowsFromBeforeItsSpilledStatement() throws Exception {
+        client.run("""
+                CREATE FUNCTION get_speed(event_id int) RETURNS int STABLE
+                RETURN (SELECT max(speed) FROM events WHERE id BETWEEN event_id - 1 AND event_id)""");
+        client.run("ALTER TABLE events ADD CHECK (get_speed(id) IS DISTINCT FROM speed)");
+        client.runOnWorker(() -> client.execute(INSERT, 1L));
+        client.runOnWorker(() -> client.execute("UPDATE events SET speed = speed + 1"));
+        client.runOnWorker(() -> client.execute("UPDATE events SET speed = speed + 1 FROM (VALUES (1), (2)) repeats"));
+        client.runOnWorker(client::commit);
+        assertThat(other.queryOnWorker("SELECT count(*) FROM events WHERE speed = 2"))
+                .containsExactly("6000");
+    }
 }

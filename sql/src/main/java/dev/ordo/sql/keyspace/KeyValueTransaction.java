@@ -1,5 +1,6 @@
 package dev.ordo.sql.keyspace;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,4 +71,9 @@ public interface KeyValueTransaction {
 
     /** Undoes the writes made since savepoint was created. The read set is unchanged. */
     void rollbackToSavepoint(int savepoint);
+
+    /** Returns the result of read, whose reads and cursor steps see none of the writes made since savepoint was created. */
+    default <T extends @Nullable Object> T readAtSavepoint(int savepoint, Supplier<T> read) {
+        throw new UnsupportedOperationException("this transaction keeps no earlier states");
+    }
 }

@@ -109,6 +109,7 @@ final class CommonTableCompiler {
         int planDependentCount = context.planDependentCount;
         boolean isModifying = table.statement() instanceof BoundStatement.Modification;
         context.needsSnapshot |= isModifying;
+        context.hasModifyingCommonTable |= isModifying;
         CompiledQuery query = compileStatement(table, position);
         if (isModifying || isRecursive || context.volatileCount != volatileCount) {
             return share(table.name(), query, isModifying);

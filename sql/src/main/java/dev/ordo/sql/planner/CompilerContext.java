@@ -78,6 +78,10 @@ final class CompilerContext extends PlanningContext {
     /** Whether the statement contains INSERT, UPDATE or DELETE. */
     boolean isModifying;
 
+    /** Whether it contains an UPDATE without FROM, or a DELETE without USING. */
+    boolean changesRowsWithoutJoin;
+
+    boolean hasModifyingCommonTable;
     boolean isWriting;
     boolean callsRoutine;
     int stableCallCount;

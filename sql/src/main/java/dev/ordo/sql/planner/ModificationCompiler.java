@@ -201,6 +201,7 @@ final class ModificationCompiler {
     private FromCompiler.From joinTarget(List<BoundFromItem> items) {
         // A join can produce a row of the target several times.
         context.needsSnapshot |= !items.isEmpty();
+        context.changesRowsWithoutJoin |= items.isEmpty();
         return new FromCompiler(context, outerScope, null).compileItems(targetFrom, items);
     }
 

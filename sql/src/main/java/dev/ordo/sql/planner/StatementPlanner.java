@@ -254,6 +254,7 @@ public final class StatementPlanner {
                 tagPrefix,
                 effect,
                 context.isModifying,
+                !context.changesRowsWithoutJoin || context.hasModifyingCommonTable,
                 plan.isSingleRow(),
                 context.hasInnerLock,
                 plan.cost(),

@@ -2,7 +2,6 @@ package dev.ordo.sql.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.InMemorySpillSpace;
 import dev.ordo.sql.TestDatabase;
 import dev.ordo.sql.ast.QualifiedName;
@@ -41,7 +40,7 @@ class StableConditionsTest {
 
     @Test
     void largeUpdateSucceedsIfTheCheckReadsItsOwnTable() {
-        ExpectedFailure.assertStillFails("memory limit", () -> updateLargeTable("tickets"));
+        updateLargeTable("tickets");
     }
 
     @ParameterizedTest

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputs the expressions of a result row
  * @param columns null if the statement has no result set
  * @param tagPrefix the command tag without the row count
+ * @param mayRevisitRows whether it may try to change one row twice
  * @param isSingleRow whether it provably has at most one row
  * @param cost the estimate of the planner, in rows of a sequential scan
  * @param depth the nesting of its expressions and operators
@@ -48,6 +49,7 @@ public record DmlPlan(
         String tagPrefix,
         Effect effect,
         boolean isModifying,
+        boolean mayRevisitRows,
         boolean isSingleRow,
         boolean hasInnerLock,
         double cost,
@@ -229,7 +231,7 @@ public record DmlPlan(
         KeyValueTransaction reader = transaction;
         if (effect == Effect.INTERLEAVED_WRITE) {
             StatementSnapshot snapshot = new StatementSnapshot(transaction);
-            execution.setTransaction(snapshot.getWriter(byteCount -> execution.reserveMemory(2 * byteCount)));
+            execution.setTransaction(snapshot.getWriter(execution, mayRevisitRows));
             reader = snapshot;
         }
         KeyValueTransaction outerSnapshot = execution.statementSnapshot;

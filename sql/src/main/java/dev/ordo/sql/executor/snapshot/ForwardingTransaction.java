@@ -2,6 +2,7 @@ package dev.ordo.sql.executor.snapshot;
 
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction that passes every call on to another one. */
@@ -85,5 +86,10 @@ public class ForwardingTransaction implements KeyValueTransaction {
     @Override
     public void rollbackToSavepoint(int savepoint) {
         delegate.rollbackToSavepoint(savepoint);
+    }
+
+    @Override
+    public <T extends @Nullable Object> T readAtSavepoint(int savepoint, Supplier<T> read) {
+        return delegate.readAtSavepoint(savepoint, read);
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.keyspace.RowFilter;
@@ -17,12 +18,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A view of a transaction as it was when a statement began, for statements that read tables after they have written.
- * Writes go through {@link #getWriter}, which applies them at once and keeps the previous values for this view.
+ * Writes go through {@link #getWriter}, which applies them at once and keeps the previous values for this view. Once those are
+ * large, it keeps no further ones, and reads the transaction at a savepoint.
  */
 public final class StatementSnapshot extends ForwardingTransaction {
     private record Original(byte @Nullable [] value) {}
@@ -36,7 +38,12 @@ public final class StatementSnapshot extends ForwardingTransaction {
     private final List<DeletedRange> deletedRanges = new ArrayList<>();
     private long originalBytes;
     private long reportedBytes;
-    private LongConsumer growthListener = _ -> {};
+    private @Nullable Execution execution;
+    private int savepoint;
+    private boolean mayRevisitRows = true;
+
+    /** Whether originals lacks the later writes. A replay never gets there. */
+    private boolean readsAtSavepoint;
 
     private final NavigableMap<byte[], Original> originals = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -47,9 +54,16 @@ public final class StatementSnapshot extends ForwardingTransaction {
         super(transaction);
     }
 
-    /** Returns the current state of the transaction. growthListener gets the growth of the previous values, in large steps. */
-    public KeyValueTransaction getWriter(LongConsumer growthListener) {
-        this.growthListener = growthListener;
+    /**
+     * Returns the current state of the transaction. Call it before the first write.
+     *
+     * @param execution reserves the memory of this view
+     * @param mayRevisitRows whether the statement may pass one key to {@link #beginRowChange} twice
+     */
+    public KeyValueTransaction getWriter(Execution execution, boolean mayRevisitRows) {
+        this.execution = execution;
+        this.mayRevisitRows = mayRevisitRows;
+        this.savepoint = delegate.createSavepoint();
         return new ForwardingTransaction(delegate) {
             @Override
             public byte @Nullable [] getForUndo(byte[] key) {
@@ -72,8 +86,11 @@ public final class StatementSnapshot extends ForwardingTransaction {
 
     /** Returns false if the statement has changed the row at key before. Raises 27000 if a function has. */
     public boolean beginRowChange(byte[] key) {
-        if (!changedRowKeys.add(ByteBuffer.wrap(key))) {
+        if ((mayRevisitRows || !readsAtSavepoint) && !changedRowKeys.add(ByteBuffer.wrap(key))) {
             return false;
+        }
+        if (mayRevisitRows && readsAtSavepoint) {
+            originalBytes += (long) ENTRY_BYTES + key.length;
         }
         if (hasChanged(key)) {
             throw createConcurrentChange();
@@ -84,12 +101,16 @@ public final class StatementSnapshot extends ForwardingTransaction {
     /** Returns whether the statement, or a function or trigger that it has called, has changed the value of key. */
     public boolean hasChanged(byte[] key) {
         Original original = originals.get(key);
+        if (original == null && readsAtSavepoint) {
+            byte[] value = this.<byte @Nullable []>readInitialState(() -> delegate.getForUndo(key));
+            original = Arrays.equals(value, delegate.getForUndo(key)) ? null : new Original(value);
+        }
         return original != null && !Arrays.equals(original.value, delegate.get(key));
     }
 
     /** Returns whether {@link #hasChanged} can be true, without a read. */
     public boolean hasWritten(byte[] key) {
-        return originals.containsKey(key);
+        return readsAtSavepoint || originals.containsKey(key);
     }
 
     /** Returns whether the statement itself has updated or deleted the row at key. */
@@ -110,9 +131,16 @@ public final class StatementSnapshot extends ForwardingTransaction {
 
     /** Keeps the current value of key for this view, unless it already has one. */
     public void keepOriginal(byte[] key) {
-        if (originalBytes >= reportedBytes + REPORT_STEP_BYTES) {
-            growthListener.accept(originalBytes - reportedBytes);
+        if (execution != null && originalBytes >= reportedBytes + REPORT_STEP_BYTES) {
+            execution.reserveMemory(2 * (originalBytes - reportedBytes));
             reportedBytes = originalBytes;
+        }
+        if (execution != null && !readsAtSavepoint && execution.shouldSpill(originalBytes)) {
+            execution.denyReplay("a large statement that reads tables after its writes");
+            readsAtSavepoint = true;
+        }
+        if (readsAtSavepoint) {
+            return;
         }
         originals.computeIfAbsent(key, _ -> {
             byte[] value = delegate.getForUndo(key);
@@ -140,6 +168,11 @@ public final class StatementSnapshot extends ForwardingTransaction {
         }
     }
 
+    /** Runs read, which the originals have to correct afterwards. */
+    private <T extends @Nullable Object> T readInitialState(Supplier<T> read) {
+        return readsAtSavepoint ? delegate.readAtSavepoint(savepoint, read) : read.get();
+    }
+
     private byte @Nullable [] chooseOriginal(byte[] key, byte @Nullable [] currentValue) {
         checkNotDeleted(key);
         Original original = originals.get(key);
@@ -148,12 +181,12 @@ public final class StatementSnapshot extends ForwardingTransaction {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        return chooseOriginal(key, super.get(key));
+        return chooseOriginal(key, this.<byte @Nullable []>readInitialState(() -> delegate.get(key)));
     }
 
     @Override
     public byte @Nullable [] getUnrecorded(byte[] key) {
-        return chooseOriginal(key, super.getUnrecorded(key));
+        return chooseOriginal(key, this.<byte @Nullable []>readInitialState(() -> delegate.getUnrecorded(key)));
     }
 
     @Override
@@ -197,7 +230,7 @@ public final class StatementSnapshot extends ForwardingTransaction {
             checkNotDeleted(start);
             do {
                 if (!hasLookahead && !isCurrentExhausted) {
-                    hasLookahead = current.next();
+                    hasLookahead = readInitialState(current::next);
                     isCurrentExhausted = !hasLookahead;
                 }
                 Map.Entry<byte[], Original> original = key == null ? range.firstEntry() : range.higherEntry(key);

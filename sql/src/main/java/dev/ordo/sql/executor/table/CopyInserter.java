@@ -54,7 +54,7 @@ public final class CopyInserter implements RowInserter {
         this.execution = execution;
         if (needsSnapshot) {
             StatementSnapshot snapshot = new StatementSnapshot(execution.getTransaction());
-            execution.setTransaction(snapshot.getWriter(byteCount -> execution.reserveMemory(2 * byteCount)));
+            execution.setTransaction(snapshot.getWriter(execution, false));
             execution.statementSnapshot = snapshot;
         }
         if (triggers != null) {
