@@ -1,8 +1,8 @@
 package dev.ordo.acceptance.serial;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multisets;
+import com.google.common.collect.Iterators;
 import dev.ordo.acceptance.serial.features.Statement;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 
@@ -22,13 +22,14 @@ record Response(List<String> messages, String errorMessage) {
 
     /** The loser of a race on a unique key gets 23505 at its commit, even if it would now fail earlier for another reason. */
     boolean matchesResponse(Response expected, boolean isLastRequest) {
-        return (listRequiredMessages().equals(expected.listRequiredMessages()) && isSubsetOf(expected))
+        return (listRequiredMessages().equals(expected.listRequiredMessages()) && isSubsequenceOf(expected))
                 || (isLastRequest && getSqlState().equals("23505") && expected.isError());
     }
 
-    /** SKIP LOCKED may omit rows, but not repeat them. {@code ClaimOrderTest} checks their order. */
-    private boolean isSubsetOf(Response expected) {
-        return Multisets.containsOccurrences(HashMultiset.create(expected.messages), HashMultiset.create(messages));
+    /** SKIP LOCKED may omit rows, but not repeat or reorder them. */
+    private boolean isSubsequenceOf(Response expected) {
+        Iterator<String> remainingMessages = expected.messages.iterator();
+        return messages.stream().allMatch(message -> Iterators.contains(remainingMessages, message));
     }
 
     private List<String> listRequiredMessages() {

@@ -13,6 +13,8 @@ public interface Feature {
                 new WideRows(),
                 new Exclusions(),
                 new Partitions(),
+                new Subpartitions(),
+                new Duplicates(),
                 new Merges(),
                 new Policies(),
                 new Savepoints(),
