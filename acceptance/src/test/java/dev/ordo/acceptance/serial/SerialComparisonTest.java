@@ -30,6 +30,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SerialComparisonTest {
     private static final int SCHEMA_COUNT = Integer.getInteger("ordo.schemaCount", 5);
 
+    /** After ATTACH or DETACH, a session of PostgreSQL 15 keeps the former bounds of subpartitions in its cache. */
+    private static final String CACHE_INVALIDATION_TRIGGER = """
+            CREATE FUNCTION invalidate_partitions() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+              UPDATE pg_class SET relispartition = true
+              WHERE relispartition AND relkind IN ('r', 'p') AND relnamespace = current_schema::regnamespace;
+            END $$;
+            CREATE EVENT TRIGGER invalidate_partitions ON ddl_command_end WHEN TAG IN ('ALTER TABLE')
+              EXECUTE FUNCTION invalidate_partitions()""";
+
     @AutoClose
     private static TestCluster sites;
 
@@ -56,6 +65,7 @@ class SerialComparisonTest {
         URI database;
         try (Connection postgres = PostgresServer.connectToNewDatabase()) {
             database = URI.create(postgres.getMetaData().getURL().substring("jdbc:".length()));
+            Jdbc.execute(postgres, CACHE_INVALIDATION_TRIGGER);
         }
         boolean isEvenSeed = seed % 2 == 0;
         List<SchemaRun> runs = createSchemas(seed, isEvenSeed ? CommitOrder.COUNTER : CommitOrder.CHANGE_STREAM);
