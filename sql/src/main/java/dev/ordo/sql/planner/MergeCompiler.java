@@ -90,8 +90,13 @@ final class MergeCompiler {
             case BoundStatement.Update update -> {
                 context.checkPrivilege(modification.table, Privilege.UPDATE);
                 Map<Integer, Scalar> values = modification.compileAssignments(update.assignments(), expressions);
-                Modifications.Assignments assignments = modification.createAssignments(
-                        values, List.copyOf(values.values()), selectTriggers(TriggerEvent.UPDATE));
+                Set<Integer> triggerColumns = collectTriggerColumns(TriggerEvent.UPDATE);
+                Modifications.Assignments assignments = modification
+                        .createAssignments(
+                                values,
+                                List.copyOf(values.values()),
+                                modification.writer.selectTriggers(TriggerEvent.UPDATE, triggerColumns))
+                        .withTriggerColumns(context.catalog.hasVersion5Semantics() ? values.keySet() : triggerColumns);
                 yield () -> new Merge.Clause(
                         true,
                         condition,
@@ -119,8 +124,12 @@ final class MergeCompiler {
         };
     }
 
-    /** As in PostgreSQL, UPDATE OF matches the columns that any clause assigns. */
     private TableTriggers.@Nullable Selection selectTriggers(TriggerEvent event) {
+        return modification.writer.selectTriggers(event, collectTriggerColumns(event));
+    }
+
+    /** As in PostgreSQL, UPDATE OF matches the columns that any clause assigns. */
+    private Set<Integer> collectTriggerColumns(TriggerEvent event) {
         Set<Integer> columnIndexes = new HashSet<>();
         for (BoundStatement.MergeClause clause : merge.clauses()) {
             if (event == TriggerEvent.UPDATE && clause.action() instanceof BoundStatement.Update update) {
@@ -132,7 +141,7 @@ final class MergeCompiler {
                                         columnIndexes.add(modification.table.getColumnIndex(target.columnId()))));
             }
         }
-        return modification.writer.selectTriggers(event, columnIndexes);
+        return columnIndexes;
     }
 
     private Operator addStatementTriggers(Operator input, Class<?> actionClass, TriggerEvent event) {

@@ -288,6 +288,7 @@ final class ModificationCompiler {
                 assignments.keySet().stream().mapToInt(Integer::intValue).toArray(),
                 PhysicalPlanner.toArray(values),
                 writer.findKeptColumns(assignments.keySet()),
+                Set.copyOf(assignments.keySet()),
                 triggers);
     }
 

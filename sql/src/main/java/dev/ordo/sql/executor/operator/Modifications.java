@@ -129,12 +129,18 @@ public final class Modifications {
      * New values of the columns at columnIndexes, and the triggers that an UPDATE of those columns fires.
      *
      * @param keptColumns the result of {@link TableWriter#findKeptColumns}
+     * @param triggerColumns the columns by which the triggers of a partition are selected
      */
     public record Assignments(
             int[] columnIndexes,
             Scalar[] values,
             Set<Integer> keptColumns,
+            Set<Integer> triggerColumns,
             TableTriggers.@Nullable Selection triggers) {
+        public Assignments withTriggerColumns(Set<Integer> columns) {
+            return new Assignments(columnIndexes, values, keptColumns, columns, triggers);
+        }
+
         /** Replaces oldRow, and leaves the new row in the target's slots. Returns its key, or null if a trigger skips it. */
         byte @Nullable [] writeRow(
                 Target target, byte[] key, @Nullable Object[] oldRow, @Nullable Object[] assignedRow, Frame frame) {

@@ -78,7 +78,8 @@ public final class PartitionedTarget implements Modifications.Routing {
                 assignments.columnIndexes(),
                 assignments.values(),
                 writer.findKeptColumns(columnIndexes),
-                writer.selectTriggers(TriggerEvent.UPDATE, columnIndexes));
+                assignments.triggerColumns(),
+                writer.selectTriggers(TriggerEvent.UPDATE, assignments.triggerColumns()));
     }
 
     @Override
