@@ -1,6 +1,6 @@
-# A restore from only the lost sites' archives follows the discarded history
+# A restore from only the lost sites' archives followed the discarded history
 
-Status: open
+Status: fixed
 
 Found by the independent test of suspected bugs at e16199f4.
 
@@ -8,12 +8,12 @@ Symptom: after `recover-majority`, such a restore succeeded with commits that th
 
 Cause: those archives end before the forced recovery, so they equal those of a cluster that has stopped there.
 
-Fix: none is possible from those files. The command now warns of each site whose leases do not show that it has reached the target, since only such a
-site can have discarded it. Add that site's archive.
+Fix: only a site that has never reached the target can have discarded it. `HistoryCheck` refuses the restore if there is such a site, unless that site's own archive
+extends to when it stopped, the archive is still growing, or the operator passes `--allow-unconfirmed`.
 
-Failed attempts: refusing would also block the restore of each cluster that had one site down.
+Failed attempts: a warning, which left the result wrong.
 
-Cost: while a site was down, the command reads on through the archive until that site returns.
+Cost: after a total loss, a restore needs that option if a site without an archive was down from before the target to the end. A copy of the survivor's archive from
+before its recovery cannot be told from a current one, and gives only the warning.
 
-Test: `PointInTimeRecoveryTest.refusesHistoryThatAForcedRecoveryHasDiscarded`, which is expected to fail, and
-`namesSiteThatMayHaveDiscardedTheHistory`.
+Tests: `PointInTimeRecoveryTest.refusesHistoryThatAForcedRecoveryMayHaveDiscardedUnlessAllowed`, and the three `accepts` tests beside it.

@@ -431,6 +431,7 @@ public final class Engine implements AutoCloseable {
             countOutcome(outcome);
         } else if (message instanceof Message.Lease lease) {
             site.attachments.handleLease(originSiteId, lease, nowNanos);
+            site.lease.handleLease(lease, nowNanos);
             if (!ReplicaTable.isReplicaId(originSiteId)
                     && site.digests.checkLease(entry, lease)
                     && !site.lease.isRevoked()) {

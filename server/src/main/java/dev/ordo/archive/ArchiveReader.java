@@ -122,6 +122,16 @@ final class ArchiveReader implements Closeable {
         throw new IOException(describeGap(seqno));
     }
 
+    /** Returns the first seqno of the next segment that starts after the last call of {@link #readEntry}, or 0. */
+    long getNextSegmentSeqno() {
+        return segments.isEmpty() ? 0 : segments.getFirst().seqno();
+    }
+
+    /** Returns the cluster's segments that no call of {@link #readEntry} has reached. */
+    List<SegmentHead> listHeads() {
+        return List.copyOf(segments);
+    }
+
     /** Returns whether two sites' archives hold different entries at seqno, neither of which is known to be discarded. */
     private boolean hasDifferentEntries(long seqno) {
         Set<ByteBuffer> encodedEntries = new HashSet<>();

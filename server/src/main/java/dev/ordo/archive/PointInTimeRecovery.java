@@ -1,20 +1,17 @@
 package dev.ordo.archive;
 
-import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.OrderState;
-import dev.ordo.broadcast.entry.SiteSet;
 import dev.ordo.recovery.backup.Backup;
+import dev.ordo.recovery.files.StoredOrderState;
 import dev.ordo.recovery.files.VerifiedReplay;
 import dev.ordo.statemachine.message.DecodedEntry;
-import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.StoreOptions;
 import dev.ordo.storage.persistent.RocksStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +25,23 @@ public final class PointInTimeRecovery {
         this.archive = archive;
     }
 
-    /** Creates a backup of the state at target in the new outputDirectory, on the file system of base.
-     * Leaves nothing behind if that fails. */
     public static Backup recoverBackup(
             Backup base, List<Path> archiveDirectories, RecoveryTarget target, Path outputDirectory)
+            throws IOException {
+        return recoverBackup(base, archiveDirectories, target, false, outputDirectory);
+    }
+
+    /**
+     * Creates a backup of the state at target in the new outputDirectory, on the file system of base. Leaves nothing behind if that fails.
+     *
+     * @param allowsUnconfirmed whether to accept a state that a forced recovery may have discarded
+     */
+    public static Backup recoverBackup(
+            Backup base,
+            List<Path> archiveDirectories,
+            RecoveryTarget target,
+            boolean allowsUnconfirmed,
+            Path outputDirectory)
             throws IOException {
         if (target.precedesBackup(base.getSummary())) {
             throw new IOException("the target precedes %s; use an earlier backup"
@@ -49,36 +59,10 @@ public final class PointInTimeRecovery {
                 base.copyStore(storeDirectory, true);
                 PointInTimeRecovery recovery = new PointInTimeRecovery(archive);
                 recovery.applyThrough(storeDirectory, lastSeqno);
-                recovery.verifyStore(storeDirectory);
+                OrderState state = recovery.verifyStore(storeDirectory);
+                new HistoryCheck(archiveDirectories, clusterId, state).checkHistory(allowsUnconfirmed);
             });
         }
-    }
-
-    /**
-     * Returns the sites that the archives do not show to have applied all of recovered. Only at such a site can a forced recovery
-     * have discarded it.
-     */
-    public static Set<Integer> listUnconfirmedSites(Backup base, List<Path> archiveDirectories, Backup recovered)
-            throws IOException {
-        OrderState state = recovered.readOrderState();
-        Set<Integer> siteIds =
-                new TreeSet<>(SiteSet.toList(state.getConfiguration().getSiteSet()));
-        UUID clusterId = ArchiveReader.findClusterId(archiveDirectories, base.readOrderState());
-        try (ArchiveReader archive = new ArchiveReader(archiveDirectories, state.getSeqno() + 1, clusterId)) {
-            for (long seqno = state.getSeqno() + 1; !siteIds.isEmpty(); seqno++) {
-                DecodedEntry entry = new DecodedEntry(archive.readEntry(seqno));
-                if (entry.getEntry().body() instanceof Configuration configuration) {
-                    siteIds.removeIf(id -> configuration.findSite(id).isEmpty());
-                } else if (entry.getMessages().stream()
-                        .anyMatch(message ->
-                                message instanceof Message.Lease lease && lease.digestSeqno() >= state.getSeqno())) {
-                    siteIds.remove(entry.getOriginId());
-                }
-            }
-        } catch (IOException _) {
-            // The archive ends here.
-        }
-        return siteIds;
     }
 
     private static long findFirstSeqnoAfter(
@@ -115,8 +99,8 @@ public final class PointInTimeRecovery {
         }
     }
 
-    /** Applies further entries, which are never published, until a digest that covers the stored state is confirmed. */
-    private void verifyStore(Path storeDirectory) throws IOException {
+    /** Applies further entries, which are never published, until a digest that covers the stored state is confirmed. Returns that state. */
+    private OrderState verifyStore(Path storeDirectory) throws IOException {
         try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(CACHE_BYTES))) {
             VerifiedReplay replay = new VerifiedReplay(store);
             for (long seqno = store.getPublishedSeqno() + 1;
@@ -124,6 +108,7 @@ public final class PointInTimeRecovery {
                     seqno++) {
                 applyEntry(replay, readEntry(seqno));
             }
+            return Objects.requireNonNull(StoredOrderState.findPublishedState(store));
         }
     }
 

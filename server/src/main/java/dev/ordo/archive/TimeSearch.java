@@ -36,6 +36,7 @@ final class TimeSearch {
     private static final int SAMPLED_LEASE_COUNT = 3;
 
     private final Instant targetTime;
+    private final ClockLeads clockLeads = new ClockLeads();
 
     /** In the order of their seqnos. */
     private final LinkedHashMap<Integer, Candidate> candidatesByOrigin = new LinkedHashMap<>();
@@ -102,13 +103,20 @@ final class TimeSearch {
     long addEntry(DecodedEntry entry) {
         for (Message message : entry.getMessages()) {
             Instant startTime = getStartTime(message);
-            if (startTime.isAfter(targetTime)) {
+            if (startTime.isAfter(targetTime)
+                    && (candidatesByOrigin.containsKey(entry.getOriginId())
+                            || isAfterTarget(message, entry.getOriginId()))) {
                 Candidate own =
                         candidatesByOrigin.computeIfAbsent(entry.getOriginId(), _ -> new Candidate(entry.getSeqno()));
                 own.originTime = Comparators.max(own.originTime, startTime);
                 own.originTimesBySeqno.put(entry.getSeqno(), own.originTime);
             }
-            if (message instanceof Message.Lease && !ReplicaTable.isReplicaId(entry.getOriginId())) {
+            if (message instanceof Message.Commit) {
+                clockLeads.addCommit(entry.getOriginId(), startTime);
+            } else if (message instanceof Message.Lease && ReplicaTable.isReplicaId(entry.getOriginId())) {
+                clockLeads.addReplicaLease(entry.getOriginId(), startTime);
+            } else if (message instanceof Message.Lease lease) {
+                clockLeads.addSiteLease(entry.getSeqno(), entry.getOriginId(), startTime, lease.digestSeqno());
                 candidatesByOrigin
                         .values()
                         .forEach(candidate -> candidate.addLease(
@@ -123,6 +131,14 @@ final class TimeSearch {
         candidatesByOrigin.values().removeIf(Candidate::isRefuted);
         Map.Entry<Integer, Candidate> first = candidatesByOrigin.firstEntry();
         return first != null && first.getValue().isConfirmed() ? first.getValue().seqno : 0;
+    }
+
+    /** Deducts the proven lead of the origin's clock. That can be less than the true one, so the other sites' leases replace its own. */
+    private boolean isAfterTarget(Message message, int originId) {
+        Duration lead = clockLeads.getLead(originId);
+        return message instanceof Message.Lease
+                ? lead.isZero()
+                : getStartTime(message).minus(lead).isAfter(targetTime);
     }
 
     /** Returns the first entry that was passed over although only half of the clocks were behind its origin's, or 0. */

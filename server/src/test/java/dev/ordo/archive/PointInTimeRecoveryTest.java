@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Bytes;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.engine.Engine;
 import dev.ordo.recovery.backup.Backup;
-import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,25 +74,60 @@ class PointInTimeRecoveryTest {
         Backup recovered = recoverBackup();
 
         assertThat(recovered.getSummary().seqno()).isEqualTo(100);
-        assertThat(PointInTimeRecovery.listUnconfirmedSites(base, listArchives(), recovered))
+        assertThat(new HistoryCheck(listArchives(), CLUSTER_ID, recovered.readOrderState()).listUnconfirmedSites())
                 .isEmpty();
     }
 
+    /** These are the archives that sites 1 and 2 leave if site 3 then forces a recovery. */
     @Test
-    void namesSiteThatMayHaveDiscardedTheHistory() throws IOException {
+    void refusesHistoryThatAForcedRecoveryMayHaveDiscardedUnlessAllowed() throws IOException {
         writeArchive(2, 0);
 
-        assertThat(PointInTimeRecovery.listUnconfirmedSites(base, listArchives(), recoverBackup()))
-                .containsExactly(3);
+        assertThatThrownBy(this::recoverBackup).hasMessageContainingAll("sites [3]", "--allow-unconfirmed");
+        assertThat(directory.resolve("recovered")).doesNotExist();
+        assertThat(PointInTimeRecovery.recoverBackup(
+                                base,
+                                listArchives(),
+                                new RecoveryTarget.AtSeqno(100),
+                                true,
+                                directory.resolve("recovered"))
+                        .getSummary()
+                        .seqno())
+                .isEqualTo(100);
     }
 
-    /** These are also the archives that sites 1 and 2 leave if site 3 then forces a recovery. */
     @Test
-    void refusesHistoryThatAForcedRecoveryHasDiscarded() throws IOException {
-        writeArchive(2, 0);
+    void acceptsASiteThatWasDownIfItHasArchivedUntilItStopped() throws IOException {
+        List<Entry> entries = createEntries(seqno -> 1 + seqno % (seqno < 80 ? 3 : 2), 0);
+        writeSegment(1, entries);
 
-        ExpectedFailure.assertStillFails(
-                "Expecting code to raise a throwable", () -> assertThatThrownBy(this::recoverBackup));
+        writeSegment(3, entries.subList(0, 2));
+        assertThatThrownBy(this::recoverBackup).hasMessageContaining("sites [3]");
+
+        writeSegment(3, entries.subList(0, 70));
+        assertThat(recoverBackup().getSummary().seqno()).isEqualTo(100);
+    }
+
+    @Test
+    void acceptsASiteThatReturnsAfterAGapInTheArchive() throws IOException {
+        List<Entry> entries = createEntries(seqno -> 1 + seqno % (seqno < 300 ? 2 : 3), 0);
+        writeSegment(1, entries.subList(0, 200));
+        writeSegment(1, entries.subList(250, entries.size()));
+
+        assertThat(recoverBackup().getSummary().seqno()).isEqualTo(100);
+    }
+
+    @Test
+    void acceptsASiteThatIsDownWhileTheOthersExtendTheArchive() throws IOException {
+        List<Entry> entries = createEntries(seqno -> 1 + seqno % 2, 0);
+        writeSegment(1, entries.subList(0, 200));
+        OrderState state = base.readOrderState();
+        HistoryCheck check = new HistoryCheck(listArchives(), CLUSTER_ID, state);
+        assertThat(check.listUnconfirmedSites()).containsExactly(3);
+
+        writeSegment(1, entries);
+
+        assertThat(check.isGrowing()).isTrue();
     }
 
     private Backup recoverBackup() throws IOException {
@@ -108,13 +144,17 @@ class PointInTimeRecoveryTest {
 
     /** The clock of site 2 is behind by lagMillis. */
     private void writeArchive(int runningSiteCount, long lagMillis) throws IOException {
+        writeSegment(1, createEntries(seqno -> 1 + seqno % runningSiteCount, lagMillis));
+    }
+
+    private List<Entry> createEntries(IntUnaryOperator siteIdBySeqno, long lagMillis) {
         MemoryStore store = new MemoryStore();
         Engine.createFoundingState(store, MEMBERSHIP, "");
         StateMachine machine = Engine.createOfflineStateMachine(store, List.of());
         List<Entry> entries = new ArrayList<>();
         long digest = 0;
         for (int seqno = 2; seqno < 400; seqno++) {
-            int siteId = 1 + seqno % runningSiteCount;
+            int siteId = siteIdBySeqno.applyAsInt(seqno);
             Message lease = new Message.Lease(
                     startMillis + seqno * 50L - (siteId == 2 ? lagMillis : 0), 3, seqno - 1, digest, false, false, 0);
             byte[] data = MessageCodec.encodeBatch(seqno, MessageCodec.encodeMessage(lease));
@@ -124,9 +164,14 @@ class PointInTimeRecoveryTest {
             digest = entry.getStateDigest();
             entries.add(entry.getEntry());
         }
-        Path siteDirectory = Files.createDirectories(listArchives().getFirst().resolve(CLUSTER_ID + "/site-1"));
+        return entries;
+    }
+
+    private void writeSegment(int siteId, List<Entry> entries) throws IOException {
+        Path siteDirectory = Files.createDirectories(listArchives().getFirst().resolve(CLUSTER_ID + "/site-" + siteId));
         Files.write(
-                ArchiveSegment.resolveIn(siteDirectory, 2).file(),
+                ArchiveSegment.resolveIn(siteDirectory, entries.getFirst().seqno())
+                        .file(),
                 Bytes.concat(ArchiveSegment.encodeHeader(CLUSTER_ID), ArchiveSegment.encodeEntries(entries)));
     }
 }

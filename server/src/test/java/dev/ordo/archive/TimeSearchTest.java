@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.Payload;
-import dev.ordo.sql.ExpectedFailure;
+import dev.ordo.sql.type.DateTimes;
+import dev.ordo.statemachine.message.CommitGuards;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.MessageCodec;
 import java.time.Instant;
-import org.junit.jupiter.api.Test;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,13 +46,44 @@ class TimeSearchTest {
         assertThat(findSeqno(offsetMillis, 250, 2300)).isEqualTo(2006);
     }
 
-    @Test
-    void slightlyFastClockOmitsNoEarlierEntry() {
-        long seqno = findSeqno(250, 2100);
+    @ParameterizedTest
+    @ValueSource(longs = {160, 250, 390})
+    void slightlyFastClockOmitsNoEarlierEntry(long offsetMillis) {
+        assertThat(findSeqno(offsetMillis, 0, 2100, true)).isEqualTo(2001);
+    }
 
-        ExpectedFailure.assertStillFails(
-                "first omitted seqno",
-                () -> assertThat(seqno).as("first omitted seqno").isGreaterThan(2000));
+    /** Site 1 commits every 10 ms. Every 200 ms, the others' leases follow its own by 10 ms. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 30, 100, 150})
+    void commitsOfASlightlyFastSiteEndAtTheTarget(long offsetMillis) {
+        TimeSearch search = new TimeSearch(Instant.ofEpochMilli(START_MILLIS + 10_105));
+        Map<Long, Long> trueMillisBySeqno = new HashMap<>();
+        long foundSeqno = 0;
+        long seqno = 0;
+        long digestSeqno = 0;
+        for (long trueMillis = 0; foundSeqno == 0 && trueMillis < 20_000; trueMillis += 10) {
+            for (int siteId = 1; foundSeqno == 0 && siteId <= 3; siteId++) {
+                long clockMillis = START_MILLIS + trueMillis + (siteId == 1 ? offsetMillis : 0);
+                if (trueMillis % 200 == (siteId == 1 ? 0 : 10)) {
+                    Message lease = new Message.Lease(clockMillis, 3, digestSeqno, 0, false, false, 0);
+                    foundSeqno = search.addEntry(createEntry(++seqno, seqno - 1, siteId, lease));
+                    digestSeqno = seqno;
+                } else if (siteId == 1) {
+                    long timestamp = (clockMillis - DateTimes.EPOCH_UNIX_SECONDS * 1000) * 1000;
+                    Message commit = new Message.Commit(0, timestamp, null, List.of(), 0, 0, CommitGuards.NONE);
+                    foundSeqno = search.addEntry(createEntry(++seqno, seqno - 1, siteId, commit));
+                }
+                trueMillisBySeqno.putIfAbsent(seqno, trueMillis);
+            }
+        }
+
+        // The proven lead lacks the 10 ms after which the others have applied an entry.
+        assertThat(trueMillisBySeqno.get(foundSeqno)).isEqualTo(offsetMillis == 0 ? 10_110 : 10_100);
+    }
+
+    private static DecodedEntry createEntry(long seqno, long stableSeqno, int siteId, Message message) {
+        byte[] batch = MessageCodec.encodeBatch(seqno, MessageCodec.encodeMessage(message));
+        return new DecodedEntry(new Entry(seqno, 0, stableSeqno, new Payload(siteId, 1, seqno, false, batch)));
     }
 
     private static long findSeqno(long offsetMillis, int endSeqno) {
@@ -57,16 +91,18 @@ class TimeSearchTest {
     }
 
     private static long findSeqno(long offsetMillis, int linkDelayMillis, int endSeqno) {
+        return findSeqno(offsetMillis, linkDelayMillis, endSeqno, false);
+    }
+
+    private static long findSeqno(long offsetMillis, int linkDelayMillis, int endSeqno, boolean hasDigests) {
         TimeSearch search = new TimeSearch(Instant.ofEpochMilli(START_MILLIS + 2000 * 50));
         long foundSeqno = 0;
         for (int seqno = 1; foundSeqno == 0 && seqno < endSeqno; seqno++) {
             int siteId = 1 + seqno % 4;
             long clockMillis = START_MILLIS + seqno * 50L + (siteId == 1 ? offsetMillis : -linkDelayMillis);
             long stableSeqno = Math.max(0, seqno - 1 - 2 * linkDelayMillis / 50);
-            byte[] batch = MessageCodec.encodeBatch(
-                    seqno, MessageCodec.encodeMessage(new Message.Lease(clockMillis, 3, 0, 0, false, false, 0)));
-            foundSeqno = search.addEntry(
-                    new DecodedEntry(new Entry(seqno, 0, stableSeqno, new Payload(siteId, 1, seqno, false, batch))));
+            Message lease = new Message.Lease(clockMillis, 3, hasDigests ? stableSeqno : 0, 0, false, false, 0);
+            foundSeqno = search.addEntry(createEntry(seqno, stableSeqno, siteId, lease));
         }
         return foundSeqno;
     }

@@ -14,16 +14,11 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /** The options of a point-in-time recovery. */
 public final class ArchiveOptions {
-    private static final Logger LOG = LoggerFactory.getLogger(ArchiveOptions.class);
-
     /** Founds a cluster on a backup, which may be deleted afterwards. */
     public interface Founder<T> {
         T foundCluster(Backup backup) throws IOException;
@@ -46,6 +41,11 @@ public final class ArchiveOptions {
     @Nullable
     String time;
 
+    @Option(
+            names = "--allow-unconfirmed",
+            description = "Restore although recover-majority at a site that was down may have discarded this history.")
+    boolean allowsUnconfirmed;
+
     public boolean isPresent() {
         return !directories.isEmpty() || seqno != null || time != null;
     }
@@ -65,17 +65,8 @@ public final class ArchiveOptions {
         Path scratchDirectory = Files.createTempDirectory(
                 Path.of(base.getSummary().directory()).toRealPath().resolveSibling("."), "recovery-");
         try {
-            Backup recovered =
-                    PointInTimeRecovery.recoverBackup(base, directories, target, scratchDirectory.resolve("backup"));
-            Set<Integer> siteIds = PointInTimeRecovery.listUnconfirmedSites(base, directories, recovered);
-            if (!siteIds.isEmpty()) {
-                LOG.warn(
-                        "The archive does not show that the sites {} have reached seqno={}. If recover-majority was run at one of them,"
-                                + " this can be a history that the cluster has discarded: then add that site's archive",
-                        siteIds,
-                        recovered.getSummary().seqno());
-            }
-            return founder.foundCluster(recovered);
+            return founder.foundCluster(PointInTimeRecovery.recoverBackup(
+                    base, directories, target, allowsUnconfirmed, scratchDirectory.resolve("backup")));
         } finally {
             MoreFiles.deleteRecursively(scratchDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
         }

@@ -27,6 +27,7 @@ import java.util.concurrent.TimeUnit;
  * snapshot is never older than the lease that it is read under.
  */
 public final class LeaseKeeper {
+    private static final long EARLY_RENEWAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Store store;
     private final Cluster cluster;
@@ -59,6 +60,7 @@ public final class LeaseKeeper {
     private volatile CompletableFuture<Void> nextChange = new CompletableFuture<>();
 
     private long nextRenewalNanos;
+    private long nextEarlyRenewalNanos;
     private long lastMajorityNanos;
 
     public LeaseKeeper(
@@ -82,6 +84,7 @@ public final class LeaseKeeper {
         this.deadlineNanos = startNanos;
         this.graceStartNanos = startNanos;
         this.nextRenewalNanos = startNanos;
+        this.nextEarlyRenewalNanos = startNanos;
         this.lastMajorityNanos = startNanos;
         try (Snapshot snapshot = store.acquireSnapshot()) {
             storedOrderedTimeMillis =
@@ -162,7 +165,35 @@ public final class LeaseKeeper {
     /** Runs on the scheduler. */
     public void tick(long nowNanos) {
         isIsolated = cluster.isIsolated();
+        renewIfDue(nowNanos);
+        if (cluster.hasMajority()) {
+            lastMajorityNanos = nowNanos;
+            if (!hasHeldLease) {
+                graceStartNanos = nowNanos; // Refused statements return at once, and take the CPU from the catch-up.
+            }
+        }
+        boolean wasConnected = isConnected;
+        isConnected = hasHeldLease && nowNanos - lastMajorityNanos < timeouts.cutOffDelayNanos();
+        if (isGracePeriodOver(nowNanos) || wasConnected != isConnected) {
+            signalChange();
+        }
+    }
 
+    /**
+     * Renews at once after a lease whose time is ahead of this site's clock. The renewal then proves nearly all of that lead, which a
+     * recovery to a point in time deducts. Runs on the scheduler.
+     */
+    public void handleLease(Message.Lease lease, long nowNanos) {
+        if (nowNanos - nextEarlyRenewalNanos >= 0
+                && hasHeldLease
+                && lease.wallClockMillis() > scheduler.getWallClockMicros() / 1000) {
+            nextEarlyRenewalNanos = nowNanos + EARLY_RENEWAL_INTERVAL_NANOS;
+            nextRenewalNanos = nowNanos;
+            scheduler.schedule(() -> renewIfDue(scheduler.getNanoTime()), 0);
+        }
+    }
+
+    private void renewIfDue(long nowNanos) {
         // The renewals of a site that sends but receives nothing would make its former clients' commits wait.
         if (nowNanos - nextRenewalNanos >= 0 && !isRevoked && !isIsolated) {
             nextRenewalNanos = nowNanos + Timeouts.LEASE_RENEWAL_NANOS;
@@ -179,17 +210,6 @@ public final class LeaseKeeper {
             Futures.whenDone(
                     submitter.submit(message),
                     delivery -> handleDelivery(delivery, nowNanos, message.wallClockMillis()));
-        }
-        if (cluster.hasMajority()) {
-            lastMajorityNanos = nowNanos;
-            if (!hasHeldLease) {
-                graceStartNanos = nowNanos; // Refused statements return at once, and take the CPU from the catch-up.
-            }
-        }
-        boolean wasConnected = isConnected;
-        isConnected = hasHeldLease && nowNanos - lastMajorityNanos < timeouts.cutOffDelayNanos();
-        if (isGracePeriodOver(nowNanos) || wasConnected != isConnected) {
-            signalChange();
         }
     }
 
