@@ -1,6 +1,6 @@
 # DROP TABLE of a large table stalls write-behind
 
-Status: fixed, except [after a compaction](compacted-range-deletion-is-scanned.md)
+Status: fixed
 
 Found by the independent test of the core at 13a8d40.
 
@@ -8,8 +8,8 @@ Symptom: All updates got 53000 for up to 21 s.
 
 Cause: `TreeCursor` read every row under a range tombstone, on the write-behind thread.
 
-Fix: It seeks past the part of each file that a newer tombstone covers. A file that also has rows newer than the tombstone is
-still read.
+Fix: It seeks past the part of each file that a newer tombstone covers. A file that also has rows newer than the tombstone needed
+[another fix](compacted-range-deletion-is-scanned.md).
 
 Failed attempts: none.
 

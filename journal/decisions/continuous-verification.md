@@ -40,5 +40,4 @@ The time of a pass over 40 GB is extrapolated from these rates.
 
 ## Not covered
 
-Bloom filters and hash indexes are used only by point reads. One flipped bit there hides about one key, so only a point read of every key would find it.
-A wrong block in the block cache is found, but is repaired by a copy where a restart would do.
+The hash indexes of the memtables are used only by point reads, and last for at most 30 s. Bloom filters and cached rows have since got [a check in each read](../bugs/flipped-bit-in-cache-is-served.md).

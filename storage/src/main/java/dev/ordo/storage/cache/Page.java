@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import dev.ordo.storage.Keys;
+import dev.ordo.storage.Parity;
 import dev.ordo.storage.RowBuffer;
 import dev.ordo.storage.VersionedValue;
 import java.lang.foreign.MemorySegment;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Slots grow from the frame's start, and records from its end. A slot holds the six key bytes that follow the
  * range's common prefix, and the record's offset. A record holds the key's length (11 bits), the value's length (11
- * bits), the seqno's length less one (3 bits) and padding to 4 bytes; then the seqno, the key and the value.
+ * bits), the seqno's length less one (3 bits) and the {@link Parity} of the record and the slot's key bytes; then the seqno, the key and the value.
  */
 public final class Page implements PageDirectory.Entry {
     public static final int SIZE_BYTES = 8192;
@@ -39,6 +40,7 @@ public final class Page implements PageDirectory.Entry {
     private static final int HEADER_BYTES = Integer.BYTES;
     private static final int OFFSET_BITS = 16;
     private static final int LENGTH_BITS = 11;
+    private static final int PARITY_SHIFT = Integer.SIZE - Parity.BIT_COUNT;
     private static final int SLOTS_PER_CACHE_LINE = 8;
     private static final int FIRST_SEARCH_STRIDE = 32;
 
@@ -194,6 +196,43 @@ public final class Page implements PageDirectory.Entry {
         return index < 0 ? -index - 1 : index;
     }
 
+    /** Returns false if the row at {@code index} has changed in memory. */
+    private boolean isIntact(int index) {
+        long slot = readSlot(index);
+        long address = getRecordAddress(slot);
+        int header = memory.get(HEADER, address);
+        return header >>> PARITY_SHIFT == computeParity(address, header, slot >>> OFFSET_BITS);
+    }
+
+    /** Returns whether the rows before and at {@code index} are intact. A search that a damaged row has misled ends beside that row. */
+    public boolean isBoundaryIntact(int index) {
+        return (index == 0 || isIntact(index - 1)) && (index >= rowCount || isIntact(index));
+    }
+
+    boolean isSearchIntact(int searchResult) {
+        return searchResult >= 0 ? isIntact(searchResult) : isBoundaryIntact(-searchResult - 1);
+    }
+
+    public boolean hasOnlyIntactRows() {
+        for (int index = 0; index < rowCount; index++) {
+            if (!isIntact(index)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private int computeParity(long address, int header, long head) {
+        long startAddress = address + HEADER_BYTES;
+        int length =
+                (int) (getKeyAddress(address, header) - startAddress) + getKeyLength(header) + getValueLength(header);
+        return foldParity(Parity.combineWords(memory, startAddress, length), header, head);
+    }
+
+    private static int foldParity(long words, int header, long head) {
+        return Parity.foldWord(words ^ head ^ (header & ((1 << PARITY_SHIFT) - 1)));
+    }
+
     private byte[] readKey(int index) {
         long address = getRecordAddress(readSlot(index));
         int header = memory.get(HEADER, address);
@@ -208,8 +247,10 @@ public final class Page implements PageDirectory.Entry {
                 readBytes(keyAddress + getKeyLength(header), getValueLength(header)), readSeqno(address, keyAddress));
     }
 
-    public void readRow(int index, RowBuffer target) {
-        long address = getRecordAddress(readSlot(index));
+    /** Returns false if the row has changed in memory. */
+    public boolean readRow(int index, RowBuffer target) {
+        long slot = readSlot(index);
+        long address = getRecordAddress(slot);
         int header = memory.get(HEADER, address);
         long keyAddress = getKeyAddress(address, header);
         int keyLength = getKeyLength(header);
@@ -217,6 +258,10 @@ public final class Page implements PageDirectory.Entry {
         MemorySegment.copy(memory, JAVA_BYTE, keyAddress, target.resizeKey(keyLength), 0, keyLength);
         MemorySegment.copy(memory, JAVA_BYTE, keyAddress + keyLength, target.resizeValue(valueLength), 0, valueLength);
         target.seqno = readSeqno(address, keyAddress);
+        long words = target.seqno
+                ^ Parity.combineWords(target.getKeyBuffer(), keyLength)
+                ^ Parity.combineWords(target.getValueBuffer(), valueLength);
+        return header >>> PARITY_SHIFT == foldParity(words, header, slot >>> OFFSET_BITS);
     }
 
     private long readSeqno(long address, long keyAddress) {
@@ -299,13 +344,14 @@ public final class Page implements PageDirectory.Entry {
         byte[] value = row.value().value();
         long seqno = row.value().seqno();
         int seqnoLength = getSeqnoLength(seqno);
-        memory.set(HEADER, address, key.length | value.length << LENGTH_BITS | (seqnoLength - 1) << (2 * LENGTH_BITS));
+        int header = key.length | value.length << LENGTH_BITS | (seqnoLength - 1) << (2 * LENGTH_BITS);
         for (int index = 0; index < seqnoLength; index++) {
             memory.set(JAVA_BYTE, address + HEADER_BYTES + index, (byte) (seqno >>> (Byte.SIZE * index)));
         }
         long keyAddress = address + HEADER_BYTES + seqnoLength;
         MemorySegment.copy(key, 0, memory, JAVA_BYTE, keyAddress, key.length);
         MemorySegment.copy(value, 0, memory, JAVA_BYTE, keyAddress + key.length, value.length);
+        memory.set(HEADER, address, header | computeParity(address, header, getHead(key)) << PARITY_SHIFT);
     }
 
     private int compareKey(long address, byte[] key) {

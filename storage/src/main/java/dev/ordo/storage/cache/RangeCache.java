@@ -54,11 +54,12 @@ public final class RangeCache {
                 int index = page.search(key);
                 VersionedValue row = index < 0 ? null : page.readValue(index);
                 long changeSeqno = row == null || seqno < lastLoadSeqno ? page.getChangeSeqno() : row.seqno();
+                boolean isIntact = page.isSearchIntact(index);
                 if (page.isUnchanged(version)) {
                     if (row != null) {
                         page.recordRead();
                     }
-                    return changeSeqno <= seqno ? row : MISS;
+                    return isIntact && changeSeqno <= seqno ? row : MISS;
                 }
             }
             Thread.onSpinWait();

@@ -6,12 +6,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes all changes to a {@link RangeCache}, for one thread at a time: it applies generations, adds loaded ranges,
  * and splits, merges and evicts pages. A row that is too large for a page is a gap between two pages.
  */
 public final class RangeCacheUpdater implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RangeCacheUpdater.class);
+
     /** A new page is filled up to this, which leaves room for updates. */
     private static final int FILL_BYTES = Page.SIZE_BYTES * 7 / 8;
     /** What a load plans for each page. The margin absorbs the unevenness of whole rows. */
@@ -98,7 +102,9 @@ public final class RangeCacheUpdater implements AutoCloseable {
     /** A null value deletes. */
     private void applyWrite(Page page, byte[] key, @Nullable VersionedValue value, long seqno) {
         int searchResult = page.search(key);
-        if (value != null) {
+        if (!page.isSearchIntact(searchResult)) {
+            evictDamagedPage(page);
+        } else if (value != null) {
             Page.Row row = new Page.Row(key, value);
             if (!row.isCacheable() || !page.tryPut(searchResult, row)) {
                 rebuildPage(page, searchResult, row);
@@ -109,8 +115,17 @@ public final class RangeCacheUpdater implements AutoCloseable {
         }
     }
 
+    private void evictDamagedPage(Page page) {
+        LOG.error("A cached row has changed, which indicates faulty memory. Its page is evicted");
+        replacePages(List.of(page), List.of());
+    }
+
     /** Replaces {@code page} with pages that also reflect {@code row}, for which it has no room. */
     private void rebuildPage(Page page, int searchResult, Page.Row row) {
+        if (!page.hasOnlyIntactRows()) {
+            evictDamagedPage(page);
+            return;
+        }
         List<Page.Row> rows = page.readRows();
         int index = searchResult < 0 ? -searchResult - 1 : searchResult;
         if (searchResult < 0) {
@@ -170,6 +185,12 @@ public final class RangeCacheUpdater implements AutoCloseable {
     }
 
     private void mergePages(Page first, Page second) {
+        for (Page page : List.of(first, second)) {
+            if (!page.hasOnlyIntactRows()) {
+                evictDamagedPage(page);
+                return;
+            }
+        }
         List<Page.Row> rows = first.readRows();
         rows.addAll(second.readRows());
         List<Page> pages = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.ordo.storage.cache;
 
+import dev.ordo.storage.Parity;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.overlay.RecentWrites;
 import dev.ordo.storage.versionmap.WriteGroup;
@@ -19,7 +20,23 @@ public final class RowCache {
     private static final int MAX_ENTRY_BYTES = 64 << 10;
 
     /** The row of {@code key}, null if absent, at every seqno in {@code [firstSeqno, lastSeqno]}. */
-    public record Entry(byte[] key, long hash, @Nullable VersionedValue row, long firstSeqno, long lastSeqno) {
+    public record Entry(
+            byte[] key, long hash, @Nullable VersionedValue row, long firstSeqno, long lastSeqno, int parity) {
+        Entry(byte[] key, long hash, @Nullable VersionedValue row, long firstSeqno, long lastSeqno) {
+            this(key, hash, row, firstSeqno, lastSeqno, computeParity(row, firstSeqno, lastSeqno));
+        }
+
+        private static int computeParity(@Nullable VersionedValue row, long firstSeqno, long lastSeqno) {
+            return Parity.foldWord(firstSeqno
+                    ^ lastSeqno
+                    ^ (row == null ? 0 : row.seqno() ^ Parity.combineWords(row.value(), row.value().length)));
+        }
+
+        /** Returns false if the entry has changed in memory. */
+        public boolean isIntact() {
+            return parity == computeParity(row, firstSeqno, lastSeqno);
+        }
+
         private int getSizeBytes() {
             return ENTRY_OVERHEAD_BYTES + key.length + (row == null ? 0 : row.value().length);
         }
@@ -48,7 +65,7 @@ public final class RowCache {
     /** Returns an entry that is valid in the base snapshot at {@code seqno}, or null. */
     public @Nullable Entry find(byte[] key, long hash, long seqno) {
         Entry entry = findAnyVersion(key, hash);
-        if (entry == null || entry.firstSeqno() > seqno) {
+        if (entry == null || entry.firstSeqno() > seqno || !entry.isIntact()) {
             return null;
         }
         return seqno <= entry.lastSeqno() || !recentWrites.mayHaveChanged(key, hash, entry.lastSeqno()) ? entry : null;

@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Iterates over the rows below a reader's generations: in the range cache up to the first gap or page that is too new
+ * Iterates over the rows below a reader's generations: in the range cache up to the first gap or page that is damaged or too new
  * for the reader, and from there in the tree.
  */
 public final class BaseCursor implements AutoCloseable {
@@ -36,6 +36,7 @@ public final class BaseCursor implements AutoCloseable {
     private @Nullable RowBuffer spareRow;
 
     private boolean hasRowOfCurrentPage;
+    private boolean hasDamagedPage;
     private @Nullable TreeCursor treeCursor;
     private boolean isExhausted;
 
@@ -70,8 +71,12 @@ public final class BaseCursor implements AutoCloseable {
     private boolean readRow(Page current) {
         int index = reverse ? --endIndex : startIndex++;
         RowBuffer next = spareRow == null ? new RowBuffer() : spareRow;
-        current.readRow(index, next);
+        boolean isIntact = current.readRow(index, next);
         if (!current.isUnchanged(pageVersion)) {
+            return false;
+        }
+        if (!isIntact) {
+            hasDamagedPage = true;
             return false;
         }
         spareRow = row;
@@ -84,7 +89,9 @@ public final class BaseCursor implements AutoCloseable {
     private void enterPage() {
         hasRowOfCurrentPage = false;
         byte[] end = to;
-        for (int attempt = 0; end != null && attempt < RangeCache.MAX_READ_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 0;
+                end != null && !hasDamagedPage && attempt < RangeCache.MAX_READ_ATTEMPT_COUNT;
+                attempt++) {
             Page found = base.getRangeCache().findPage(reverse ? end : from, reverse);
             if (found == null) {
                 break;
@@ -94,8 +101,9 @@ public final class BaseCursor implements AutoCloseable {
                 startIndex = reverse && Keys.isBelow(from, found.from) ? 0 : found.countRowsBelow(from);
                 endIndex = found.countRowsBelow(end);
                 long changeSeqno = found.getChangeSeqno();
+                boolean isIntact = found.isBoundaryIntact(startIndex) && found.isBoundaryIntact(endIndex);
                 if (found.isUnchanged(pageVersion)) {
-                    if (changeSeqno > seqno) {
+                    if (changeSeqno > seqno || !isIntact) {
                         break;
                     }
                     found.recordRead();

@@ -52,6 +52,7 @@ public final class LsmTree implements VersionSource, AutoCloseable {
     private final RocksDatabase database;
     private final RowPatcher patcher = new RowPatcher();
     final BlockCache cache;
+    final UnwrittenRanges unwrittenRanges = new UnwrittenRanges();
     final Set<TableLoad> openLoads = ConcurrentHashMap.newKeySet();
 
     /** The flushed bulk loads. A snapshot before the seqno may still read one through its generations. */
@@ -150,7 +151,15 @@ public final class LsmTree implements VersionSource, AutoCloseable {
         Consumer<WriteGroup> preparation = database.rowWriter.isDirectFlushEnabled()
                 ? listener.andThen(group -> patcher.replaceValues(group, generation, currentVersion))
                 : listener;
-        flusher.addBatch(memtable.addGeneration(generation, preparation));
+        generation
+                .getRangeDeletions()
+                .forEach(deletion -> unwrittenRanges.addDeletion(deletion, generation.getLastSeqno()));
+        for (Generation.Ingestion ingestion : generation.getIngestions()) {
+            TableLoad.from(ingestion)
+                    .listFiles()
+                    .forEach(file -> unwrittenRanges.addRows(file.smallestKey, file.largestKey));
+        }
+        flusher.addBatch(memtable.addGeneration(generation, preparation.andThen(unwrittenRanges::addWrites)));
         generation.getRangeDeletions().forEach(database.deletedRanges::addDeletion);
         if (needsMemtable || !generation.getRangeDeletions().isEmpty()) {
             publishVersion();
@@ -227,6 +236,23 @@ public final class LsmTree implements VersionSource, AutoCloseable {
 
     public long getMemoryBytes() {
         return memoryBytes;
+    }
+
+    /** Returns the smallest key of a file whose index has changed in memory, or null. */
+    public byte @Nullable [] findDamagedIndex() {
+        for (String name : filesByName.keySet()) {
+            // A file that is listed after this stays open.
+            TreeVersion version = acquireVersion();
+            try {
+                TableFile file = filesByName.get(name);
+                if (file != null && !file.verifyIndex()) {
+                    return file.smallestKey;
+                }
+            } finally {
+                version.removeReader();
+            }
+        }
+        return null;
     }
 
     /** Publishes a new version if, and only if, the live files or the unflushed memtables have changed. */
@@ -342,6 +368,7 @@ public final class LsmTree implements VersionSource, AutoCloseable {
         }
         retiredVersions.addLast(currentVersion);
         currentVersion = new TreeVersion(runs, new RangeTombstones(tombstones));
+        unwrittenRanges.retainDeletions(currentVersion.tombstones);
     }
 
     /** No reader may use the tree any longer. */

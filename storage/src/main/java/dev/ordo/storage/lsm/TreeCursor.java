@@ -195,10 +195,16 @@ public final class TreeCursor extends BufferedCursor {
         }
     }
 
-    /** Skips the rest of the source's file within a range tombstone that is newer than all of that file. */
+    /** Skips a deleted range that has no later row, or the rest of the source's file within a range tombstone that is newer than all of that file. */
     private void seekPastTombstone(TreeVersion current, Source source) {
-        RangeTombstones.Tombstone tombstone = current.tombstones.findNewestFragment(source.copyKey(), visibility);
-        byte[] bound = tombstone == null ? null : source.cursor.findHiddenBound(tombstone);
+        byte[] key = source.copyKey();
+        byte[] bound = source.runIndex < upperRuns.size()
+                ? null
+                : context.tree().unwrittenRanges.findEmptyBound(key, scan.reverse(), snapshot.seqno);
+        if (bound == null) {
+            RangeTombstones.Tombstone tombstone = current.tombstones.findNewestFragment(key, visibility);
+            bound = tombstone == null ? null : source.cursor.findHiddenBound(tombstone);
+        }
         if (bound != null && source.isBelow(bound) != scan.reverse()) {
             firstSource = source.next;
             source.cursor.close();

@@ -9,17 +9,19 @@ import dev.ordo.storage.cache.Page;
 import dev.ordo.storage.cache.RangeCache;
 import dev.ordo.storage.cache.RowCache;
 import dev.ordo.storage.lsm.BaseSnapshot;
+import dev.ordo.storage.lsm.LsmTree;
 import dev.ordo.storage.lsm.TreeCursor;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Compares the range cache and the row cache with the rows below them, in steps. It adds nothing to them. One thread uses it. */
+/** Compares the range cache and the row cache with the rows below them, in steps, and checks the table files' indexes. It adds nothing to them. One thread uses it. */
 public final class CacheVerifier {
     /** What one lookup in the table files counts toward a step's size. */
     private static final int LOOKUP_BYTES = 4096;
 
     private final Supplier<LayeredSnapshot> snapshots;
+    private final LsmTree tree;
     private final RangeCache rangeCache;
     private final RowCache rowCache;
 
@@ -28,8 +30,9 @@ public final class CacheVerifier {
 
     private int nextSlot;
 
-    CacheVerifier(Supplier<LayeredSnapshot> snapshots, RangeCache rangeCache, RowCache rowCache) {
+    CacheVerifier(Supplier<LayeredSnapshot> snapshots, LsmTree tree, RangeCache rangeCache, RowCache rowCache) {
         this.snapshots = snapshots;
+        this.tree = tree;
         this.rangeCache = rangeCache;
         this.rowCache = rowCache;
     }
@@ -39,6 +42,15 @@ public final class CacheVerifier {
         if (isPassComplete()) {
             nextPageKey = new byte[0];
             nextSlot = 0;
+        }
+        if (nextPageKey != null && nextPageKey.length == 0) {
+            // The snapshot keeps the store open.
+            try (Snapshot _ = snapshots.get()) {
+                byte[] key = tree.findDamagedIndex();
+                if (key != null) {
+                    return key;
+                }
+            }
         }
         for (long byteCount = 0; byteCount < maxBytes && !isPassComplete(); ) {
             if (nextPageKey != null) {
@@ -51,7 +63,7 @@ public final class CacheVerifier {
             } else {
                 RowCache.Entry entry = rowCache.getEntry(nextSlot++);
                 byteCount += entry == null ? 0 : LOOKUP_BYTES;
-                if (entry != null && !isEntryCorrect(entry)) {
+                if (entry != null && !(entry.isIntact() && isEntryCorrect(entry))) {
                     return entry.key();
                 }
             }
@@ -71,6 +83,10 @@ public final class CacheVerifier {
         try (Snapshot snapshot = snapshots.get();
                 Cursor cached = snapshot.scan(page.from, endKey, false, BlockingMode.BLOCKING);
                 Cursor stored = snapshot.scan(page.from, null, false, BlockingMode.BLOCKING)) {
+            long version = page.beginRead();
+            if (version != Page.LOCKED && !page.hasOnlyIntactRows() && page.isUnchanged(version)) {
+                return false;
+            }
             while (stored.next() && Keys.isBelow(stored.getKey(), endKey)) {
                 VersionedValue row = new VersionedValue(stored.getValue(), stored.getSeqno());
                 if (!cached.next()

@@ -255,7 +255,8 @@ public final class RocksStore implements Store {
     }
 
     public CacheVerifier createCacheVerifier() {
-        return new CacheVerifier(this::acquireLayeredSnapshot, context.rangeCache(), context.rowCache());
+        return new CacheVerifier(
+                this::acquireLayeredSnapshot, context.tree(), context.rangeCache(), context.rowCache());
     }
 
     public StoreStatistics getStatistics() {

@@ -1,5 +1,6 @@
 package dev.ordo.storage.table;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.ordo.storage.Keys;
@@ -16,10 +17,12 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * freed for a block, and no thread ever waits: a reader copies a block and then checks that the ring has not overtaken
  * it, and a writer gives up if another one is active. Thread-safe.
  *
- * <p>A position counts the bytes ever written. A record is the block's id, its length and its content.
+ * <p>A position counts the bytes ever written. A record is the block's id, its length, its checksum and its content.
  */
 public final class BlockCache implements AutoCloseable {
     private static final int HEADER_BYTES = 16;
+    private static final int LENGTH_OFFSET = 8;
+    private static final int CHECKSUM_OFFSET = 12;
     private static final int ALIGNMENT_BITS = 6;
     private static final int BYTES_PER_SLOT = 2048;
     private static final int SLOTS_PER_BUCKET = 4;
@@ -86,12 +89,20 @@ public final class BlockCache implements AutoCloseable {
             return false;
         }
         long offset = position % capacity;
-        long length = memory.get(JAVA_LONG, offset + Long.BYTES);
-        if (memory.get(JAVA_LONG, offset) != blockId || !isIntact(position)) {
+        int length = memory.get(JAVA_INT, offset + LENGTH_OFFSET);
+        if (memory.get(JAVA_LONG, offset) != blockId
+                || length < 0
+                || length > Math.min(ReadBuffers.BUFFER_BYTES, capacity - offset - HEADER_BYTES)
+                || memory.get(JAVA_INT, offset + CHECKSUM_OFFSET) != computeChecksum(offset, length, blockId)
+                || !isIntact(position)) {
             return false;
         }
         cursor.load(memory.asSlice(offset + HEADER_BYTES, length));
         return isIntact(position);
+    }
+
+    private int computeChecksum(long offset, long length, long blockId) {
+        return (int) (NativeFunctions.computeXxh3(memory.address() + offset + HEADER_BYTES, length) ^ blockId);
     }
 
     /** Returns whether all that was read so far from the record at {@code position} is valid. */
@@ -130,8 +141,9 @@ public final class BlockCache implements AutoCloseable {
         endPosition = position + sizeBytes;
         VarHandle.storeStoreFence();
         memory.set(JAVA_LONG, offset, blockId);
-        memory.set(JAVA_LONG, offset + Long.BYTES, content.byteSize());
+        memory.set(JAVA_INT, offset + LENGTH_OFFSET, (int) content.byteSize());
         MemorySegment.copy(content, 0, memory, offset + HEADER_BYTES, content.byteSize());
+        memory.set(JAVA_INT, offset + CHECKSUM_OFFSET, computeChecksum(offset, content.byteSize(), blockId));
         int firstSlot = getBucket(hash) * SLOTS_PER_BUCKET;
         int oldestSlot = firstSlot;
         for (int slot = firstSlot + 1; slot < firstSlot + SLOTS_PER_BUCKET; slot++) {

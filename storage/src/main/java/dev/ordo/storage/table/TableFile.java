@@ -231,6 +231,12 @@ public final class TableFile implements AutoCloseable {
         }
     }
 
+    /** Returns false if the index has changed in memory. It drops the key maps, which have no checksum. */
+    public boolean verifyIndex() {
+        keyMaps = null;
+        return index.isIntact();
+    }
+
     public long getMemoryBytes() {
         TableFilter loaded = filter;
         return index.getSizeBytes() + (loaded == null ? 0 : loaded.getSizeBytes());

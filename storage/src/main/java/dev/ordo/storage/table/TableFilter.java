@@ -2,6 +2,7 @@ package dev.ordo.storage.table;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import dev.ordo.storage.Parity;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.platform.NativeFunctions;
 import dev.ordo.storage.platform.NativeMemory;
@@ -22,6 +23,9 @@ final class TableFilter implements AutoCloseable {
     private final long lineCount;
     private final int probeCount;
 
+    /** The {@link Parity} of each line. */
+    private final byte[] parities;
+
     TableFilter(MemorySegment content) {
         lineCount = content.byteSize() / LINE_BYTES;
         int trailer = lineCount == 0 ? KIND : content.get(SegmentReader.FIXED_INT, content.byteSize() - TRAILER_BYTES);
@@ -31,6 +35,14 @@ final class TableFilter implements AutoCloseable {
         }
         probeCount = trailer >>> Short.SIZE;
         memory = NativeMemory.allocateCopy(content);
+        parities = new byte[Math.toIntExact(lineCount)];
+        for (int index = 0; index < parities.length; index++) {
+            parities[index] = computeParity((long) index * LINE_BYTES);
+        }
+    }
+
+    private byte computeParity(long lineOffset) {
+        return (byte) Parity.foldWord(Parity.combineWords(memory, lineOffset, LINE_BYTES));
     }
 
     /** False proves that the file has no entry for the key with this {@link NativeFunctions#computeFilterHash}. */
@@ -40,7 +52,8 @@ final class TableFilter implements AutoCloseable {
         for (int index = 0; index < probeCount; index++, probe *= PROBE_MULTIPLIER) {
             int bitIndex = probe >>> (Integer.SIZE - BIT_INDEX_BITS);
             if ((memory.get(JAVA_BYTE, lineOffset + (bitIndex >>> 3)) & (1 << (bitIndex & 7))) == 0) {
-                return false;
+                // A line that has changed in memory proves nothing.
+                return parities[(int) (lineOffset / LINE_BYTES)] != computeParity(lineOffset);
             }
         }
         return true;
@@ -55,7 +68,7 @@ final class TableFilter implements AutoCloseable {
     }
 
     long getSizeBytes() {
-        return memory.byteSize();
+        return memory.byteSize() + parities.length;
     }
 
     @Override

@@ -35,6 +35,7 @@ final class TableIndex implements AutoCloseable {
 
     private final int rootLevel;
     private final long leafStartIndex;
+    private final long checksum;
 
     /** Copies {@code content}, whose separators end with {@code tagBytes} that are not part of a key. */
     TableIndex(MemorySegment content, int tagBytes) {
@@ -47,6 +48,18 @@ final class TableIndex implements AutoCloseable {
         this.rootLevel = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(blockCount | 1)) / FAN_OUT_BITS;
         this.tree = NativeMemory.allocateCopy(MemorySegment.ofArray(buildTree()));
         this.leafStartIndex = tree.byteSize() / Long.BYTES - 2L * blockCount;
+        this.checksum = computeChecksum();
+    }
+
+    /** Returns false if the index has changed in memory. */
+    boolean isIntact() {
+        return checksum == computeChecksum();
+    }
+
+    private long computeChecksum() {
+        return NativeFunctions.computeXxh3(memory.address(), memory.byteSize())
+                ^ NativeFunctions.computeXxh3(tree.address(), tree.byteSize())
+                ^ Keys.computeHash(prefix);
     }
 
     /** A start runs this for millions of blocks before it is optimized, and until then a memory segment is slow to read. */

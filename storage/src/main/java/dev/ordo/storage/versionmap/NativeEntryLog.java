@@ -5,6 +5,9 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import dev.ordo.storage.Keys;
+import dev.ordo.storage.Parity;
+import dev.ordo.storage.RowBuffer;
+import dev.ordo.storage.StorageException;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 public final class NativeEntryLog extends EntryLog {
     /** Set in the stored seqno of a fragment. */
     static final long FRAGMENT_FLAG = Long.MIN_VALUE;
+
+    /** The bits between a stored seqno and that flag hold the {@link Parity} of the entry, apart from its links. */
+    private static final int PARITY_SHIFT = Long.SIZE - 1 - Parity.BIT_COUNT;
+
+    private static final long PARITY_BITS = (long) Parity.MASK << PARITY_SHIFT;
 
     private final MemorySegment memory;
     private int endEntry = 1;
@@ -41,6 +49,9 @@ public final class NativeEntryLog extends EntryLog {
 
     @Override
     public int appendEntry(byte[] key, long seqno, byte @Nullable [] value, int olderEntry) {
+        if ((seqno & PARITY_BITS) != 0) {
+            throw new AssertionError("an entry cannot hold seqno=" + seqno);
+        }
         int entry = endEntry;
         long offset = getOffset(entry);
         int valueLength = value == null ? DELETION_LENGTH : value.length;
@@ -49,12 +60,49 @@ public final class NativeEntryLog extends EntryLog {
         writeInt(entry, OLDER_OFFSET, olderEntry);
         writeInt(entry, KEY_LENGTH_OFFSET, key.length);
         writeInt(entry, VALUE_LENGTH_OFFSET, valueLength);
-        memory.set(JAVA_LONG_UNALIGNED, offset + SEQNO_OFFSET, seqno);
         MemorySegment.copy(key, 0, memory, JAVA_BYTE, offset + KEY_OFFSET, key.length);
         if (value != null) {
             MemorySegment.copy(value, 0, memory, JAVA_BYTE, offset + KEY_OFFSET + key.length, valueLength);
         }
+        memory.set(JAVA_LONG_UNALIGNED, offset + SEQNO_OFFSET, addParity(entry, seqno));
         return entry;
+    }
+
+    private long addParity(int entry, long flaggedSeqno) {
+        long offset = getOffset(entry) + KEY_OFFSET;
+        int keyLength = readInt(entry, KEY_LENGTH_OFFSET);
+        int valueLength = readInt(entry, VALUE_LENGTH_OFFSET);
+        long length = (long) keyLength + Math.max(0, valueLength);
+        if (keyLength < 0 || length > memory.byteSize() - offset) {
+            throw createParityFailure();
+        }
+        long words =
+                Parity.combineWords(memory, offset, (int) length) ^ keyLength ^ Integer.toUnsignedLong(valueLength);
+        return flaggedSeqno | (long) Parity.foldWord(words ^ flaggedSeqno) << PARITY_SHIFT;
+    }
+
+    private void verifyEntry(int entry) {
+        long stored = memory.get(JAVA_LONG_UNALIGNED, getOffset(entry) + SEQNO_OFFSET);
+        if (stored != addParity(entry, stored & ~PARITY_BITS)) {
+            throw createParityFailure();
+        }
+    }
+
+    /** It is no corruption of the files: a restart applies the entry from the log again. */
+    private static StorageException createParityFailure() {
+        return new StorageException("an unflushed row has changed, which indicates faulty memory");
+    }
+
+    @Override
+    public byte @Nullable [] readValue(int entry) {
+        verifyEntry(entry);
+        return super.readValue(entry);
+    }
+
+    @Override
+    public boolean readValue(int entry, RowBuffer target) {
+        verifyEntry(entry);
+        return super.readValue(entry, target);
     }
 
     @Override
@@ -74,7 +122,7 @@ public final class NativeEntryLog extends EntryLog {
 
     @Override
     public long readSeqno(int entry) {
-        return memory.get(JAVA_LONG_UNALIGNED, getOffset(entry) + SEQNO_OFFSET) & ~FRAGMENT_FLAG;
+        return memory.get(JAVA_LONG_UNALIGNED, getOffset(entry) + SEQNO_OFFSET) & ~(FRAGMENT_FLAG | PARITY_BITS);
     }
 
     @Override

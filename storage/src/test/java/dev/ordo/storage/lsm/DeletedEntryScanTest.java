@@ -51,7 +51,6 @@ class DeletedEntryScanTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void seeksPastRangeTombstone(boolean reverse) throws RocksDBException {
-        // A compaction would put the later row with the seqno into the same file, which then cannot be skipped.
         disableCompactions();
         writeKeys(0, KEY_COUNT, true);
         long fullScanBytes = checkScan(takeSnapshot(), 0, KEY_COUNT, reverse);
@@ -59,7 +58,7 @@ class DeletedEntryScanTest {
         assertThat(checkScan(takeSnapshot(), 0, KEY_COUNT, reverse)).isLessThan(fullScanBytes / 4);
     }
 
-    /** An open bug, so this test passes only while the scan reads the deleted rows, which the first snapshot retains. */
+    /** The first snapshot retains the deleted rows. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void seeksPastRangeTombstoneAfterACompaction(boolean reverse) throws RocksDBException {
@@ -68,10 +67,13 @@ class DeletedEntryScanTest {
         deleteRange(1, KEY_COUNT - 1);
         tree.flush();
         tree.database.db.compactRange();
-        long scanBytes = checkScan(takeSnapshot(), 0, KEY_COUNT, reverse);
-        assertThatThrownBy(() -> assertThat(scanBytes).isLessThan(fullScanBytes / 4))
-                .as("the test passes: make it a regression test, and remove its known issue")
-                .hasMessageContaining("to be less than");
+        assertThat(checkScan(takeSnapshot(), 0, KEY_COUNT, reverse)).isLessThan(fullScanBytes / 4);
+
+        writeKeys(KEY_COUNT / 2, KEY_COUNT / 2 + 100, true);
+        tree.flush();
+        tree.database.db.compactRange();
+        assertThat(checkScan(takeSnapshot(), 0, KEY_COUNT, reverse)).isLessThan(fullScanBytes / 4);
+        keysBySnapshot.keySet().forEach(snapshot -> checkScan(snapshot, 0, KEY_COUNT, reverse));
     }
 
     @ParameterizedTest
