@@ -63,6 +63,11 @@ public record Timeouts(
                 unitNanos * 13 / 2, unitNanos / 2, unitNanos, unitNanos * 5 / 2, unitNanos * 15 / 2, unitNanos * 5);
     }
 
+    /** Returns the part of {@link #submissionNanos} that is reserved for work after a wait: by default 0.6 s. */
+    public long getReserveNanos() {
+        return 3 * minSubmissionNanos;
+    }
+
     /** Returns the time from a client's request to its last possible answer: by default 2.8 s. The rest of the promised 3 s is for the site's own queues. */
     public long getAnswerNanos() {
         return submissionNanos + minSubmissionNanos;

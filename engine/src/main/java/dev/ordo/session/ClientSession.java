@@ -91,6 +91,9 @@ public final class ClientSession implements AutoCloseable {
     /** Whether the current operation ends with ReadyForQuery, even after an error. */
     private boolean endsRequest;
 
+    /** Null except during {@link #refuseMessage}. */
+    private @Nullable SqlException refusal;
+
     private boolean isSkippingUntilSync;
     private boolean isBetweenRequests;
     /** Whether the last request got an error that another site would not have given. */
@@ -292,6 +295,26 @@ public final class ClientSession implements AutoCloseable {
         fail(error);
     }
 
+    /** Returns whether the next statement would begin the work of a transaction, so that nothing is lost if it waits or fails. */
+    public boolean isBeforeFirstStatement() {
+        return replication == null && !isSkippingUntilSync && !isCopyingIn() && block.waits.isBeforeFirstStatement();
+    }
+
+    /** Runs dispatch, which passes a Query or a Bind to this session. That fails with error, before its statement has run. */
+    public void refuseMessage(Runnable dispatch, SqlException error) {
+        refusal = error;
+        try {
+            dispatch.run();
+        } finally {
+            refusal = null;
+        }
+    }
+
+    /** Counts a wait of waitNanos for a thread towards the bound on the next answer. The session must not have begun to commit. */
+    public void countQueueWait(long waitNanos) {
+        block.waits.countQueueWait(waitNanos);
+    }
+
     /** Returns the running change stream, or null. It takes the client's messages while the session is suspended. */
     public @Nullable ChangeSender getChangeSender() {
         return replication == null ? null : replication.getSender();
@@ -321,6 +344,14 @@ public final class ClientSession implements AutoCloseable {
     public boolean isQuery(String statementName) {
         PreparedSql sql = objects.getStatement(statementName).sql();
         return sql != null && sql.isReadOnly();
+    }
+
+    /** Returns whether the prepared statement {@code statementName} reads or writes rows, and changes neither the schema nor the session. */
+    public boolean isDataStatement(String statementName) {
+        PreparedStatement statement = objects.getStatement(statementName);
+        return statement.command() == null
+                && statement.sql() != null
+                && !statement.sql().isDdl();
     }
 
     /** Returns whether the last request is answered and no transaction is open. */
@@ -424,6 +455,10 @@ public final class ClientSession implements AutoCloseable {
             context.clearCancelRequest();
         }
         endsRequest = operationEndsRequest;
+        if (refusal != null) {
+            fail(refusal);
+            return;
+        }
         run(operation, BlockingMode.NON_BLOCKING);
     }
 

@@ -214,6 +214,11 @@ public final class Transaction {
         return state.gate.awaitOpen(state.options, state.hasFinalSnapshot());
     }
 
+    /** Counts a wait of waitNanos for a thread towards the bound on the next answer. */
+    public void countQueueWait(long waitNanos) {
+        state.gate.countQueueWait(waitNanos);
+    }
+
     /** Throws unless the site may send more rows of an earlier result. It marks them if they are stale. */
     public void checkFetchAllowed() {
         RowLockParticipant rowLocks = state.findRowLocks();

@@ -10,24 +10,36 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop on which updates overtake queries and batches. These run at once only during the first time slice
- * after a poll. Later ones are deferred, and run a slice at a time between polls. See journal/decisions/client-event-loops.md.
+ * after a poll. Later ones are deferred, and run a slice at a time between polls. In an overlong poll, new updates wait in an
+ * {@link UpdateBacklog}. See journal/decisions/client-event-loops.md.
  */
 final class ClientEventLoop extends SingleThreadIoEventLoop {
     private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
     private static final int MIN_URGENT_LOGIN_COUNT = 8;
+
+    /** The CPU time for which {@link #prioritizePoll} raises the priority in all. It covers the class loading of the first statements. */
+    private static final long STARTUP_BUDGET_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final LoopCountController controller;
     private final FairQueue deferredTasks = new FairQueue();
+    private final UpdateBacklog backlog = new UpdateBacklog(System::nanoTime);
     private final Queue<Runnable> loginTasks = new ArrayDeque<>();
     /** Null unless this is a loop for updates. */
     private @Nullable PriorityBudget priorityBudget;
 
     private boolean hasRaisedPriority;
+    private long startupBudgetNanos = STARTUP_BUDGET_NANOS;
+
+    /** The thread's CPU time at {@link #prioritizePoll}, or null if that has not raised the current poll's priority. */
+    private @Nullable Long prioritizedCpuNanos;
+
     private long reportedCpuNanos;
     private boolean hasSliceStarted;
     private long sliceStartNanos;
@@ -58,6 +70,25 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
         hasRaisedPriority = isRaised;
     }
 
+    /**
+     * Raises the priority for the rest of the current poll. Beside a catch-up, the normal one gets a twentieth of a busy core, on which
+     * the first statements take seconds.
+     */
+    void prioritizePoll() {
+        if (!hasRaisedPriority && priorityBudget == null && startupBudgetNanos > 0) {
+            prioritizedCpuNanos = THREADS.getCurrentThreadCpuTime();
+            setPriority(true);
+        }
+    }
+
+    private void endPrioritizedPoll() {
+        if (prioritizedCpuNanos != null) {
+            startupBudgetNanos -= THREADS.getCurrentThreadCpuTime() - prioritizedCpuNanos;
+            prioritizedCpuNanos = null;
+            setPriority(false);
+        }
+    }
+
     /** Starts the current poll's time slice, unless it has started. */
     void startSlice() {
         if (!hasSliceStarted) {
@@ -74,6 +105,22 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
         return !deferredTasks.isEmpty();
     }
 
+    /** Returns whether a new update must use {@link #deferUpdate}. */
+    boolean isBacklogged() {
+        return !backlog.isEmpty() || isPollOverlong();
+    }
+
+    /** Returns whether the current poll has had its time for new updates and for handshakes. */
+    boolean isPollOverlong() {
+        startSlice();
+        return System.nanoTime() - sliceStartNanos > UpdateBacklog.SLICE_NANOS;
+    }
+
+    /** Runs {@code update} after those that were deferred earlier. It must not throw. Call it on this loop. */
+    void deferUpdate(Consumer<UpdateBacklog.Turn> update) {
+        backlog.addUpdate(update);
+    }
+
     /** Runs {@code task} in its turn among the deferred tasks. Call it on this loop. */
     void deferTask(FairQueue.Task task) {
         deferredTasks.addTask(task);
@@ -87,6 +134,7 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
         loginTasks.add(task);
         // The sessions that have already moved to a loop for updates would otherwise starve the remaining logins.
         if (mayRaisePriority && loginTasks.size() >= MIN_URGENT_LOGIN_COUNT) {
+            prioritizedCpuNanos = null;
             setPriority(true);
         }
     }
@@ -106,7 +154,7 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
 
     @Override
     protected boolean hasTasks() {
-        return super.hasTasks() || hasDeferredTasks() || !loginTasks.isEmpty();
+        return super.hasTasks() || hasDeferredTasks() || !backlog.isEmpty() || !loginTasks.isEmpty();
     }
 
     @Override
@@ -115,13 +163,17 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
         if (!loginTasks.isEmpty()) {
             runNextLogin();
         }
-        if (hasDeferredTasks()) {
+        if (hasDeferredTasks() || !backlog.isEmpty()) {
             startSlice();
         }
         long workStartNanos = sliceStartNanos;
+        if (!backlog.isEmpty()) {
+            backlog.runUpdates(System.nanoTime() - workStartNanos);
+        }
         if (hasDeferredTasks()) {
             runDeferredTasks();
         }
+        endPrioritizedPoll();
         long nowNanos = System.nanoTime();
         busyNanos += hasSliceStarted ? nowNanos - workStartNanos : 0;
         if (nowNanos - reportStartNanos >= LoopCountController.REPORT_INTERVAL_NANOS) {

@@ -14,6 +14,9 @@ final class MessageDispatcher {
     private static final String MESSAGE_TYPES = "BDESPQCHFdcf";
     private static final Pattern QUERY_START = Pattern.compile("\\s*+(?:select|with)", Pattern.CASE_INSENSITIVE);
 
+    private static final Pattern DATA_STATEMENT_START =
+            Pattern.compile("\\s*+(?:insert|update|delete|merge|call|select|with)", Pattern.CASE_INSENSITIVE);
+
     private MessageDispatcher() {}
 
     /**
@@ -86,6 +89,27 @@ final class MessageDispatcher {
                     : QUERY_START
                             .matcher(type == 'P' ? reader.readString() : firstField)
                             .lookingAt();
+        } catch (SqlException _) {
+            return false; // Its dispatch reports the error.
+        } finally {
+            reader.rewindMessage();
+        }
+    }
+
+    /**
+     * Returns whether a message that {@link #startsStatement} runs the first statement of a transaction that may update. BEGIN is none,
+     * because a client that ignored its refusal would commit the following statements one by one. The message stays unread.
+     */
+    static boolean startsUpdate(MessageReader reader, ClientSession session) {
+        char type = reader.getMessageType();
+        if (type == 'P' || !session.isBeforeFirstStatement() || startsQuery(reader, session)) {
+            return false;
+        }
+        try {
+            String firstField = reader.readString();
+            return type == 'B'
+                    ? session.isDataStatement(reader.readString())
+                    : DATA_STATEMENT_START.matcher(firstField).lookingAt();
         } catch (SqlException _) {
             return false; // Its dispatch reports the error.
         } finally {

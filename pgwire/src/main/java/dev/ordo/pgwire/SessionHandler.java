@@ -74,6 +74,9 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     /** Whether the session waits among the event loop's deferred tasks. */
     private boolean isDeferred;
 
+    /** Null unless the next message has its turn in the event loop's backlog. */
+    private UpdateBacklog.@Nullable Turn backlogTurn;
+
     /** Null unless the next message waits for the budget of large messages. */
     private @Nullable Long budgetWaitStartNanos;
 
@@ -243,7 +246,14 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         }
     }
 
+    private void prioritizeDuringStartup() {
+        if (server.sessionFactory.awaitsFirstCatchUp(Map.of())) {
+            eventLoop.prioritizePoll();
+        }
+    }
+
     private void handleMessages() {
+        prioritizeDuringStartup();
         eventLoop.startSlice();
         boolean wasDeferred = isDeferred;
         isDeferred = false;
@@ -286,6 +296,17 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
                 suspend(Suspension.OUTPUT);
                 return;
             }
+            if (MessageDispatcher.startsStatement(reader)
+                    && (backlogTurn != null || eventLoop.isBacklogged())
+                    && MessageDispatcher.startsUpdate(reader, session)) {
+                if (backlogTurn == null) {
+                    reader.unreadMessage();
+                    enterBacklog();
+                    return;
+                }
+                dispatchInTurn(backlogTurn);
+                continue;
+            }
             if (MessageDispatcher.needsNextMessage(reader, session)) {
                 reader.unreadMessage();
                 awaitInput();
@@ -313,6 +334,34 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
                 : eventLoop.hasDeferredTasks() || eventLoop.isSliceOver();
         return isTurnOver
                 && (handledMessageCount >= MIN_BATCH_MESSAGES || MessageDispatcher.startsQuery(reader, session));
+    }
+
+    private void enterBacklog() {
+        sendOutput();
+        reportMemory();
+        state = State.AWAITING_CALLBACK;
+        eventLoop.deferUpdate(turn -> {
+            backlogTurn = turn;
+            continueSession();
+            backlogTurn = null;
+        });
+    }
+
+    private void dispatchInTurn(UpdateBacklog.Turn turn) {
+        backlogTurn = null;
+        if (turn.isExpired()) {
+            session.refuseMessage(
+                    () -> MessageDispatcher.dispatch(reader, session), createOverloadError("its event loop is busy"));
+        } else {
+            session.countQueueWait(turn.waitNanos());
+            MessageDispatcher.dispatch(reader, session);
+        }
+    }
+
+    private static SqlException createOverloadError(String reason) {
+        return new SqlException(
+                        SqlState.INSUFFICIENT_RESOURCES, "statement not executed: this site is overloaded; " + reason)
+                .withHint("Retry after a pause.");
     }
 
     private static SqlException createShutdownError() {
@@ -414,8 +463,17 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
             case Suspension.Worker _ -> {
                 state = State.ON_WORKER;
                 server.workerTaskCount.increment();
-                server.workers.execute(
-                        this::resumeOnWorker, session.isRefusable() ? () -> submitTask(this::refuseStatement) : null);
+                if (session.isRefusable()) {
+                    long queuedNanos = System.nanoTime();
+                    server.workers.execute(
+                            () -> {
+                                session.countQueueWait(System.nanoTime() - queuedNanos);
+                                resumeOnWorker();
+                            },
+                            () -> submitTask(this::refuseStatement));
+                } else {
+                    server.workers.execute(this::resumeOnWorker);
+                }
             }
             case Suspension.Output _, Suspension.Input _ -> {
                 if (channel.isWritable()) {
@@ -444,10 +502,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     }
 
     private void refuseStatement() {
-        session.refuseOperation(new SqlException(
-                        SqlState.INSUFFICIENT_RESOURCES,
-                        "statement not executed: this site is overloaded; all of its workers are busy")
-                .withHint("Retry after a pause."));
+        session.refuseOperation(createOverloadError("all of its workers are busy"));
         continueSession();
     }
 
@@ -459,6 +514,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
             return;
         }
         try {
+            prioritizeDuringStartup();
             if (!hasResumedOnWorker && !session.isCopyingIn()) {
                 session.resume(false);
             }

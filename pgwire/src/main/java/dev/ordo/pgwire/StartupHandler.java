@@ -58,6 +58,18 @@ final class StartupHandler extends ConnectionHandler {
 
     @Override
     void processInput() {
+        if (!isClosing
+                && !isLoginQueued
+                && channel.eventLoop() instanceof ClientEventLoop eventLoop
+                && eventLoop.isPollOverlong()) {
+            // The handshakes of a reconnecting pool would otherwise keep the open sessions waiting for seconds.
+            queueStep(hasClientFirstMessage);
+        } else {
+            handleMessages();
+        }
+    }
+
+    private void handleMessages() {
         try {
             while (!isClosing && !isAuthenticated && !isLoginQueued && handleNextMessage()) {
                 writer.release();
@@ -172,11 +184,7 @@ final class StartupHandler extends ConnectionHandler {
         }
         if (!isLoginAdmitted) {
             reader.unreadMessage();
-            isLoginQueued = true;
-            channel.config().setAutoRead(false);
-            // Logins must not take the CPU from the catch-up.
-            boolean mayRaisePriority = !server.sessionFactory.awaitsFirstCatchUp(Map.of());
-            ((ClientEventLoop) channel.eventLoop()).deferLogin(this::resumeLogin, mayRaisePriority);
+            queueStep(true);
             return;
         }
         String serverFinalMessage = scram.handleClientFinal(reader.readText(reader.getRemainingLength()));
@@ -198,13 +206,21 @@ final class StartupHandler extends ConnectionHandler {
         session.start();
     }
 
-    private void resumeLogin() {
+    private void queueStep(boolean admitsLogin) {
+        isLoginQueued = true;
+        channel.config().setAutoRead(false);
+        // Logins must not take the CPU from the catch-up.
+        boolean mayRaisePriority = !server.sessionFactory.awaitsFirstCatchUp(Map.of());
+        ((ClientEventLoop) channel.eventLoop()).deferLogin(() -> resumeLogin(admitsLogin), mayRaisePriority);
+    }
+
+    private void resumeLogin(boolean admitsLogin) {
         isLoginQueued = false;
-        isLoginAdmitted = true;
-        isClosing |= !channel.isActive();
+        isLoginAdmitted |= admitsLogin;
+        isClosing |= exchange != null && !channel.isActive(); // A cancel request outlives its connection.
         channel.config().setAutoRead(true);
         try {
-            processInput();
+            handleMessages();
         } catch (RuntimeException | Error e) {
             closeAfterFailure(e);
         }

@@ -18,6 +18,9 @@ public final class SiteWaits {
     /** Null unless the engine's transaction began with a schema change that the session can repeat. */
     private SchemaChangeQueue.@Nullable Ticket schemaChangeTicket;
 
+    /** The request's wait for a thread that no transaction has counted yet. */
+    private long queueWaitNanos;
+
     SiteWaits(SessionContext context, TransactionBlock block, Connection connection) {
         this.context = context;
         this.block = block;
@@ -63,6 +66,23 @@ public final class SiteWaits {
         }
     }
 
+    /** Counts a wait of waitNanos for a thread towards the bound on the next answer. */
+    public void countQueueWait(long waitNanos) {
+        Transaction transaction = block.findTransaction();
+        if (transaction != null) {
+            transaction.countQueueWait(waitNanos);
+        } else {
+            queueWaitNanos += waitNanos;
+        }
+    }
+
+    /** Returns whether the next statement would be the first of its transaction, and no other session can wait for this one. */
+    public boolean isBeforeFirstStatement() {
+        return block.getState() != TransactionBlock.State.FAILED
+                && !block.isCommittingOrHoldingLocks()
+                && !block.isReadingSnapshot();
+    }
+
     /** Returns null once {@link Connection#awaitCleanup} is complete. */
     public @Nullable Suspension awaitCleanup() {
         CompletableFuture<?> cleanup = connection.awaitCleanup();
@@ -70,11 +90,16 @@ public final class SiteWaits {
     }
 
     private @Nullable Suspension awaitSite(Transaction waiter) {
+        if (queueWaitNanos > 0) {
+            waiter.countQueueWait(queueWaitNanos);
+            queueWaitNanos = 0;
+        }
         CompletableFuture<Void> ready = waiter.awaitReady();
         return ready.isDone() ? null : new Suspension.Completion(ready);
     }
 
     void endTransaction(boolean isCommit) {
+        queueWaitNanos = 0;
         if (schemaChangeTicket != null) {
             schemaChangeTicket.leaveQueue(isCommit);
             schemaChangeTicket = null;

@@ -44,6 +44,10 @@ public final class ReadGate {
 
     /** Returns a future that completes when {@link #checkOpen} passes, or when waiting for that is in vain. The lease can end before the caller resumes, so it calls again until the future is complete at once. */
     public CompletableFuture<Void> awaitOpen(TransactionOptions options, boolean hasSnapshot) {
+        if (!authority.lease.hasHeldLease()) {
+            // Its first statements run on code that is neither loaded nor compiled, and that time is not counted.
+            waitedNanos = Math.max(waitedNanos, authority.timeouts.getReserveNanos());
+        }
         if (!isStateConfirmed() && waitedNanos < authority.timeouts.submissionNanos()) {
             return countWait(authority.confirmation.awaitConfirmation(
                     Long.MAX_VALUE, getAnswerStartNanos() + authority.timeouts.submissionNanos()));
@@ -149,6 +153,12 @@ public final class ReadGate {
     public CompletableFuture<Void> countWait(CompletableFuture<Void> wait) {
         long startNanos = getAnswerStartNanos();
         return wait.thenRun(() -> waitedNanos = authority.scheduler.getNanoTime() - startNanos);
+    }
+
+    /** Counts a wait of waitNanos for a thread towards the bound on the next answer. It leaves time for a commit. */
+    public void countQueueWait(long waitNanos) {
+        long maxNanos = authority.timeouts.submissionNanos() - authority.timeouts.getReserveNanos();
+        waitedNanos = Math.max(waitedNanos, Math.min(waitedNanos + waitNanos, maxNanos));
     }
 
     /** Continues the request of aborted, which has taken durationNanos so far. */

@@ -1,0 +1,82 @@
+package dev.ordo.engine;
+
+import static dev.ordo.testkit.TestClient.catchError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** All waits of one request share the bound of 3 s on its answer. */
+class AnswerBoundTest {
+    private final VirtualCluster cluster = new VirtualCluster(3);
+    private final VirtualCluster.VirtualSite site = cluster.getSite(3);
+
+    @BeforeEach
+    void createTable() {
+        cluster.connect(1).run("CREATE TABLE events (id int PRIMARY KEY)");
+        cluster.connect(1).run("INSERT INTO events VALUES (0)");
+        cluster.settle();
+    }
+
+    @Test
+    void leavesTimeForColdCodeWhenRefusingBeforeFirstLease() {
+        site.isOutboundBlocked = true;
+        site.isWithoutSequencer = true;
+        site.restartAt(site.engine.getAppliedSeqno());
+        TestClient client = cluster.connect(3);
+        long startNanos = cluster.getNanoTime();
+
+        assertThat(catchError(() -> client.execute("INSERT INTO events VALUES (1)"))
+                        .code())
+                .isEqualTo("25006");
+
+        assertThat(getTimeSince(startNanos)).isLessThan(Duration.ofMillis(2100));
+    }
+
+    @Test
+    void leavesTimeForColdCodeWhenCommittingAfterFirstLease() {
+        site.restartAt(site.engine.getAppliedSeqno());
+        TestClient client = cluster.connect(3);
+        long startNanos = cluster.getNanoTime();
+        client.executeHeld("INSERT INTO events VALUES (1)");
+        site.applyDelayNanos = Duration.ofSeconds(10).toNanos();
+
+        assertThat(catchError(client::commit).code()).isEqualTo("40003");
+
+        assertThat(getTimeSince(startNanos)).isLessThan(Duration.ofMillis(2300));
+    }
+
+    @Test
+    void countsWaitForThread() {
+        TestClient client = cluster.connect(3);
+        client.run("SELECT 1");
+        client.getTransaction().countQueueWait(Duration.ofMillis(1400).toNanos());
+        long startNanos = cluster.getNanoTime();
+        client.executeHeld("INSERT INTO events VALUES (1)");
+        site.applyDelayNanos = Duration.ofSeconds(10).toNanos();
+
+        assertThat(catchError(client::commit).code()).isEqualTo("40003");
+
+        assertThat(getTimeSince(startNanos)).isLessThan(Duration.ofMillis(1500));
+    }
+
+    @Test
+    void commitsAfterSeveralLongWaitsForThreads() {
+        TestClient client = cluster.connect(3);
+        for (int count = 0; count < 3; count++) {
+            client.getTransaction().countQueueWait(Duration.ofSeconds(2).toNanos());
+        }
+
+        client.executeHeld("INSERT INTO events VALUES (1)");
+        client.commit();
+
+        assertThat(client.run("SELECT count(*) FROM events")).containsExactly("2");
+    }
+
+    private Duration getTimeSince(long startNanos) {
+        return Duration.ofNanos(cluster.getNanoTime() - startNanos);
+    }
+}
