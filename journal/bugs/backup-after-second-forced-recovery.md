@@ -1,6 +1,6 @@
-# A backup after a second forced recovery is not rolled forward from a shared archive
+# A backup after a second forced recovery was not rolled forward from a shared archive
 
-Status: open; the restore now names the cause and the workaround
+Status: fixed
 
 Found by the independent test of the recovery fixes at bfa76281.
 
@@ -10,9 +10,11 @@ Symptom: `recover-majority` was run at two sites in turn, and a backup was taken
 Cause: `ArchiveReader` [refused only the seqno of the fork](restore-after-second-forced-recovery.md). After it, the reader took the abandoned site's entries,
 which only their payload counters rejected.
 
-Fix: partial. After a fork, the reader refuses each seqno at which two archives differ, and asks for the subdirectories of one history. It does not choose by the backup:
-both histories have the same view numbers, so that needs a trial replay of each archive, which was not attempted.
+Fix: both histories have the same view numbers, but not the same payload counters. So `ArchiveReader.selectHistory` tries each site's subdirectory on the backup's
+order state, and omits those that contradict it. Where the rest differ, as after a backup from before the fork, the reader refuses and asks for the subdirectories of one history.
 
-Cost: the operator must name the subdirectories, even where the reader took the right archive by chance. After a fork, a restore reads every site's archive.
+Failed attempts: none.
 
-Tests: `ArchiveTest.refusesTwoHistoriesAfterTheirFork`, and `followsTheSecondHistoryFromABackupAfterTheFork`, which is expected to fail.
+Cost: after a forced recovery, a restore opens each site's archive once more.
+
+Tests: `ArchiveTest.followsTheSecondHistoryFromABackupAfterTheFork` and `refusesTwoHistoriesAfterTheirFork`.

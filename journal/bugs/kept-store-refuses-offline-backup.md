@@ -1,6 +1,6 @@
-# An offline backup is refused just after keep-store
+# An offline backup was refused just after keep-store
 
-Status: open
+Status: fixed
 
 Found by the independent test of operations at 98b4f529.
 
@@ -9,10 +9,11 @@ With `--stale`, the backup has every commit.
 
 Cause: `keep-store` discards the site's log, and a backup cannot tell that from a lost log.
 
-Fix: none. A marker that outlived the next start would let a backup silently omit the commits of a lost log, which is worse than this refusal.
+Fix: if the saved log proves that the kept store has all commits and no other transaction, `KeptStoreProof` records that, with the store's state and the site's
+incarnations. So the record cannot outlive the next start. Without such a proof, the backup still needs `--stale`.
 
-Failed attempts: none was made.
+Failed attempts: none.
 
-Cost: none.
+Cost: `keep-store` reads the saved log once more.
 
-Test: `OfflineSiteTest.keptStoreIsBackedUpBeforeItsNextStart`, which is expected to fail.
+Tests: `OfflineSiteTest.keptStoreIsBackedUpBeforeItsNextStart` and `OfflineBackupTest.isRefusedIfAKeptStoreHasAnUndecidedTransaction`.

@@ -83,6 +83,48 @@ final class ArchiveReader implements Closeable {
         return null;
     }
 
+    /**
+     * Returns directories without the sites' subdirectories that hold another history of state's generation. That exists if a forced
+     * recovery was run at two sites in turn.
+     */
+    static List<Path> selectHistory(List<Path> directories, @Nullable UUID clusterId, OrderState state)
+            throws IOException {
+        if (Entry.getGeneration(state.getView()) == 0) {
+            return directories;
+        }
+        Set<Path> siteDirectories = new LinkedHashSet<>();
+        try (ArchiveReader reader = new ArchiveReader(directories, state.getSeqno() + 1, clusterId)) {
+            reader.listHeads()
+                    .forEach(head -> siteDirectories.add(head.segment().getDirectory()));
+        }
+        List<Path> selected = new ArrayList<>();
+        for (Path directory : siteDirectories) {
+            try (ArchiveReader reader = new ArchiveReader(List.of(directory), state.getSeqno() + 1, clusterId)) {
+                if (!reader.contradictsState(state.copy())) {
+                    selected.add(directory);
+                }
+            }
+        }
+        return selected.size() == siteDirectories.size() ? directories : selected;
+    }
+
+    /** Advances state to the first payload. Returns whether an entry of its generation on the way does not fit it. */
+    private boolean contradictsState(OrderState state) {
+        try {
+            Entry entry;
+            do {
+                entry = readEntry(state.getSeqno() + 1);
+                if (!state.isContinuedBy(entry)) {
+                    return Entry.getGeneration(entry.view()) == Entry.getGeneration(state.getView());
+                }
+                state.apply(entry);
+            } while (!(entry.body() instanceof Payload));
+            return false;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     /** Advances state to the first payload, whose view, incarnation and counter fit only its own cluster's state. */
     private boolean continuesState(OrderState state) {
         try {

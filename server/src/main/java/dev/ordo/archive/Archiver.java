@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,10 @@ public final class Archiver implements Closeable {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+
+    /** After so many failed reads of a retained entry, one after each {@link #RETRY_DELAY}, the archive leaves a gap. */
+    private static final int MAX_READ_ATTEMPT_COUNT = 24;
+
     private static final long SEGMENT_BYTES = 64 << 20;
     private static final long MAX_UNSYNCED_BYTES = 4 << 20;
 
@@ -41,10 +46,12 @@ public final class Archiver implements Closeable {
     private final ArchiveContinuity continuity;
     private final UUID clusterId;
     private final AppliedLog log;
+    private final LongSupplier firstRetainedSeqno;
 
     private final CountDownLatch closeRequest = new CountDownLatch(1);
     private final Thread thread;
     private long nextSeqno;
+    private int failedReadCount;
     private volatile long firstSeqno;
     private volatile long archivedSeqno;
 
@@ -71,12 +78,14 @@ public final class Archiver implements Closeable {
             UUID clusterId,
             int siteId,
             AppliedLog log,
+            LongSupplier firstRetainedSeqno,
             long startView,
             ThreadFactory threadFactory) {
         this.directory = archive.toAbsolutePath().resolve(clusterId.toString()).resolve("site-" + siteId);
         this.continuity = new ArchiveContinuity(directory, dataDirectory);
         this.clusterId = clusterId;
         this.log = log;
+        this.firstRetainedSeqno = firstRetainedSeqno;
 
         this.startSeqno = log.getLastSeqno();
         this.startView = startView;
@@ -203,6 +212,10 @@ public final class Archiver implements Closeable {
             return;
         }
         List<Entry> entries = log.readEntries(nextSeqno);
+        if (entries == null && isRetained(nextSeqno) && ++failedReadCount < MAX_READ_ATTEMPT_COUNT) {
+            throw new IOException("the site's log is unreadable at that seqno");
+        }
+        failedReadCount = 0;
         if (entries == null) {
             long lastSeqno = log.getLastSeqno();
             LOGGER.error(
@@ -239,6 +252,11 @@ public final class Archiver implements Closeable {
             }
             syncSegment(segment, out);
         }
+    }
+
+    private boolean isRetained(long seqno) {
+        long retainedSeqno = firstRetainedSeqno.getAsLong();
+        return retainedSeqno > 0 && retainedSeqno <= seqno;
     }
 
     private void syncSegment(ArchiveSegment segment, FileOutputStream out) throws IOException {

@@ -37,17 +37,14 @@ public final class PointInTimeRecovery {
      * @param allowsUnconfirmed whether to accept a state that a forced recovery may have discarded
      */
     public static Backup recoverBackup(
-            Backup base,
-            List<Path> archiveDirectories,
-            RecoveryTarget target,
-            boolean allowsUnconfirmed,
-            Path outputDirectory)
+            Backup base, List<Path> directories, RecoveryTarget target, boolean allowsUnconfirmed, Path outputDirectory)
             throws IOException {
         if (target.precedesBackup(base.getSummary())) {
             throw new IOException("the target precedes %s; use an earlier backup"
                     .formatted(base.getSummary().format()));
         }
-        UUID clusterId = ArchiveReader.findClusterId(archiveDirectories, base.readOrderState());
+        UUID clusterId = ArchiveReader.findClusterId(directories, base.readOrderState());
+        List<Path> archiveDirectories = ArchiveReader.selectHistory(directories, clusterId, base.readOrderState());
         long lastSeqno = switch (target) {
             case RecoveryTarget.AtSeqno(long seqno) -> seqno;
             case RecoveryTarget.AtTime(Instant time) ->

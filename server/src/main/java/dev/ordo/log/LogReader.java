@@ -3,7 +3,9 @@ package dev.ordo.log;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link SegmentedLog} of a stopped site. Unlike that site's recovery, it writes nothing. */
 public final class LogReader {
@@ -40,11 +42,20 @@ public final class LogReader {
         for (int index = Math.max(0, manifest.findSegmentIndex(firstSeqno)); index < segments.size(); index++) {
             long endSeqno = manifest.getEndSeqno(index);
             try (SegmentReader reader = new SegmentReader(segments.get(index), segments.get(index).firstSeqno)) {
-                long durableEndSeqno = endSeqno == Long.MAX_VALUE ? reader.readSyncMark() : endSeqno;
+                long durableEndSeqno;
+                CorruptionException missingSyncMark = null;
+                try {
+                    durableEndSeqno = endSeqno == Long.MAX_VALUE ? reader.readSyncMark() : endSeqno;
+                } catch (CorruptionException exception) {
+                    OptionalLong copy = reader.findLatestSyncMarkCopy();
+                    missingSyncMark = copy.isPresent() ? null : exception;
+                    durableEndSeqno = copy.orElse(0);
+                }
                 while (reader.getNextSeqno() < endSeqno) {
                     byte[] record =
                             reader.getNextSeqno() < durableEndSeqno ? reader.readRecord() : reader.tryReadRecord();
                     if (record == null) {
+                        checkEnd(segments.get(index), reader, missingSyncMark);
                         return;
                     }
                     if (reader.getNextSeqno() > firstSeqno) {
@@ -52,6 +63,22 @@ public final class LogReader {
                     }
                 }
             }
+        }
+    }
+
+    /** Throws if the invalid record at which reader has stopped may have been durable. */
+    private static void checkEnd(Segment segment, SegmentReader reader, @Nullable CorruptionException missingSyncMark)
+            throws IOException {
+        if (reader.isAtEndMark()) {
+            return;
+        }
+        if (missingSyncMark != null) {
+            throw missingSyncMark;
+        }
+        if (new TailRewrite(segment).isPending()) {
+            throw new CorruptionException(
+                    "an interrupted start has torn the record with seqno=%d, which the next start repairs"
+                            .formatted(reader.getNextSeqno()));
         }
     }
 }

@@ -35,6 +35,15 @@ final class TailRewrite {
         }
     }
 
+    /** Returns whether {@link #resumeRewrite} would write. */
+    boolean isPending() throws IOException {
+        try {
+            return ByteBuffer.wrap(StateFile.read(copyFile).bytes()).getInt() == segment.salt;
+        } catch (CorruptionException | NoSuchFileException _) {
+            return false;
+        }
+    }
+
     /** Adds the record that follows those added so far. */
     void addRecord(long seqno, byte[] record, long offset) {
         if (copy.size() == 0) {

@@ -172,6 +172,7 @@ final class Site implements Node, SiteMonitor.Source {
                         configuration.getClusterId(),
                         configuration.getSiteId(),
                         appliedLog,
+                        disk.log::getFirstSeqno,
                         Optional.ofNullable(StoredOrderState.findPublishedState(store))
                                 .map(OrderState::getView)
                                 .orElse(0L),

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.primitives.Bytes;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.broadcast.entry.Rejoin;
 import dev.ordo.broadcast.entry.View;
@@ -14,7 +15,6 @@ import dev.ordo.engine.Engine;
 import dev.ordo.recovery.backup.Backup;
 import dev.ordo.replica.AppliedLog;
 import dev.ordo.server.TestSites;
-import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
@@ -31,6 +31,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -166,9 +167,54 @@ class ArchiveTest {
 
     @Test
     void followsTheSecondHistoryFromABackupAfterTheFork() throws IOException {
-        writeForkedHistories();
-        ExpectedFailure.assertStillFails(
-                "two histories", () -> assertThat(readEntry(25).body()).isEqualTo(new Rejoin(1, 25)));
+        List<Entry> entries = createForkedEntries(1, 21, 40);
+        writeSegment(1, entries);
+        writeSegment(3, createForkedEntries(3, 11, 30));
+        OrderState state =
+                OrderState.createFounding(new Configuration(1, List.of(new Configuration.Site(1, true, ""))), 0);
+        entries.subList(0, 24).forEach(state::apply);
+
+        List<Path> directories = ArchiveReader.selectHistory(List.of(getArchive()), null, state);
+
+        try (ArchiveReader reader = new ArchiveReader(directories, 25)) {
+            for (Entry entry : entries.subList(24, 40)) {
+                assertThat(reader.readEntry(entry.seqno()).encode()).isEqualTo(entry.encode());
+            }
+        }
+    }
+
+    /** Site 2 sends the payloads until the site with survivorId forces a view at forcedSeqno, and sends the others. */
+    private static List<Entry> createForkedEntries(int survivorId, long forcedSeqno, long lastSeqno) {
+        return LongStream.rangeClosed(1, lastSeqno)
+                .mapToObj(seqno -> new Entry(
+                        seqno,
+                        seqno < forcedSeqno ? 0 : FORCED_VIEW,
+                        0,
+                        seqno == forcedSeqno
+                                ? new View(0, survivorId, List.of(survivorId), View.Reason.FORCED)
+                                : seqno < forcedSeqno
+                                        ? new Payload(2, 0, seqno, false, new byte[1])
+                                        : new Payload(survivorId, 0, seqno - forcedSeqno, false, new byte[1])))
+                .toList();
+    }
+
+    @Test
+    void leavesNoGapAfterATransientReadErrorOfTheLog() throws IOException {
+        List<Entry> entries = createEntries(1, 20, 0);
+        writeSegment(1, entries.subList(0, 10));
+        // The first read precedes the one that continues the archive.
+        AtomicInteger readCount = new AtomicInteger();
+        AppliedLog log = AppliedLog.createOnDisk(
+                20,
+                () -> Long.MAX_VALUE,
+                (firstSeqno, lastSeqno, _) -> readCount.incrementAndGet() == 2
+                        ? List.of()
+                        : entries.subList((int) firstSeqno - 1, (int) lastSeqno));
+        try (Archiver _ = startArchiver(log, 1)) {
+            waitForArchivedSeqno(20);
+        }
+        assertThat(readCount).hasValueGreaterThan(2);
+        assertThat(readViews(20)).hasSize(20);
     }
 
     /** Site 3 forces a view at seqno 11 and is abandoned at seqno 30. Site 1 then forces one at seqno 21. */
@@ -276,7 +322,7 @@ class ArchiveTest {
     }
 
     private Archiver startArchiver(AppliedLog log, long view) {
-        lastArchiver = new Archiver(getArchive(), directory, CLUSTER_ID, 1, log, view, Thread::new);
+        lastArchiver = new Archiver(getArchive(), directory, CLUSTER_ID, 1, log, () -> 1, view, Thread::new);
         return lastArchiver;
     }
 

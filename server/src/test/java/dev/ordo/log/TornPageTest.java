@@ -71,6 +71,7 @@ class TornPageTest {
         Arrays.fill(contentAfterThirdSync, 0, Segment.PAGE_BYTES, (byte) -1);
         Arrays.fill(contentAfterThirdSync, firstPage * Segment.PAGE_BYTES, endPage * Segment.PAGE_BYTES, (byte) -1);
         Files.write(directory.resolve("segment-1"), contentAfterThirdSync);
+        assertThatThrownBy(this::readOffline).isInstanceOf(CorruptionException.class);
         try (SegmentedLog log = SegmentedLog.open(directory, SEGMENT_BYTES)) {
             log.recoverRecords(1, _ -> {});
             assertThat(log.getDamage()).isPresent();
@@ -89,6 +90,8 @@ class TornPageTest {
                     .isInstanceOf(IOException.class);
         }
         Arrays.fill(contentAfterThirdSync, 3 * Segment.PAGE_BYTES, 4 * Segment.PAGE_BYTES, (byte) -1);
+        Files.write(file, contentAfterThirdSync);
+        assertThatThrownBy(this::readOffline).hasMessageContaining("interrupted start");
         assertRecovery(contentAfterThirdSync, List.of(1, 2, 3), false);
     }
 
@@ -110,9 +113,18 @@ class TornPageTest {
         assertRecovery(contentAfterThirdSync, List.of(1, 2, 3), false);
     }
 
+    private List<Integer> readOffline() throws IOException {
+        List<Integer> seqnos = new ArrayList<>();
+        LogReader.readRecords(directory, 1, record -> seqnos.add((int) record[0]));
+        return seqnos;
+    }
+
     private void assertRecovery(byte[] content, List<Integer> expectedSeqnos, boolean expectsInvalidTail)
             throws IOException {
         Files.write(directory.resolve("segment-1"), content);
+        if (Files.notExists(directory.resolve("tail-copy"))) {
+            assertThat(readOffline()).isEqualTo(expectedSeqnos);
+        }
         try (SegmentedLog log = SegmentedLog.open(directory, SEGMENT_BYTES)) {
             List<Integer> seqnos = new ArrayList<>();
             log.recoverRecords(1, record -> seqnos.add((int) record[0]));

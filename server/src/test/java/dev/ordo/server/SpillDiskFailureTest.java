@@ -33,6 +33,31 @@ class SpillDiskFailureTest {
     }
 
     @Test
+    void largeTransactionCommitsBesideSiteWithFullDisk(@TempDir Path directory) throws Exception {
+        try (TestSites sites = new TestSites(directory, 3, Map.of("engine.replay_oracle", "false"))) {
+            sites.startAll();
+            sites.execute(1, "CREATE TABLE history (id int PRIMARY KEY, body text)");
+            // These names fail its next bulk loads, and give its flushes ENOSPC.
+            Path store = new StoreDirectories(sites.getConfiguration(3).getDataDirectory()).getStore();
+            for (int number = 1; number <= 500; number++) {
+                Files.createSymbolicLink(store.resolve("temporary-" + number), Path.of("/dev/full"));
+            }
+
+            sites.execute(1, INSERT);
+
+            for (int number = 1; number <= 500; number++) {
+                if (Files.isSymbolicLink(store.resolve("temporary-" + number))) {
+                    Files.deleteIfExists(store.resolve("temporary-" + number));
+                }
+            }
+            await().atMost(TestSites.TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(() -> assertThat(sites.execute(3, "SELECT count(*) FROM history"))
+                            .isEqualTo("70000"));
+        }
+    }
+
+    @Test
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void largeTransactionAbortsIfThatSiteIsNeeded(@TempDir Path directory) throws Exception {
         try (TestSites sites = new TestSites(directory, 3, Map.of("engine.replay_oracle", "false"))) {

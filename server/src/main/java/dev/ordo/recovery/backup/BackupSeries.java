@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import dev.ordo.log.StateFile;
 import dev.ordo.recovery.files.CheckpointFile;
 import dev.ordo.recovery.files.StoreDirectories;
+import dev.ordo.storage.StorageException;
 import dev.ordo.storage.rocksdb.RocksFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -31,8 +32,8 @@ final class BackupSeries {
     private final long minFreeBytes;
     private final RateLimiter kilobyteLimiter;
 
-    /** False after a failure, whose cause may be a damaged shared file or a file system without hard links. */
-    private boolean canShareFiles = true;
+    /** True after a failure, whose cause may be a damaged shared file. */
+    private boolean verifiesSharedFiles;
 
     /** Leaves {@code minFreeBytes} of the file system free, because it may also hold the site's data. */
     BackupSeries(Path directory, int retentionCount, long maxBytesPerSecond, long minFreeBytes) {
@@ -61,13 +62,18 @@ final class BackupSeries {
             }
         }
         Path previous = earlierBackups.isEmpty() ? null : earlierBackups.getLast();
-        Path sharedStore = previous != null && canShareFiles ? Backup.getStoreDirectory(previous) : null;
-        canShareFiles = false;
-        Backup backup = Backup.create(
-                directory.resolve(createName(previous)),
-                1,
-                store -> copyFiles(checkpointDirectory, sharedStore, store));
-        canShareFiles = true;
+        Path sharedStore = previous != null ? Backup.getStoreDirectory(previous) : null;
+        Backup backup;
+        try {
+            backup = Backup.create(
+                    directory.resolve(createName(previous)),
+                    1,
+                    store -> copyFiles(checkpointDirectory, sharedStore, store));
+        } catch (IOException | RuntimeException e) {
+            verifiesSharedFiles = true;
+            throw e;
+        }
+        verifiesSharedFiles = false;
         int expiredCount = Math.max(0, earlierBackups.size() + 1 - retentionCount);
         for (Path expired : earlierBackups.subList(0, expiredCount)) {
             // A directory without its manifest is no backup, so a crash cannot leave one that seems complete.
@@ -96,8 +102,7 @@ final class BackupSeries {
             Path target = store.resolve(file.name());
             if (sharedStore != null
                     && RocksFiles.isTableFile(file.name())
-                    && file.matchesFile(sharedStore.resolve(file.name()))) {
-                Files.createLink(target, sharedStore.resolve(file.name()));
+                    && tryShareFile(file, sharedStore.resolve(file.name()), target)) {
                 continue;
             }
             if (fileSystem.getUsableSpace() - file.sizeBytes() < minFreeBytes) {
@@ -108,6 +113,21 @@ final class BackupSeries {
             StateFile.syncPath(Files.copy(checkpointDirectory.resolve(file.name()), target));
         }
         StateFile.syncPath(store);
+    }
+
+    /** Returns false if sharedFile differs or is unreadable, or if the file system has no hard links. */
+    private boolean tryShareFile(CheckpointFile file, Path sharedFile, Path target) {
+        try {
+            if (verifiesSharedFiles) {
+                file.verifyCopy(sharedFile);
+            } else if (!file.matchesFile(sharedFile)) {
+                return false;
+            }
+            Files.createLink(target, sharedFile);
+            return true;
+        } catch (IOException | StorageException | UnsupportedOperationException _) {
+            return false;
+        }
     }
 
     private List<Path> listCompleteBackups() throws IOException {

@@ -27,7 +27,10 @@ public final class OfflineSite {
     public static void keepStore(SiteConfiguration configuration) throws IOException {
         findStore(configuration);
         try (DataDirectory directory = DataDirectory.open(configuration)) {
+            KeptStoreProof proof = new KeptStoreProof(directory);
+            long committedSeqno = proof.findCommittedSeqno(configuration);
             new StoreWithLog(directory.getPath()).keepStore();
+            proof.recordStore(committedSeqno);
         }
     }
 
@@ -79,7 +82,7 @@ public final class OfflineSite {
 
     private static void applyLog(SiteConfiguration configuration, DataDirectory directory, Path copy, boolean isStale)
             throws IOException {
-        if (StoreFiles.readSeqno(copy) == 0) {
+        if (StoreFiles.readSeqno(copy) == 0 || new KeptStoreProof(directory).isComplete(copy)) {
             return;
         }
         Path logDirectory = new QuarantinedLog(new StoreDirectories(directory.getPath())).selectLogDirectory(copy);

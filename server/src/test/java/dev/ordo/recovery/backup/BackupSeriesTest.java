@@ -69,6 +69,17 @@ class BackupSeriesTest {
     }
 
     @Test
+    void sharesIntactFilesAfterAFailure() throws IOException {
+        Path first = addBackup();
+        assertThatThrownBy(() -> series.addBackup(directory.resolve("missing"))).isInstanceOf(IOException.class);
+
+        Path second = addBackup();
+
+        assertThat(Files.isSameFile(findLargestFile(first), findLargestFile(second)))
+                .isTrue();
+    }
+
+    @Test
     void deletesOnlyItsOwnIncompleteDirectories() throws IOException {
         Path incomplete = Files.createDirectories(seriesDirectory.resolve("000000001-2027-01-01T00-00-00Z"));
         Files.createFile(Backup.getManifestFile(incomplete));

@@ -99,6 +99,18 @@ class OfflineBackupTest {
         assertThat(createBackup(false)).isEqualTo(getSeqno(commitIndex - 1));
     }
 
+    @Test
+    void isRefusedIfAKeptStoreHasAnUndecidedTransaction() throws IOException {
+        crashSite(commitIndex, commitIndex - 1).sealFile();
+        StoreDirectories directories = new StoreDirectories(configuration.getDataDirectory());
+        new QuarantinedLog(directories).saveEntries();
+        directories.quarantineStore("test");
+        StoreDirectories.deleteRecursively(directories.getLog());
+        OfflineSite.keepStore(configuration);
+
+        assertThatThrownBy(() -> createBackup(false)).hasMessageContaining("--stale");
+    }
+
     private AppliedEntryFile crashSite(int lastLoggedIndex, int lastAppliedIndex) throws IOException {
         Path data = configuration.getDataDirectory();
         try (SegmentedLog log = SegmentedLog.open(data.resolve("log"), 1 << 20)) {

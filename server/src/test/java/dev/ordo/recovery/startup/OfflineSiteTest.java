@@ -11,6 +11,7 @@ import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
 import dev.ordo.recovery.PasswordReset;
 import dev.ordo.recovery.backup.Backup;
+import dev.ordo.recovery.evidence.IncarnationFile;
 import dev.ordo.recovery.files.CheckpointFile;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.recovery.files.StoredOrderState;
@@ -19,7 +20,6 @@ import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
-import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.statemachine.certification.BufferedTransaction;
@@ -150,8 +150,14 @@ class OfflineSiteTest {
         interruptCopy();
         OfflineSite.keepStore(configuration);
 
-        ExpectedFailure.assertStillFails(
-                "manifest is missing", () -> OfflineSite.createBackup(configuration, directory.resolve("backup")));
+        OfflineSite.createBackup(configuration, directory.resolve("backup"));
+        assertThat(readCatalog(directory.resolve("backup")).findRole("bob")).isNotNull();
+
+        // After a further run, the missing log may have had commits.
+        IncarnationFile.addIncarnation(
+                configuration.getDataDirectory().resolve(DataDirectory.INCARNATION_FILE_NAME), 7);
+        assertThatThrownBy(() -> OfflineSite.createBackup(configuration, directory.resolve("later")))
+                .hasMessageContaining("manifest is missing");
     }
 
     @Test
