@@ -11,7 +11,8 @@ Cause: the tests for [generated columns and defaults](generated-column-change-do
 labels, and at substrings of a body.
 
 Fix: only the default of a date or time column counts, types are compared without their labels, and calls are found by tokens. The called routines are
-now compared as a whole, so a new default of a parameter, or a routine that is dropped and created again, stops the stream too.
+now compared as a whole, so a new default of a parameter, or a routine that is dropped and created again, stops the stream too. A routine counts only if a call's
+schema, the caller's own search path and the number of arguments admit it. One in another schema still counts for a caller without its own search path, since a session can select it.
 
 Failed attempts: none.
 

@@ -12,7 +12,10 @@ Cause: a body is stored as its text.
 Fix: the password of each role statement in a new body is replaced by its verifier. A password that a routine takes as an argument for such a
 statement never left the origin, because DDL is not replayed.
 
-Failed attempts: none. Strings for EXECUTE are not changed, since `PASSWORD '%s'` is a template and no password.
+The same holds for a nested body, and for the strings that an EXECUTE concatenates or passes to `format` as its template.
+
+Failed attempts: none. `PASSWORD '%s'` in a template, and the argument of a function such as `replace`, stay as they are, since they can be placeholders. So does
+[any other constant](constant-for-a-password-is-stored.md).
 
 Cost: such a body differs from the text that was sent, and shows the verifier.
 

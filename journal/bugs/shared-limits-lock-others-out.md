@@ -10,7 +10,7 @@ every new one for 60 s.
 Cause: both limits were first come, first served.
 
 Fix: the last 1,000 locks are left to sessions that hold fewer than 8. At the limit, a new connection replaces one that has not
-logged in for 5 s. A client that keeps opening connections can still use up either, as in PostgreSQL.
+logged in for 5 s, or one from a host that has over twice as many pending. [A client with many sessions](many-sessions-use-up-advisory-locks.md) can still use up the locks.
 
 Cost: one session gets 19,000 locks.
 

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.pgwire.testkit.ServerFixture;
 import dev.ordo.pgwire.testkit.WireClient;
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.statemachine.message.MessageCodec;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,6 +27,13 @@ class StoredPasswordTest extends ServerFixture {
                 "CREATE PROCEDURE add_clerk() LANGUAGE sql AS 'CREATE USER clerk; ALTER ROLE clerk PASSWORD ''open-sesame''' / CALL add_clerk()",
                 "CREATE PROCEDURE add_clerk() LANGUAGE sql AS $$ CREATE GROUP clerk LOGIN PASSWORD 'open-sesame' $$ / CALL add_clerk()",
                 "DO $$ BEGIN CREATE FUNCTION add_clerk() RETURNS void LANGUAGE sql AS $f$ CREATE USER clerk PASSWORD 'open-sesame' $f$; PERFORM add_clerk(); END $$",
+                "CREATE PROCEDURE add_clerk() LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'CREATE USER clerk PASSWORD ''open-sesame'''; END $$ / CALL add_clerk()",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'CREATE USER ' || quote_ident(name) || ' PASSWORD ''open-sesame'''; END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format($s$CREATE USER %I PASSWORD 'open-sesame'$s$, name); END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE install() LANGUAGE plpgsql AS $$ BEGIN CREATE PROCEDURE add_clerk() LANGUAGE sql AS $f$ CREATE USER clerk PASSWORD 'open-sesame' $f$; END $$ / CALL install() / CALL add_clerk()",
+                "CREATE PROCEDURE add_clerk(secret text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE USER clerk PASSWORD ''%s''', secret); END $$ / CALL add_clerk('open-sesame')",
+                "CREATE PROCEDURE add_clerk(secret text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE replace('CREATE USER clerk PASSWORD ''?''', '?', secret); END $$ / CALL add_clerk('open-sesame')",
+                "CREATE PROCEDURE add_clerk(secret text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'CREATE USER clerk PASSWORD ''' || secret || ''''; END $$ / CALL add_clerk('open-sesame')",
                 "CREATE PROCEDURE add_clerk(secret text) LANGUAGE plpgsql AS $$ BEGIN UPDATE seats SET sold = 1; EXECUTE format('CREATE USER clerk PASSWORD %L', secret); END $$ / CALL add_clerk('open-sesame')"
             })
     void onlyTheVerifierIsOrdered(String transactions) throws IOException {
@@ -42,5 +51,17 @@ class StoredPasswordTest extends ServerFixture {
         try (WireClient clerk = server.openSocket()) {
             assertThat(clerk.logIn("clerk", PASSWORD, Map.of())).endsWith("Z:I");
         }
+    }
+
+    /** Such a constant cannot be told from any other string. */
+    @Test
+    void passwordInAVariableIsNotStored() throws IOException {
+        client.queryRows(
+                "CREATE PROCEDURE add_clerk() LANGUAGE plpgsql AS $$ DECLARE secret text := 'open-sesame'; BEGIN EXECUTE format('CREATE USER clerk PASSWORD %L', secret); END $$");
+
+        List<String> bodies = client.queryRows("SELECT prosrc FROM pg_proc WHERE proname = 'add_clerk'");
+
+        ExpectedFailure.assertStillFails(
+                PASSWORD, () -> assertThat(bodies.getFirst()).doesNotContain(PASSWORD));
     }
 }

@@ -1,5 +1,8 @@
 package dev.ordo.changestream.recording;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.StoredTree;
@@ -9,15 +12,21 @@ import dev.ordo.sql.parser.Token;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a change of routines can alter the results of an expression. */
 final class CalledRoutines {
+    private record Call(@Nullable String schemaName, String name, int argumentCount) {}
+
+    private record OpenBracket(int index, int commaCount) {}
+
     private CalledRoutines() {}
 
     /** Returns whether the routines that expression may call, directly or not, have other code in newCatalog than in oldCatalog. */
@@ -33,7 +42,7 @@ final class CalledRoutines {
             if (visitedOids.add(routine.oid())) {
                 descriptions.add(describeCode(routine));
                 routine.listTrees().forEach(tree -> pending.addAll(listCalls(tree, catalog)));
-                pending.addAll(listNamedRoutines(routine.body(), catalog));
+                pending.addAll(listNamedRoutines(routine, catalog));
             }
         }
         return descriptions;
@@ -48,7 +57,8 @@ final class CalledRoutines {
     }
 
     /** A quoted body is bound only when it runs, and with EXECUTE it can call any routine that one of its strings names. */
-    private static List<Routine> listNamedRoutines(String body, Catalog catalog) {
+    private static List<Routine> listNamedRoutines(Routine caller, Catalog catalog) {
+        String body = caller.body();
         List<Token> tokens;
         try {
             tokens = Lexer.tokenize(body);
@@ -56,17 +66,55 @@ final class CalledRoutines {
             return List.of(); // It cannot run.
         }
         boolean hasDynamicSql = tokens.stream().anyMatch(token -> token.is("execute"));
-        Set<String> calledNames = new HashSet<>();
-        for (int index = 1; index < tokens.size(); index++) {
-            if (tokens.get(index).is("(")) {
-                calledNames.add(tokens.get(index - 1).text());
-            }
-        }
+        ListMultimap<String, Call> callsByName = Multimaps.index(parseCalls(tokens), Call::name);
         String text = body.toLowerCase(Locale.ROOT);
         return catalog.getObjects(Routine.class).stream()
-                .filter(routine -> calledNames.contains(routine.name())
+                .filter(routine -> callsByName.get(routine.name()).stream()
+                                .anyMatch(call -> mayDenote(call, routine, caller, catalog))
                         || (hasDynamicSql && text.contains(routine.name().toLowerCase(Locale.ROOT))))
                 .toList();
+    }
+
+    private static List<Call> parseCalls(List<Token> tokens) {
+        List<Call> calls = new ArrayList<>();
+        Deque<OpenBracket> brackets = new ArrayDeque<>();
+        for (int index = 1; index < tokens.size(); index++) {
+            Token token = tokens.get(index);
+            if (token.is("(") || token.is("[")) {
+                brackets.push(new OpenBracket(index, 0));
+            } else if (token.is(",") && !brackets.isEmpty()) {
+                OpenBracket bracket = brackets.pop();
+                brackets.push(new OpenBracket(bracket.index(), bracket.commaCount() + 1));
+            } else if ((token.is(")") || token.is("]")) && !brackets.isEmpty()) {
+                OpenBracket bracket = brackets.pop();
+                int start = bracket.index();
+                boolean isQualified = start >= 3 && tokens.get(start - 2).is(".");
+                if (token.is(")")) {
+                    calls.add(new Call(
+                            isQualified ? tokens.get(start - 3).text() : null,
+                            tokens.get(start - 1).text(),
+                            index == start + 1 ? 0 : bracket.commaCount() + 1));
+                }
+            }
+        }
+        return calls;
+    }
+
+    /** Without a search path of its own, caller uses that of each session, which can select any schema. */
+    private static boolean mayDenote(Call call, Routine routine, Routine caller, Catalog catalog) {
+        String schemaName = catalog.getSchema(routine.schemaOid()).name();
+        List<String> searchPath = caller.searchPath();
+        boolean isVisible = call.schemaName() != null
+                ? call.schemaName().equals(schemaName)
+                : searchPath == null || searchPath.contains(schemaName) || searchPath.contains("$user");
+        List<Routine.Parameter> parameters = routine.getCallParameters();
+        return isVisible
+                && call.argumentCount()
+                        >= parameters.stream()
+                                .filter(parameter -> parameter.defaultValue() == null)
+                                .count()
+                && (call.argumentCount() <= parameters.size()
+                        || parameters.stream().anyMatch(parameter -> parameter.mode() == ParameterMode.VARIADIC));
     }
 
     private static List<?> describeCode(Routine routine) {

@@ -62,9 +62,6 @@ public final class StatementTracker {
 
     public void beginStatement(PreparedStatement statement) {
         lastRoutineDdl = null;
-        if (!statement.isPlainQuery() && AuditLog.isAudited(statement)) {
-            AuditLog.logStatement(activity.identity, statement.text());
-        }
         long nowNanos = System.nanoTime();
         activity.query =
                 !statement.isPlainQuery() && statement.sql() != null && StatementTexts.mayHoldPassword(statement.sql())
@@ -81,13 +78,16 @@ public final class StatementTracker {
             laterEntries = List.of();
         }
         unloggedText = null;
+        if (!statement.isPlainQuery() && AuditLog.isAudited(statement)) {
+            AuditLog.logStatement(activity.identity, statement.text());
+        }
     }
 
     /** Logs DDL inside a routine, unless it repeats the previous line, as after the statement has moved to a worker. */
     public void logRoutineDdl(String text) {
         if (!text.equals(lastRoutineDdl)) {
-            lastRoutineDdl = text;
             AuditLog.logStatement(activity.identity, text);
+            lastRoutineDdl = text;
         }
     }
 

@@ -6,6 +6,7 @@ import dev.ordo.sql.bound.BoundTrees;
 import dev.ordo.sql.bound.Dependency;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.function.FunctionRegistry;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * of TRIGGER, can have chosen some of that code. So the role is one whose privileges each of these authors has: the owner if possible.
  */
 public final class CodeAuthors {
+    private static final Set<String> UNPRIVILEGED_NAMES =
+            Set.of("current_setting", "pg_trigger_depth", "current_user", "current_role", "session_user", "user");
+
     private final Catalog catalog;
     private final boolean firesTriggers;
     private final boolean countsBuiltinCalls;
@@ -96,6 +100,10 @@ public final class CodeAuthors {
         for (Trigger trigger : listTriggers(table, _ -> true)) {
             if (trigger.authorOid() != 0) {
                 authorOids.add(trigger.authorOid());
+            } else if (callsStatefulFunction(trigger.condition())) {
+                catalog.getObjects(Role.class).stream()
+                        .filter(role -> createAccess(role.oid()).hasPrivilege(table, Privilege.TRIGGER))
+                        .forEach(role -> authorOids.add(role.oid()));
             }
             // Neither a dump nor an earlier cluster version records the author.
             Stream.concat(
@@ -146,6 +154,18 @@ public final class CodeAuthors {
     private static boolean hasDefaultOf(Column column, @Nullable Table parent) {
         Column inherited = parent == null ? null : parent.findColumn(column.name());
         return inherited != null && Objects.equals(inherited.defaultValue(), column.defaultValue());
+    }
+
+    /** Returns whether tree calls a built-in function of sequences, sessions, catalogs or the cluster, whose effect depends on privileges. */
+    private boolean callsStatefulFunction(@Nullable StoredTree tree) {
+        return tree != null
+                && BoundTrees.findAll(tree.decode(catalog), BoundExpression.Call.class).stream()
+                        .map(BoundExpression.Call::function)
+                        .anyMatch(function -> !function.isOperator()
+                                && !UNPRIVILEGED_NAMES.contains(function.name())
+                                && FunctionRegistry.getBuiltin()
+                                        .getOverloads(function.name())
+                                        .isEmpty());
     }
 
     private boolean callsFunction(@Nullable StoredTree tree) {

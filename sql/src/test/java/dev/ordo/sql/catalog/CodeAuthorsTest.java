@@ -3,6 +3,7 @@ package dev.ordo.sql.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.TestDatabase;
 import dev.ordo.sql.error.SqlException;
 import org.junit.jupiter.api.BeforeEach;
@@ -245,5 +246,36 @@ class CodeAuthorsTest {
         SqlException error = getError("ALTER TYPE class RENAME VALUE 'b' TO 'A'");
         assertThat(error.code()).isEqualTo("23505");
         assertThat(error.detail()).isNull();
+    }
+
+    /** The administrator creates each trigger of a dump, and a cluster stores no author before version 6. */
+    private void restoreTriggerOfApp(String definition) {
+        database.executeScript("""
+                CREATE TABLE bookings (trip int REFERENCES trips ON DELETE CASCADE);
+                INSERT INTO bookings VALUES (1);
+                CREATE SEQUENCE invoices;
+                GRANT TRIGGER ON bookings TO app;
+                %s;
+                CREATE TRIGGER report BEFORE DELETE ON bookings FOR EACH ROW %s;
+                SET role = app""".formatted(REPORTING_TRIGGER_FUNCTION, definition));
+    }
+
+    @Test
+    void conditionOfAnUnknownAuthorGetsNoPrivilegeOfTheOwner() {
+        restoreTriggerOfApp("WHEN (currval('invoices') < 0) EXECUTE FUNCTION report_role()");
+        assertThat(getError("DELETE FROM trips")).hasMessageContaining("permission denied for sequence invoices");
+    }
+
+    @Test
+    void harmlessConditionOfAnUnknownAuthorKeepsTheOwner() {
+        restoreTriggerOfApp("WHEN (pg_trigger_depth() < 9 AND abs(OLD.trip) = 1) EXECUTE FUNCTION report_role()");
+        assertThat(getError("DELETE FROM trips")).hasMessage("role=ordo");
+    }
+
+    @Test
+    void argumentOfAnUnknownAuthorGetsNoPrivilegeOfTheOwner() {
+        restoreTriggerOfApp("EXECUTE FUNCTION report_role('a statement of app')");
+        SqlException error = getError("DELETE FROM trips");
+        ExpectedFailure.assertStillFails("role=ordo", () -> assertThat(error).hasMessage("role=app"));
     }
 }
