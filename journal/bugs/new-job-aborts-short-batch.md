@@ -14,7 +14,8 @@ Fix: [no serializable fix exists](../decisions/sales-opening.md#why-a-short-batc
 a second, unless they have `ordo.row_locks = off` (`ShortBatchTest`). Release 0.4.0 submitted such a commit again at once. It now waits until a lock on that table has ended, with delays that
 double, and an overloaded site does not shed it. With many producers, the next batch was often ordered before them, so that they yielded until they aborted one: 22 of 63 batches in an
 independent test. The next batch now waits for them (`YieldedCommits`). A first version also let a commit with a build yield, which ended
-that build and so aborted it. The bug stays open for such a producer, and for a batch that outlasts the yielding, since the producer needs its answer within 3 s.
+that build and so aborted it. From cluster version 6, a commit in chunks yields too, and the sites keep its chunks meanwhile. The bug stays open for a producer
+with a build or a spill, whose output is sealed at its first position, and for a batch that outlasts the yielding, since the producer needs its answer within 3 s.
 
 Cost: a commit that adds a match waits for the batch, and each commit is 9 bytes longer. In single runs of 12 s on three local sites with wide-area delays and four shared cores,
 24 clients each sold a seat and wrote to an outbox, beside a relay that took 50 ms for each batch of up to 100 rows. No sale failed:
@@ -26,7 +27,7 @@ Cost: a commit that adds a match waits for the batch, and each commit is 9 bytes
 | The same with `ordo.row_locks = off` | 1,201 | 110 | 134 | 986 of 1,183 |
 | Selects its keys first | 1,199 | 110 | 133 | 0 of 1,178 |
 
-A yielding sale is certified later, so a result that its client has received has more time to become outdated.
+[A yielding sale](yielding-sale-aborts-competitors.md) keeps its locks, and is certified later.
 
 The options were:
 

@@ -1,6 +1,6 @@
 # With `wait`, a waiting rewrite blocks the updates of other partitions
 
-Status: open
+Status: fixed
 
 Found by the independent test of the last fixes at e0775f93. In 0.4.0 those updates committed, and the migration never did.
 
@@ -8,6 +8,14 @@ Symptom: while the COMMIT of a type change waits for a row lock in one partition
 
 Cause: the request holds the locks of the earlier partitions while it waits for the next. Certification lets writes pass them, but with `wait` an update requests a row lock, which queues.
 
-Not yet tried: granting the locks of all partitions at once.
+Fix: the request names the partitions that have holders first, so the others stay free while it waits. From cluster version 6 it is also the victim of any deadlock, and its site submits it again. After eight
+such losses, or half of its timeout, it keeps its locks, so that steady holders cannot starve it.
 
-Test: `WaitingRewriteTest` is expected to fail.
+The new test showed a second bug. A migration with `wait` locked the partitioned table's own, empty storage, and so ran twice. The undone builds then made its commit conflict with each writer, as after a
+rollback to a savepoint. A restarted attempt now leaves no such dependency, and that lock is not taken.
+
+Rejected: granting all partitions at once. Beside steady holders in several partitions, that moment never comes.
+
+Cost: with holders in several partitions, an update of one that the request has already taken still waits until the migration has committed, as in PostgreSQL.
+
+Test: `WaitingRewriteTest`, `RewriteLockTest.holderOfOnePartitionLocksARowOfAnotherThatTheCommitHasTaken`, `RewriteLockTest.buildOfARestartedStatementConflictsWithNoWriter`.

@@ -134,7 +134,10 @@ final class TransactionProcessor {
         } else {
             outcome = processSteps(commit);
         }
-        if (commit.chunkCount() > 0) {
+        if (record.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS) {
+            outcome = rowLocks.applyYielding(commit, outcome);
+        }
+        if (commit.chunkCount() > 0 && !RowLockCertifier.hasYielded(outcome)) {
             chunks.discardGroup(originSiteId, commit.chunkGroupId());
         }
         if (buildSection != null) {

@@ -3,6 +3,7 @@ package dev.ordo.statemachine.lock;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
+import dev.ordo.statemachine.message.RowLockRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -24,7 +25,7 @@ final class DeadlockDetector {
         this.requestsBySession = requestsBySession;
     }
 
-    /** Returns the request to cancel if the session of request, which is queued, waits for itself, and otherwise null. It prefers a weak one. */
+    /** Returns the request to cancel if the session of request, which is queued, waits for itself, and otherwise null. It prefers a weak or preemptible one. */
     @Nullable
     LockRequest findVictim(LockRequest request) {
         Set<Long> reachedSessionIds = new HashSet<>();
@@ -43,7 +44,7 @@ final class DeadlockDetector {
 
         return reachedSessionIds.contains(request.sessionId)
                 ? reachedRequests.stream()
-                        .filter(other -> other.isWeak)
+                        .filter(other -> other.kind != RowLockRequest.Kind.NORMAL)
                         .max(PRECEDENCE)
                         .orElse(request)
                 : null;

@@ -3,10 +3,13 @@ package dev.ordo.statemachine.lock;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.storage.StoreWriter;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,6 +44,9 @@ final class LockQueues {
 
     /** The number of requested locks on whole tables. */
     private final AtomicInteger tableLockCount = new AtomicInteger();
+
+    /** The keys of the requests that have yielded. */
+    private final Multiset<ByteBuffer> yieldedKeys = ConcurrentHashMultiset.create();
 
     volatile LockTable.WaitListener waitListener = (_, _, _) -> {};
 
@@ -86,6 +92,32 @@ final class LockQueues {
     /** Thread-safe. */
     boolean hasTableLocks() {
         return tableLockCount.get() > 0;
+    }
+
+    /** Returns whether a request that has yielded holds key, or its table. Thread-safe. */
+    boolean isYielded(byte[] key) {
+        return !yieldedKeys.isEmpty()
+                && (yieldedKeys.contains(ByteBuffer.wrap(key))
+                        || yieldedKeys.contains(ByteBuffer.wrap(LockKeys.getTableKey(key))));
+    }
+
+    void markYielded(long ticket) {
+        LockRequest request = findRequest(ticket);
+        if (request != null && !request.hasYielded) {
+            request.hasYielded = true;
+            storedLocks.insertRequest(request);
+            countYieldedKeys(request, 1);
+        }
+    }
+
+    private void countYieldedKeys(LockRequest request, int difference) {
+        for (RowLock lock : request.rowLocks) {
+            if (difference > 0) {
+                yieldedKeys.add(ByteBuffer.wrap(lock.key()));
+            } else {
+                yieldedKeys.remove(ByteBuffer.wrap(lock.key()));
+            }
+        }
     }
 
     long getRowLockBytes() {
@@ -144,12 +176,12 @@ final class LockQueues {
         storedLocks.insertRequest(request);
         removeRequests(seqno, replacedTickets);
 
-        if (!request.isGranted && !request.isWeak) {
+        if (!request.isGranted && !request.isWeak()) {
             // A session that waits gives up its weak locks, so that they close no cycle.
             removeRequests(
                     seqno,
                     requestsBySession.get(request.sessionId).stream()
-                            .filter(other -> other.isWeak)
+                            .filter(LockRequest::isWeak)
                             .map(other -> other.ticket)
                             .sorted()
                             .toList());
@@ -269,6 +301,9 @@ final class LockQueues {
         if (request.advisoryLockId != null) {
             advisoryRequestCount.addAndGet(difference);
             return;
+        }
+        if (request.hasYielded) {
+            countYieldedKeys(request, difference);
         }
         rowLockBytes.addAndGet(difference * LockRequest.estimateHeapBytes(request.rowLocks));
         for (RowLock lock : request.rowLocks) {

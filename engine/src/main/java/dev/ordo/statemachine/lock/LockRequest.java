@@ -3,6 +3,7 @@ package dev.ordo.statemachine.lock;
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.sql.lock.RowLockMode;
+import dev.ordo.statemachine.message.RowLockRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,8 +34,10 @@ final class LockRequest {
 
     volatile boolean isGranted;
 
-    /** As {@link dev.ordo.statemachine.message.RowLockRequest#isWeak}. */
-    boolean isWeak;
+    RowLockRequest.Kind kind = RowLockRequest.Kind.NORMAL;
+
+    /** Whether the commit of its transaction has yielded, and so ends it within about a second. */
+    boolean hasYielded;
 
     /** Null unless its rows are a short batch. */
     ShortBatches.@Nullable Batch shortBatch;
@@ -58,9 +61,10 @@ final class LockRequest {
         return request;
     }
 
-    static LockRequest forRowLocks(int siteId, long ticket, long sessionId, List<RowLock> locks, boolean isWeak) {
+    static LockRequest forRowLocks(
+            int siteId, long ticket, long sessionId, List<RowLock> locks, RowLockRequest.Kind kind) {
         LockRequest request = new LockRequest(siteId, ticket, sessionId, null);
-        request.isWeak = isWeak;
+        request.kind = kind;
         locks.forEach(request::addRowLock);
         return request;
     }
@@ -68,7 +72,7 @@ final class LockRequest {
     /** Appends lock, after the intention on its table. */
     void addRowLock(RowLock lock) {
         rowLocks.add(lock);
-        if (isWeak) {
+        if (isWeak()) {
             entries.add(new LockQueue.Entry(this, lock.key(), LockModes.WEAK_MODE));
             return;
         }
@@ -79,6 +83,10 @@ final class LockRequest {
             entries.add(intentions.getLast());
         }
         entries.add(new LockQueue.Entry(this, lock.key(), LockModes.getDirectMode(lock.mode())));
+    }
+
+    boolean isWeak() {
+        return kind == RowLockRequest.Kind.WEAK;
     }
 
     boolean hasRowOf(byte[] tableKey) {

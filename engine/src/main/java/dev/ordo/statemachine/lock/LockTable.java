@@ -146,6 +146,16 @@ public final class LockTable {
                         : queue.hasConflictingHolder(LockModes.getStrongConflictMask(mode), ownSessionId));
     }
 
+    /** Returns whether a transaction whose commit has yielded holds key, or its table. Thread-safe. */
+    public boolean isHeldByYieldedCommit(byte[] key) {
+        return queues.isYielded(key);
+    }
+
+    /** Notes that commit has yielded, so that its competitors wait for its locks instead of failing. */
+    public void markYielded(Message.Commit commit) {
+        commit.guards().rowLocks().tickets().forEach(queues::markYielded);
+    }
+
     /** Returns the estimated heap of all row locks. Thread-safe. */
     public long getRowLockBytes() {
         return queues.getRowLockBytes();
@@ -267,7 +277,7 @@ public final class LockTable {
                     .withHint("Lock fewer rows, or raise memory.budget at the site with the smallest one."));
         }
         LockRequest request =
-                LockRequest.forRowLocks(siteId, message.ticket(), message.sessionId(), locks, rows.isWeak());
+                LockRequest.forRowLocks(siteId, message.ticket(), message.sessionId(), locks, rows.kind());
         if (mustWait) {
             return queues.addRequest(seqno, request, message.replacedTickets())
                     ? new Outcome.Answer(request.isGranted)
@@ -287,9 +297,7 @@ public final class LockTable {
     /** Returns the key of a row that writes of commit turn into a match of a short batch to which commit yields, or null. */
     byte @Nullable [] findNewMatch(Message.Commit commit, List<Write> writes) {
         CommitRowLocks ownLocks = commit.guards().rowLocks();
-        if (ownLocks.yielding() == CommitRowLocks.Yielding.NEVER
-                || commit.chunkCount() > 0
-                || queues.shortBatches.isEmpty()) {
+        if (ownLocks.yielding() == CommitRowLocks.Yielding.NEVER || queues.shortBatches.isEmpty()) {
             return null;
         }
 

@@ -50,6 +50,20 @@ public final class RowLockCertifier {
         return outcome instanceof Outcome.Conflict conflict && conflict.reason().equals(YIELD_REASON);
     }
 
+    /** Makes commit yield if outcome is a conflict with the lock of a commit that has yielded, and returns the result. Notes a yield of either kind. */
+    public Outcome applyYielding(Message.Commit commit, Outcome outcome) {
+        Outcome result = outcome instanceof Outcome.Conflict conflict
+                        && conflict.reason().equals(LOCKED_REASON)
+                        && commit.guards().rowLocks().yielding() == CommitRowLocks.Yielding.FOR_ALL_ROWS
+                        && locks.isHeldByYieldedCommit(conflict.key())
+                ? new Outcome.Conflict(conflict.key(), YIELD_REASON)
+                : outcome;
+        if (hasYielded(result)) {
+            locks.markYielded(commit);
+        }
+        return result;
+    }
+
     public static SqlException createLostLocksError() {
         return new SqlException(SqlState.SERIALIZATION_FAILURE, "transaction aborted: it has lost its row locks")
                 .withDetail("Its site was out of contact, or it was idle for longer than ordo.row_lock_idle_timeout.")
@@ -91,7 +105,9 @@ public final class RowLockCertifier {
             }
         }
 
-        byte[] matchKey = locks.findNewMatch(commit, writes);
+        byte[] matchKey = commit.chunkCount() > 0 && catalog.get().hasVersion5Semantics()
+                ? null
+                : locks.findNewMatch(commit, writes);
         return matchKey == null ? null : new Outcome.Conflict(matchKey, YIELD_REASON);
     }
 
@@ -107,9 +123,9 @@ public final class RowLockCertifier {
         }
         long sessionId = commit.guards().rowLocks().sessionId();
         if (hasLockedAncestor(start, sessionId)
-                || locks.isLockedByOther(
-                        hasOnlyNewKeys ? createInsertionLock(start) : new RowLock(end, RowLockMode.UPDATE),
-                        sessionId)) {
+                || (hasOnlyNewKeys
+                        ? locks.isLockedByOther(createInsertionLock(start), sessionId)
+                        : isWriteExcluded(new RowLock(end, RowLockMode.UPDATE), sessionId))) {
             return createConflict(start); // No row has the key end, so the whole table is locked.
         }
         Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
@@ -158,8 +174,11 @@ public final class RowLockCertifier {
             return false;
         }
         RowLock required = findRequiredLock(write, state, BlockingMode.BLOCKING, RowChanges.of(catalog.get()));
-        return required != null
-                && locks.isLockedByOther(required, sessionId)
+        return required != null && isWriteExcluded(required, sessionId);
+    }
+
+    private boolean isWriteExcluded(RowLock required, long sessionId) {
+        return locks.isLockedByOther(required, sessionId)
                 && (catalog.get().hasVersion5Semantics() || locks.isGrantedToOther(required, sessionId));
     }
 

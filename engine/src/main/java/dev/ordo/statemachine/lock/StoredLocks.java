@@ -2,6 +2,7 @@ package dev.ordo.statemachine.lock;
 
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.lock.RowLock;
 import dev.ordo.statemachine.keyspace.Hashes;
 import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.message.RowLockRequest;
@@ -23,6 +24,9 @@ import java.util.function.BiConsumer;
 final class StoredLocks {
     private static final int KEY_PREFIX_BYTES = 2;
 
+    /** It shares a byte with the {@link RowLockRequest.Kind}. */
+    private static final int HAS_YIELDED = 0x80;
+
     private final StoreWriter writer;
     /** A sum, which does not depend on the order of the writes. */
     private long changeHash;
@@ -38,8 +42,13 @@ final class StoredLocks {
         Map<Long, ByteReader> waitsByTicket = new HashMap<>();
         scanRows(SystemKeys.ROW_LOCK_WAIT, waitsByTicket::put);
         scanRows(SystemKeys.ROW_LOCKS, (ticket, in) -> {
+            int siteId = in.readByte();
+            long sessionId = in.readLong();
+            List<RowLock> locks = RowLockRequest.decodeLocks(in);
+            int flags = in.readByte();
             LockRequest request = LockRequest.forRowLocks(
-                    in.readByte(), ticket, in.readLong(), RowLockRequest.decodeLocks(in), in.readBoolean());
+                    siteId, ticket, sessionId, locks, RowLockRequest.Kind.decode(flags & (HAS_YIELDED - 1)));
+            request.hasYielded = (flags & HAS_YIELDED) != 0;
             request.shortBatch = in.hasRemaining() ? ShortBatches.Batch.decode(in) : null;
             ByteReader wait = waitsByTicket.get(ticket);
             request.isGranted = wait == null;
@@ -79,7 +88,8 @@ final class StoredLocks {
     void insertRequest(LockRequest request) {
         if (request.advisoryLockId == null) {
             ByteWriter out = new ByteWriter().writeByte(request.siteId).writeLong(request.sessionId);
-            RowLockRequest.encodeLocks(request.rowLocks, out).writeBoolean(request.isWeak);
+            RowLockRequest.encodeLocks(request.rowLocks, out)
+                    .writeByte(request.kind.encode() | (request.hasYielded ? HAS_YIELDED : 0));
             if (request.shortBatch != null) {
                 request.shortBatch.encode(out);
             }

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotSeqno the state in which the statement found the candidates of choices
  * @param locks those that it needs, in the order in which they are taken
  * @param nowaitIndexes the indexes of the locks for which it does not wait
- * @param isWeak whether locks only protect plain reads. They then delay only requests that wait, and never cause an error
  * @param batchQuery null unless it has one choice, which may yield a short batch
  */
 public record RowLockRequest(
@@ -24,8 +23,28 @@ public record RowLockRequest(
         List<RowLock> locks,
         BitSet nowaitIndexes,
         List<Choice> choices,
-        boolean isWeak,
+        Kind kind,
         @Nullable BatchQuery batchQuery) {
+    /** The order of the constants is part of the message format. */
+    public enum Kind {
+        NORMAL,
+        /** Its locks only protect plain reads. They delay only requests that wait, and never cause an error. */
+        WEAK,
+        /** It is the preferred victim of a deadlock, because its origin submits it again. From cluster version 6. */
+        PREEMPTIBLE;
+
+        private static final Kind[] KINDS = values();
+
+        @SuppressWarnings("EnumOrdinal")
+        public int encode() {
+            return ordinal();
+        }
+
+        public static Kind decode(int code) {
+            return KINDS[code];
+        }
+    }
+
     private static final RowLockMode[] MODES = RowLockMode.values();
 
     /** A scan with SKIP LOCKED. It gets the first rowCount of candidates whose rows are all free and unchanged. */
@@ -36,7 +55,7 @@ public record RowLockRequest(
     }
 
     public RowLockRequest(long snapshotSeqno, List<RowLock> locks, BitSet nowaitIndexes, List<Choice> choices) {
-        this(snapshotSeqno, locks, nowaitIndexes, choices, false, null);
+        this(snapshotSeqno, locks, nowaitIndexes, choices, Kind.NORMAL, null);
     }
 
     public ByteWriter encode(ByteWriter out) {
@@ -44,7 +63,7 @@ public record RowLockRequest(
         out.writeSizedBytes(nowaitIndexes.toByteArray()).writeVarInt(choices.size());
         choices.forEach(choice -> choice.candidates.encode(out.writeVarInt(choice.rowCount)));
 
-        out.writeBoolean(isWeak).writeBoolean(batchQuery != null);
+        out.writeByte(kind.encode()).writeBoolean(batchQuery != null);
         if (batchQuery != null) {
             batchQuery.encode(out);
         }
@@ -57,7 +76,7 @@ public record RowLockRequest(
                 decodeLocks(in),
                 BitSet.valueOf(in.readSizedBytes()),
                 decodeList(in, () -> new Choice(in.readVarInt(), new CandidateList(in.readSizedBytes()))),
-                in.readBoolean(),
+                Kind.decode(in.readByte()),
                 in.readBoolean() ? BatchQuery.decode(in) : null);
     }
 

@@ -34,6 +34,7 @@ import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.BulkLoad;
 import dev.ordo.storage.Cursor;
+import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
@@ -41,9 +42,12 @@ import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.participant.CommitBuilder;
 import dev.ordo.transaction.participant.CommitResult;
+import dev.ordo.transaction.participant.RollbackCause;
+import dev.ordo.transaction.participant.Savepoint;
 import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.record.TransactionSpill;
+import dev.ordo.transaction.snapshot.ComparingReader;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -81,6 +85,9 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
 
     /** The tables and indexes on all of whose rows a result depends, without a recorded read. */
     private final Set<Integer> observedStorageIds = new TreeSet<>();
+
+    /** The same before the running attempt. */
+    private Set<Integer> earlierObservedStorageIds = Set.of();
 
     private final Set<Integer> tableOids = new HashSet<>();
 
@@ -276,20 +283,72 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
             requireWorker(mode);
             if (build.snapshotOutput == null) {
                 transaction.pinSnapshot();
-                build.snapshotOutput = buildForSnapshot(build);
+                build.snapshotOutput = buildForSnapshot(build, transaction.getSnapshot());
             }
-            return build.snapshotOutput;
+            BulkLoad grantOutput = findGrantOutput(build);
+            return grantOutput == null
+                    ? build.snapshotOutput
+                    : new ComparingReader(build.snapshotOutput, grantOutput, ComparingReader.Comparison.VALUES);
         }
     }
 
-    private BulkLoad buildForSnapshot(TransactionBuild build) {
+    /** Returns the rewritten rows as the previous holders of the transaction's locks have left them, or null if those have changed none. */
+    private @Nullable BulkLoad findGrantOutput(TransactionBuild build) {
+        Snapshot grantState = transaction.getGrantSnapshot();
+        if (grantState == null || !build.isRewrite) {
+            return null;
+        }
+        if (build.grantSeqno != grantState.getSeqno()) {
+            TransactionBuild.SourceVersion source = readSourceVersion(build, grantState);
+            if (!source.equals(
+                    build.grantSource != null
+                            ? build.grantSource
+                            : readSourceVersion(build, transaction.getSnapshot()))) {
+                BulkLoad output = buildForSnapshot(build, grantState);
+                if (transaction.getOpenCursorCount() == 0) {
+                    build.closeGrantOutputs();
+                }
+                build.grantOutputs.add(output);
+            }
+            build.grantSource = source;
+            build.grantSeqno = grantState.getSeqno();
+        }
+        return build.grantOutputs.isEmpty() ? null : build.grantOutputs.getLast();
+    }
+
+    /** Returns whether the transaction has read its rewrite of the table with storageId, and that table has changed since its snapshot. It blocks. */
+    public boolean hasOutdatedRewrite(int storageId) {
+        try (Snapshot latest = transaction.database.store.acquireSnapshot()) {
+            return builds.stream()
+                    .anyMatch(build -> build.isRewrite
+                            && build.snapshotOutput != null
+                            && build.stages.getFirst().sourceStorageId() == storageId
+                            && !readSourceVersion(build, latest)
+                                    .equals(readSourceVersion(build, transaction.getSnapshot())));
+        }
+    }
+
+    private TransactionBuild.SourceVersion readSourceVersion(TransactionBuild build, Snapshot state) {
+        long lastSeqno = 0;
+        long rowCount = 0;
+        try (Cursor rows =
+                KeyRange.ofStorage(build.stages.getFirst().sourceStorageId()).scan(state)) {
+            for (; rows.next(); rowCount++) {
+                lastSeqno = Math.max(lastSeqno, rows.getSeqno());
+                client.checkInterrupted();
+            }
+        }
+        return new TransactionBuild.SourceVersion(lastSeqno, rowCount);
+    }
+
+    private BulkLoad buildForSnapshot(TransactionBuild build, Snapshot snapshot) {
         LocalDatabase database = transaction.database;
         try {
             return TableBuilder.buildOnce(
                     database.store,
                     database.sqlEngine,
                     build.stages,
-                    transaction.getSnapshot(),
+                    snapshot,
                     BuildRunner.createWorkers(),
                     client::checkInterrupted);
         } catch (SqlException e) {
@@ -419,6 +478,20 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
             observedStorageIds.addAll(undone.inputStorageIds); // The client has seen that no row makes it fail.
             undone.handle.discard();
             undone.closeSnapshotOutput();
+        }
+    }
+
+    @Override
+    public int createSavepoint() {
+        earlierObservedStorageIds = Set.copyOf(observedStorageIds);
+        return 0;
+    }
+
+    /** The client has seen nothing of an attempt that restarts. */
+    @Override
+    public void rollbackTo(Savepoint savepoint, RollbackCause cause) {
+        if (cause == RollbackCause.STATEMENT_RESTART) {
+            observedStorageIds.retainAll(earlierObservedStorageIds);
         }
     }
 

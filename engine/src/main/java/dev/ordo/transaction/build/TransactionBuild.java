@@ -4,12 +4,16 @@ import dev.ordo.coordinator.build.OwnBuild;
 import dev.ordo.statemachine.build.BuildStage;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.storage.BulkLoad;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One build of a transaction. */
 final class TransactionBuild {
+    /** Each write of a table raises lastSeqno or lowers rowCount. */
+    record SourceVersion(long lastSeqno, long rowCount) {}
+
     final OwnBuild handle;
     final List<BuildStage> stages;
     final Set<Integer> inputStorageIds;
@@ -30,6 +34,16 @@ final class TransactionBuild {
     @Nullable
     BulkLoad snapshotOutput;
 
+    /** The seqno of the last grant of a lock at which a rewrite's source was examined, or 0. */
+    long grantSeqno;
+
+    /** The source at that grant, or null. */
+    @Nullable
+    SourceVersion grantSource;
+
+    /** The outputs for the grants at which the source had changed, oldest first. An open cursor may still read an earlier one. */
+    final List<BulkLoad> grantOutputs = new ArrayList<>();
+
     TransactionBuild(
             OwnBuild handle, List<BuildStage> stages, Set<Integer> inputStorageIds, List<Integer> outputStorageIds) {
         this.handle = handle;
@@ -38,7 +52,13 @@ final class TransactionBuild {
         this.outputStorageIds = outputStorageIds;
     }
 
+    void closeGrantOutputs() {
+        grantOutputs.forEach(BulkLoad::close);
+        grantOutputs.clear();
+    }
+
     void closeSnapshotOutput() {
+        closeGrantOutputs();
         if (snapshotOutput != null) {
             snapshotOutput.close();
             snapshotOutput = null;

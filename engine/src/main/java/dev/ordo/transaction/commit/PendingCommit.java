@@ -219,7 +219,9 @@ final class PendingCommit {
 
     private void handleDelivery(Submitter.Delivery delivery) {
         if (delivery instanceof Submitter.Applied applied && RowLockCertifier.hasYielded(applied.outcome())) {
-            yieldWait = yieldWait != null ? yieldWait : new YieldWait(path, deadlineNanos);
+            yieldWait = yieldWait != null
+                    ? yieldWait
+                    : new YieldWait(path, deadlineNanos - chunkBytes * TIMEOUT_NANOS_PER_BYTE);
             yieldWait.awaitBatchEnd(
                     ((Outcome.Conflict) applied.outcome()).key(),
                     applied.seqno(),

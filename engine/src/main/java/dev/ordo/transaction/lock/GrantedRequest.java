@@ -2,19 +2,23 @@ package dev.ordo.transaction.lock;
 
 import com.google.common.collect.Streams;
 import dev.ordo.sql.executor.table.RowChanges;
+import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.statemachine.certification.Read;
+import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.lock.LockKeys;
 import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.message.RowLockRequest;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.VersionedValue;
+import dev.ordo.transaction.readset.CatalogUse;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Compares the state at the grant of request, which holds locks, with the snapshot on which recording has found those rows. */
@@ -33,12 +37,32 @@ record GrantedRequest(
                                 table.getReleaseSeqno(lock.key(), !lock.mode().conflictsWith(lock.mode()))
                                                 > snapshotSeqno
                                         || LockKeys.isTableKey(lock.key()))) {
-            // Every statement reads the catalog, and cannot restart while it is planned.
-            isOutdated |= !Read.isCatalogUnchanged(visibility.compareWithLatestState(recording), snapshotSeqno, mode);
+            Snapshot latest = visibility.compareWithLatestState(recording);
+            if (!Read.isCatalogUnchanged(latest, snapshotSeqno, mode)) {
+                if (isUnaffectedSchemaChange(latest, mode)) {
+                    recording.ignoreCatalogAtGrant();
+                } else {
+                    isOutdated = true; // Every statement reads the catalog, and cannot restart while it is planned.
+                }
+            }
         }
         if (isOutdated) {
             visibility.requireCatchUp();
         }
+    }
+
+    /** Returns whether the transaction has run DDL, so that its snapshot cannot move, and latest has the definitions that it has used and locked. */
+    private boolean isUnaffectedSchemaChange(Snapshot latest, BlockingMode mode) {
+        if (!recording.hasStructuralWrites() || !CatalogUse.hasOnlyUnrelatedChanges(recording)) {
+            return false;
+        }
+        RowChanges tables = RowChanges.of(recording.loadCommittedCatalog());
+        RowChanges latestTables = RowChanges.of(recording.database.loadCatalog(latest, mode));
+        return locks.stream()
+                .map(lock -> TableWatches.getStorageId(LockKeys.getDataKey(lock.key())))
+                .distinct()
+                .map(TableLayout::encodePrefix)
+                .allMatch(tableKey -> Objects.equals(tables.findOwner(tableKey), latestTables.findOwner(tableKey)));
     }
 
     /** Returns whether the row of one of locks has had a change since the snapshot that its lock forbids. */

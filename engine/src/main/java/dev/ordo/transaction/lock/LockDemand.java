@@ -122,7 +122,7 @@ final class LockDemand {
                 required,
                 nowaitIndexes,
                 selections.stream().map(ReservingSelection::createChoice).toList(),
-                false,
+                RowLockRequest.Kind.NORMAL,
                 selections.size() == 1 && selections.getFirst().hasAllMatches()
                         ? createBatchQuery(attempt, client)
                         : selections.isEmpty() ? shortBatch : null);

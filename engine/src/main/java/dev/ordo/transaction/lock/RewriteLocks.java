@@ -1,5 +1,7 @@
 package dev.ordo.transaction.lock;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.table.TableLayout;
@@ -8,11 +10,15 @@ import dev.ordo.sql.lock.RowLockMode;
 import dev.ordo.statemachine.lock.RowLockCertifier;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.RowLockRequest;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.client.RowLockPolicy;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Locks the tables that builds have rewritten, just before the commit, which any lock on a former row would abort. The request waits for
@@ -21,6 +27,8 @@ import java.util.List;
 record RewriteLocks(LockSession session, HeldRowLocks held) {
     /** The locking clauses of other sessions fail or wait meanwhile. */
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final int MAX_PREEMPTION_COUNT = 8;
 
     /** Blocks for the locks of the tables with storageIds, unless none of their rows has been locked since snapshotSeqno. */
     void lockTables(List<Integer> storageIds, long snapshotSeqno) {
@@ -34,16 +42,11 @@ record RewriteLocks(LockSession session, HeldRowLocks held) {
             return;
         }
         boolean waits = session.client.getRowLockPolicy() == RowLockPolicy.WAIT;
-        LockWait wait = new LockWait(
-                session.manager,
-                session.manager.random.nextLong(),
-                "the row locks of a rewritten table",
-                session.manager.scheduler.getNanoTime(),
-                session.getTimeoutNanos(waits ? LockSession.DEFAULT_TIMEOUT : DEFAULT_TIMEOUT));
-        RowLockRequest request = new RowLockRequest(snapshotSeqno, locks, new BitSet(), List.of());
-        session.manager.submitRequest(wait, new Message.AcquireRowLocks(wait.ticket, session.id, List.of(), request));
         try {
-            session.awaitAnswer(wait, SessionActivity.WaitEvent.ROW_LOCK);
+            acquireLocks(
+                    locks,
+                    snapshotSeqno,
+                    session.getTimeoutNanos(waits ? LockSession.DEFAULT_TIMEOUT : DEFAULT_TIMEOUT));
         } catch (SqlException e) {
             if (e.state() != SqlState.LOCK_NOT_AVAILABLE || waits || session.client.getLockTimeoutNanos() > 0) {
                 throw e;
@@ -54,9 +57,56 @@ record RewriteLocks(LockSession session, HeldRowLocks held) {
                                     + DEFAULT_TIMEOUT.toMillis())
                     .withHint("Retry the transaction, or set lock_timeout to wait longer.");
         }
-        if (!session.table.isGranted(wait.ticket)) {
-            throw RowLockCertifier.createLostLocksError();
+    }
+
+    /**
+     * A request holds the earlier tables while it waits for the next, and the holder of that one may need them. The request then loses the deadlock,
+     * and is repeated. The last one keeps its locks instead, so that such holders cannot starve it.
+     */
+    private void acquireLocks(List<RowLock> locks, long snapshotSeqno, long timeoutNanos) {
+        long startNanos = session.manager.scheduler.getNanoTime();
+        for (int preemptionCount = 0; ; preemptionCount++) {
+            boolean isPreemptible = locks.size() > 1
+                    && preemptionCount < MAX_PREEMPTION_COUNT
+                    && session.manager.scheduler.getNanoTime() - startNanos < timeoutNanos / 2
+                    && session.manager.database.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS;
+            LockWait wait = new LockWait(
+                    session.manager,
+                    session.manager.random.nextLong(),
+                    "the row locks of a rewritten table",
+                    startNanos,
+                    timeoutNanos);
+            RowLockRequest request = new RowLockRequest(
+                    snapshotSeqno,
+                    sortContendedFirst(locks),
+                    new BitSet(),
+                    List.of(),
+                    isPreemptible ? RowLockRequest.Kind.PREEMPTIBLE : RowLockRequest.Kind.NORMAL,
+                    null);
+            session.manager.submitRequest(
+                    wait, new Message.AcquireRowLocks(wait.ticket, session.id, List.of(), request));
+            try {
+                session.awaitAnswer(wait, SessionActivity.WaitEvent.ROW_LOCK);
+            } catch (SqlException e) {
+                if (isPreemptible && e.state() == SqlState.DEADLOCK_DETECTED) {
+                    continue;
+                }
+                throw e;
+            }
+            if (!session.table.isGranted(wait.ticket)) {
+                throw RowLockCertifier.createLostLocksError();
+            }
+            held.addGrant(new HeldRowLocks.Grant(wait.ticket, locks));
+            return;
         }
-        held.addGrant(new HeldRowLocks.Grant(wait.ticket, locks));
+    }
+
+    /** The tables without a holder then stay free during the wait. */
+    private List<RowLock> sortContendedFirst(List<RowLock> locks) {
+        Map<Boolean, List<RowLock>> locksByContention =
+                locks.stream().collect(Collectors.partitioningBy(session.table::isLocked));
+        return Stream.of(true, false)
+                .flatMap(isContended -> requireNonNull(locksByContention.get(isContended)).stream())
+                .toList();
     }
 }

@@ -45,6 +45,9 @@ public final class RowClaims implements TransactionParticipant {
     /** By step. */
     private final List<RowLockSet> unreservedLocks = new ArrayList<>();
 
+    /** The same for its DDL. They are never reserved, because no client acts on them. */
+    private final RowLockSet schemaLocks = new RowLockSet();
+
     /** The indexes of the steps in which a scan has run out of rows. */
     private final BitSet exhaustedSteps = new BitSet();
 
@@ -168,6 +171,10 @@ public final class RowClaims implements TransactionParticipant {
         unreservedLocks.getLast().addOrEscalate(lock);
     }
 
+    void addSchemaLock(RowLock lock) {
+        schemaLocks.addLock(lock);
+    }
+
     public boolean hasUnreservedLocks() {
         return !unreservedLocks.isEmpty();
     }
@@ -235,6 +242,7 @@ public final class RowClaims implements TransactionParticipant {
         if (!transaction.isReplayable()) {
             RowLockSet allLocks = new RowLockSet();
             locksByStep.forEach(locks -> locks.forEach(allLocks::addOrEscalate));
+            schemaLocks.listLocks().forEach(allLocks::addLock);
             locksByStep = List.of(allLocks.listLocks());
         }
         commit.setUnreservedRows(List.copyOf(locksByStep), List.copyOf(skippedKeys));

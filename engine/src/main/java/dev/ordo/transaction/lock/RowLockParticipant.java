@@ -98,6 +98,13 @@ public final class RowLockParticipant implements TransactionParticipant {
                         getReservingLocker(attempt).lockTables(tableOids, mode, isNowait);
                     }
                 }
+
+                @Override
+                public void honorTableLocks(Collection<Integer> tableOids) {
+                    if (session.manager.database.getClusterVersion() >= ClusterVersion.ROW_LOCKS) {
+                        getReservingLocker(attempt).honorTableLocks(tableOids);
+                    }
+                }
             };
         }
         return getReservingLocker(attempt);

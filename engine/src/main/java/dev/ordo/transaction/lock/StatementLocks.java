@@ -14,6 +14,7 @@ import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.sql.lock.RowLockMode;
 import dev.ordo.sql.lock.RowLocker;
+import dev.ordo.statemachine.certification.TableWatches;
 import dev.ordo.statemachine.lock.LockKeys;
 import dev.ordo.statemachine.lock.RowLockCertifier;
 import dev.ordo.statemachine.message.BatchQuery;
@@ -62,13 +63,14 @@ final class StatementLocks implements RowLocker {
     private RowLockSet grantedLocks = new RowLockSet();
     private int grantCount;
 
-    private final RefusedLocks refusedLocks = new RefusedLocks();
+    private RefusedLocks refusedLocks = new RefusedLocks();
 
     /** Null unless the grant is a short batch. */
     private @Nullable BatchQuery shortBatch;
 
     private boolean hasRequestedNewKey;
     private boolean hasAwaitedYieldedCommits;
+    private boolean hasAwaitedYieldedHolder;
 
     /** Whether the last request has been queued. */
     private boolean hasWaited;
@@ -174,6 +176,21 @@ final class StatementLocks implements RowLocker {
         reserveIfStreaming();
     }
 
+    @Override
+    public void honorTableLocks(Collection<Integer> tableOids) {
+        RecordingTransaction recording = attempt.getRecording();
+        Catalog catalog = recording.loadCommittedCatalog();
+        for (int oid : tableOids) {
+            if (catalog.findObject(oid) instanceof Table table && !catalog.hasVersion5Semantics()) {
+                byte[] tableKey = TableLayout.encodePrefix(table.storageId());
+                RowClaims.of(recording, session.manager).addSchemaLock(RowLockCertifier.createInsertionLock(tableKey));
+                if (waits) {
+                    awaitTableLock(tableKey);
+                }
+            }
+        }
+    }
+
     private List<RowLock> listOwnRowLocks(RowLock lock) {
         RecordingTransaction recording = attempt.getRecording();
         return OwnRowLocks.isOwnRow(recording, lock.key())
@@ -204,6 +221,9 @@ final class StatementLocks implements RowLocker {
                     && !demand.locks.covers(lock)
                     && (refusedLocks.tryRefuse(lock, this::isLockedByOther)
                             || (hasPassedBarrier && !reserves && isLockedByOther(lock)))) {
+                if (!isNowait) {
+                    awaitYieldedHolder(lock.key());
+                }
                 throw createRefusal(lock.key(), isNowait);
             }
             if (isNewKey(lock.key())) {
@@ -216,6 +236,17 @@ final class StatementLocks implements RowLocker {
             }
         }
         demand.addLock(lock, isNowait);
+    }
+
+    /** Restarts the statement once the holder of key has ended, if only the yielding of its commit has kept it from ending. */
+    private void awaitYieldedHolder(byte[] key) {
+        BooleanSupplier isHeld = () -> session.table.isHeldByYieldedCommit(key);
+        if (!hasAwaitedYieldedHolder && attempt.isRestartable() && isHeld.getAsBoolean()) {
+            hasAwaitedYieldedHolder = true;
+            refusedLocks = new RefusedLocks();
+            throw createRestart(
+                    session.manager.awaitYieldedCommits(isHeld, session.getTimeoutNanos(LockSession.DEFAULT_TIMEOUT)));
+        }
     }
 
     private void reserveIfStreaming() {
@@ -280,6 +311,13 @@ final class StatementLocks implements RowLocker {
                     && builds != null
                     && builds.listRewrittenStorageIds().contains(write.getStorageId())) {
                 return; // Others write that table until the commit, which takes its lock.
+            }
+            Table emptiedTable = write.end() == null ? null : changes.findOwner(write.key());
+            if (emptiedTable != null
+                    && emptiedTable.isPartitioned()
+                    && builds != null
+                    && !session.table.hasTableLocks()) {
+                return; // It has no rows, and a restart would repeat the builds of its partitions.
             }
             RowLock lock =
                     RowLockCertifier.findRequiredLock(write, recording.getSnapshot(), attempt.getMode(), changes);
@@ -627,9 +665,18 @@ final class StatementLocks implements RowLocker {
         if (!rows.locks().stream().allMatch(held::covers)) {
             throw new StatementAbort(RowLockCertifier.createLostLocksError());
         }
-        if (GrantedRequest.hasChangedRow(rows.locks(), attempt.getRecording(), BlockingMode.BLOCKING)) {
+        if (GrantedRequest.hasChangedRow(rows.locks(), attempt.getRecording(), BlockingMode.BLOCKING)
+                || hasOutdatedRewrite(rows.locks())) {
             throw new StatementAbort(createChangedRowError());
         }
+    }
+
+    private boolean hasOutdatedRewrite(List<RowLock> locks) {
+        BuildParticipant builds = attempt.getRecording().participants.find(BuildParticipant.class);
+        return builds != null
+                && locks.stream()
+                        .anyMatch(lock -> LockKeys.isTableKey(lock.key())
+                                && builds.hasOutdatedRewrite(TableWatches.getStorageId(lock.key())));
     }
 
     /** Blocks until the order has decided on choice. */

@@ -74,8 +74,8 @@ final class WeakLocks {
                 "a row lock",
                 manager.scheduler.getNanoTime(),
                 Math.min(TIMEOUT_NANOS, session.getTimeoutNanos(LockSession.DEFAULT_TIMEOUT)));
-        RowLockRequest request =
-                new RowLockRequest(recording.getSnapshotSeqno(), awaitedLocks, new BitSet(), List.of(), true, null);
+        RowLockRequest request = new RowLockRequest(
+                recording.getSnapshotSeqno(), awaitedLocks, new BitSet(), List.of(), RowLockRequest.Kind.WEAK, null);
         manager.submitRequest(wait, new Message.AcquireRowLocks(wait.ticket, session.id, List.of(), request));
         throw new StatementRestart(wait.answer.handle((_, _) -> true), true, StatementLocks.createChangedRowError());
     }

@@ -1,5 +1,7 @@
 package dev.ordo.transaction.record;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.sql.executor.table.RowChanges;
@@ -34,6 +36,8 @@ public abstract class SnapshotTransaction extends BufferedTransaction {
 
     /** Null, or the state at a lock's grant, to which the snapshot could not move. Later reads must agree with it. */
     private @Nullable Snapshot grantSnapshot;
+
+    private boolean ignoresCatalogAtGrant;
 
     /** Takes over snapshot, and reads it through reader. */
     SnapshotTransaction(LocalDatabase database, Snapshot snapshot, StoreReader reader) {
@@ -111,7 +115,17 @@ public abstract class SnapshotTransaction extends BufferedTransaction {
             grantSnapshot.close();
         }
         grantSnapshot = state;
-        committedState = state == null ? snapshot : new ComparingReader(snapshot, state);
+        ignoresCatalogAtGrant = false;
+        committedState =
+                state == null ? snapshot : new ComparingReader(snapshot, state, ComparingReader.Comparison.SEQNOS);
+        setStateView(stateView);
+    }
+
+    /** Exempts the catalog from the comparison with the present {@link #getGrantSnapshot}. The commit still certifies what it has used of it. */
+    public void ignoreCatalogAtGrant() {
+        ignoresCatalogAtGrant = true;
+        committedState = new ComparingReader(
+                snapshot, requireNonNull(grantSnapshot), ComparingReader.Comparison.SEQNOS_OUTSIDE_CATALOG);
         setStateView(stateView);
     }
 
@@ -147,7 +161,7 @@ public abstract class SnapshotTransaction extends BufferedTransaction {
 
     /** Compares the stored row, from which a write of the transaction's own stems too. */
     protected void checkUnchangedAtGrant(Read.Kind kind, byte[] key) {
-        if (grantSnapshot == null) {
+        if (grantSnapshot == null || (ignoresCatalogAtGrant && ComparingReader.isDefinitionKey(key))) {
             return;
         }
         Read.Kind storedKind = snapshot.get(key, getReadMode()) == null

@@ -13,9 +13,11 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.StreamCopy;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
+import dev.ordo.testkit.VirtualSession;
 import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.statement.TransactionSavepoint;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -174,6 +176,21 @@ class SpilledTransactionTest {
         } else {
             assertThat(catchError(client::commit)).hasMessageContaining("row lock");
         }
+    }
+
+    @Test
+    void tableLockThatStillWaitsPermitsASpilledUpdate() {
+        client.run(INSERT, 1);
+        client.run("CREATE TABLE stations AS SELECT 1 AS id");
+        cluster.settle();
+        cluster.connect(3).execute("SELECT FROM stations FOR UPDATE");
+        CompletableFuture<?> lock =
+                new VirtualSession(cluster, 2, "locker").startQuery("BEGIN; LOCK events, stations IN SHARE MODE");
+        client.execute("UPDATE events SET speed = 1");
+        uploadTransaction();
+
+        assertThat(client.commit()).isPositive();
+        assertThat(lock).isNotDone();
     }
 
     @Test

@@ -3,7 +3,9 @@ package dev.ordo.transaction.lock;
 import static dev.ordo.testkit.TestClient.catchError;
 import static dev.ordo.testkit.TestClient.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.transaction.client.RowLockPolicy;
@@ -164,5 +166,23 @@ class OwnRowLockTest extends ClusterLockFixture {
         assertThat(catchError(() -> cluster.connect(2).run("INSERT INTO payments VALUES (" + id + ")")))
                 .hasMessageContaining("row lock");
         assertThat(client.commit()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UNIQUE (seat) DEFERRABLE", "EXCLUDE (seat WITH =)"})
+    void newDeferrableOrExclusionKeyHasTwoHolders(String constraint) {
+        String claim = "SELECT seat FROM claims FOR UPDATE";
+        TestClient first = connect(1, RowLockPolicy.FAIL);
+        TestClient second = connect(1, RowLockPolicy.FAIL);
+        first.run("CREATE TABLE claims (seat int, " + constraint + ")");
+        first.execute("INSERT INTO claims VALUES (7)");
+        second.execute("INSERT INTO claims VALUES (7)");
+        first.execute(claim);
+
+        ExpectedFailure.assertStillFails(
+                "the second holder",
+                () -> assertThat(catchThrowable(() -> second.execute(claim)))
+                        .as("the error of the second holder")
+                        .isNotNull());
     }
 }

@@ -3,11 +3,13 @@ package dev.ordo.transaction.lock;
 import static dev.ordo.testkit.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualSession;
 import dev.ordo.transaction.client.RowLockPolicy;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,69 @@ class RewriteLockTest extends ClusterLockFixture {
 
         assertThat(cluster.await(sale.get())).isPositive();
         assertThat(migration.run("SELECT sum(sold) FROM orders")).containsExactly("14");
+    }
+
+    @Test
+    void holderOfOnePartitionLocksARowOfAnotherThatTheCommitHasTaken() {
+        TestClient migration = connect(1, RowLockPolicy.WAIT);
+        migration.run("CREATE TABLE orders (id int, sold int) PARTITION BY LIST (id)");
+        migration.run("CREATE TABLE first_orders PARTITION OF orders FOR VALUES IN (1)");
+        migration.run("CREATE TABLE other_orders PARTITION OF orders DEFAULT");
+        migration.run("INSERT INTO orders VALUES (1, 0), (2, 0)");
+        cluster.settle();
+        TestClient firstHolder = connect(2, RowLockPolicy.WAIT);
+        VirtualSession holder = new VirtualSession(cluster, 3, "holder");
+        migration.execute("ALTER TABLE orders ALTER sold TYPE numeric");
+        firstHolder.execute("SELECT FROM orders WHERE id = 1 FOR UPDATE");
+        holder.queryRows("BEGIN; SET LOCAL ordo.row_locks = wait; UPDATE orders SET sold = 7 WHERE id = 2");
+        AtomicReference<CompletableFuture<List<SqlState>>> sale = new AtomicReference<>();
+        cluster.schedule(Duration.ofSeconds(1).toNanos(), firstHolder::rollback);
+        cluster.schedule(
+                Duration.ofSeconds(2).toNanos(),
+                () -> sale.set(holder.startQuery("UPDATE orders SET sold = 7 WHERE id = 1; COMMIT")));
+
+        migration.commit();
+
+        assertThat(cluster.await(sale.get())).isEmpty();
+        assertThat(migration.run("SELECT sum(sold) FROM orders")).containsExactly("14");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                LOCK_FIRST_SEAT,
+                "SELECT id FROM seats WHERE sold = 0 FOR SHARE",
+                LOCK_FREE_SEAT,
+                "SELECT sold, pg_advisory_unlock_all() FROM seats WHERE id = 1 FOR UPDATE"
+            })
+    void lockAfterARewriteReturnsNoOutdatedRow(String query) {
+        TestClient migration = connect(1, RowLockPolicy.FAIL);
+        migration.execute(REWRITE);
+        migration.execute("SELECT sold FROM seats WHERE id = 60");
+        connect(2, RowLockPolicy.FAIL).run("UPDATE seats SET sold = 7 WHERE id = 1");
+
+        assertThat(catchError(() -> migration.execute(query)).code()).isEqualTo("40001");
+    }
+
+    @Test
+    void lockAfterARewriteIgnoresTheChangesOfOtherRows() {
+        TestClient migration = connect(1, RowLockPolicy.FAIL);
+        migration.execute(REWRITE);
+        connect(2, RowLockPolicy.FAIL).run("UPDATE seats SET sold = 7 WHERE id = 2");
+
+        assertThat(TestClient.readRows(migration.execute(LOCK_FIRST_SEAT))).containsExactly("0.000");
+        assertThat(migration.commit()).isPositive();
+    }
+
+    /** The routine restarts after its build, to lock the row that it updates. */
+    @Test
+    void buildOfARestartedStatementConflictsWithNoWriter() {
+        TestClient migration = connect(1, RowLockPolicy.WAIT);
+        migration.run("CREATE TABLE versions AS SELECT 1 AS version");
+        migration.execute("DO $$ BEGIN " + REWRITE + "; UPDATE versions SET version = 2; END $$");
+        connect(2, RowLockPolicy.FAIL).run("UPDATE seats SET sold = 7 WHERE id = 1");
+
+        assertThat(migration.commit()).isPositive();
     }
 
     @Test

@@ -3,15 +3,18 @@ package dev.ordo.transaction.lock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.transaction.client.RowLockPolicy;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits that would add a match to the short batch of a worker, which holds the seats 1 and 2. */
 class ShortBatchTest extends ClusterLockFixture {
@@ -54,6 +57,7 @@ class ShortBatchTest extends ClusterLockFixture {
             FAIL | (trip, id)                | FREE
             FAIL | (trip, id)                | CLAIM; INSERT INTO seats VALUES (61, 0, 1)
             FAIL | (id) WHERE sold = 9       | INSERT INTO seats VALUES (61, 0, 1)
+            FAIL | (trip, id)                | INSERT INTO seats SELECT generate_series(61, 6000), 1, 2; FREE
             """)
     void yieldingCommitFollowsTheWorker(RowLockPolicy policy, String index, String statements) {
         TestClient worker = startWorker(index);
@@ -109,6 +113,62 @@ class ShortBatchTest extends ClusterLockFixture {
 
         assertThat(TestClient.readRows(worker.execute(LOCK_BATCH, 1))).containsExactly("2", "3");
         assertThat(commit).isCompleted();
+    }
+
+    private static final String SELL_FOURTH_SEAT = "UPDATE seats SET sold = sold + 1 WHERE id = 4";
+
+    /** Returns the worker. The sale holds seat 4 while it yields. */
+    private TestClient startYieldingSale() {
+        TestClient worker = startWorker("(trip, id)");
+        assertThat(startProducer(
+                        RowLockPolicy.FAIL, "SELECT FROM seats WHERE id = 4 FOR UPDATE;" + SELL_FOURTH_SEAT + "; FREE"))
+                .isNotDone();
+        return worker;
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                SELL_FOURTH_SEAT,
+                "SELECT FROM seats WHERE id = 5 FOR UPDATE;" + SELL_FOURTH_SEAT,
+                "SELECT sold FROM seats WHERE id = 4 FOR UPDATE;" + SELL_FOURTH_SEAT
+            })
+    void competitorOfAYieldingSaleFollowsIt(String statements) {
+        TestClient worker = startYieldingSale();
+        cluster.getSite(3).restartAt(cluster.getSite(3).store.getPublishedSeqno());
+        AtomicReference<CompletableFuture<Long>> batch = new AtomicReference<>();
+        cluster.schedule(Duration.ofMillis(400).toNanos(), () -> batch.set(worker.startCommit()));
+
+        assertThat(cluster.await(startProducer(RowLockPolicy.FAIL, statements))).isPositive();
+
+        assertThat(batch.get()).isCompleted();
+        assertThat(cluster.connect(2).run("SELECT sold FROM seats WHERE id = 4"))
+                .containsExactly("3");
+        cluster.settle();
+        cluster.agreement.assertSitesAgree();
+    }
+
+    @Test
+    void competitorWithNowaitOrWithoutRowLocksIsNotDelayed() {
+        startYieldingSale();
+
+        assertThat(TestClient.catchError(() -> connect(2, RowLockPolicy.FAIL)
+                                .execute("SELECT FROM seats WHERE id = 4 FOR UPDATE NOWAIT"))
+                        .code())
+                .isEqualTo("55P03");
+        assertThat(startProducer(RowLockPolicy.OFF, SELL_FOURTH_SEAT)).isCompletedExceptionally();
+    }
+
+    @Test
+    void yieldingSaleFailsIfARowThatItHasReadChanges() {
+        TestClient worker = startWorker("(trip, id)");
+        CompletableFuture<Long> sale = startProducer(RowLockPolicy.FAIL, "SELECT sold FROM seats WHERE id = 4; FREE");
+        cluster.connect(2).run(SELL_FOURTH_SEAT);
+        worker.commit();
+        cluster.runUntil(sale::isDone);
+
+        ExpectedFailure.assertStillFails(
+                "the sale", () -> assertThat(sale.state()).as("the sale").isEqualTo(Future.State.SUCCESS));
     }
 
     @Test

@@ -127,13 +127,16 @@ class TableLockTest extends ClusterLockFixture {
 
     @ParameterizedTest
     @ValueSource(strings = {"INSERT INTO orders VALUES (2, 0)", "UPDATE orders SET sold = 1", "DELETE FROM seats"})
-    void lockCoversAPartitionThatIsAddedLater(String write) {
-        TestClient holder = connect(1, RowLockPolicy.FAIL);
-        TestClient writer = connect(1, RowLockPolicy.FAIL);
+    void lockCoversAPartitionThatWasAddedBeforeTheFinalization(String write) {
+        VirtualCluster cluster = new VirtualCluster(3, 5);
+        TestClient holder = cluster.connect(1);
+        TestClient writer = cluster.connect(1);
+        holder.run("CREATE TABLE seats (id int PRIMARY KEY, sold int)");
+        holder.run("INSERT INTO seats VALUES (1, 0)");
         holder.run("CREATE TABLE orders (id int, sold int) PARTITION BY RANGE (id)");
-        holder.run("DELETE FROM seats WHERE id > 1");
         holder.execute("LOCK orders");
         writer.run("ALTER TABLE orders ATTACH PARTITION seats DEFAULT");
+        cluster.finalizeUpgrade();
 
         assertThat(catchError(() -> writer.run(write))).hasMessageContaining("row lock");
 
@@ -142,6 +145,71 @@ class TableLockTest extends ClusterLockFixture {
         startLocking(writer, write);
         holder.rollback();
         assertThat(writer.run(write)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            orders       | FAIL | CREATE TABLE late_orders PARTITION OF orders DEFAULT
+            orders       | OFF  | ALTER TABLE orders ATTACH PARTITION seats DEFAULT
+            seats        | FAIL | ALTER TABLE orders ATTACH PARTITION seats DEFAULT
+            orders       | FAIL | ALTER TABLE orders DETACH PARTITION early_orders
+            early_orders | FAIL | ALTER TABLE orders DETACH PARTITION early_orders
+            """)
+    void lockExcludesTheChangesOfPartitions(String table, RowLockPolicy policy, String change) {
+        TestClient holder = connect(1, RowLockPolicy.FAIL);
+        TestClient migration = connect(1, policy);
+        holder.run("CREATE TABLE orders (id int, sold int) PARTITION BY LIST (id)");
+        holder.run("CREATE TABLE early_orders PARTITION OF orders FOR VALUES IN (0)");
+        holder.execute("LOCK " + table + " IN SHARE MODE");
+
+        assertThat(catchError(() -> migration.run(change))).hasMessageContaining("row lock");
+
+        migration.rowLockPolicy = RowLockPolicy.WAIT;
+        cluster.await(migration.getTransaction().awaitReady());
+        startLocking(migration, change);
+        holder.execute("INSERT INTO orders VALUES (0, 0)");
+        long holderSeqno = holder.commit();
+        migration.execute(change);
+        assertThat(migration.commit()).isGreaterThan(holderSeqno);
+    }
+
+    @Test
+    void holderChangesItsOwnPartitions() {
+        TestClient holder = connect(1, RowLockPolicy.FAIL);
+        holder.run("CREATE TABLE orders (id int, sold int) PARTITION BY LIST (id)");
+        holder.execute("LOCK orders, seats");
+        holder.execute("ALTER TABLE orders ATTACH PARTITION seats DEFAULT");
+
+        assertThat(holder.commit()).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            FAIL | ALTER TABLE seats ADD note text | LOCK seats
+            FAIL | ALTER TABLE seats ADD note text | LOCK staging IN SHARE MODE
+            WAIT | CREATE INDEX ON seats (sold)    | DROP TABLE staging
+            WAIT | UPDATE seats SET sold = 1       | TRUNCATE staging
+            """)
+    void lockOfAMigrationIgnoresUnrelatedDdl(RowLockPolicy policy, String change, String lock) {
+        TestClient migration = connect(1, policy);
+        migration.run("CREATE TABLE staging AS SELECT 1 AS id");
+        migration.execute(change);
+        cluster.connect(1).run("CREATE TABLE unrelated (id int)");
+
+        migration.execute(lock);
+
+        assertThat(readRows(migration.execute("SELECT count(*) FROM seats"))).containsExactly("60");
+        assertThat(migration.commit()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"LOCK seats", LOCK_FIRST_SEAT})
+    void lockOfAMigrationFailsAfterAChangeOfItsTable(String lock) {
+        TestClient migration = connect(1, RowLockPolicy.FAIL);
+        migration.execute("CREATE TABLE staging (id int)");
+        cluster.connect(1).run("TRUNCATE seats");
+
+        assertThat(catchError(() -> migration.execute(lock)).code()).isEqualTo("40001");
     }
 
     @Test

@@ -2,7 +2,6 @@ package dev.ordo.pgwire.lock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,7 +9,7 @@ import org.junit.jupiter.api.Test;
 /** While the COMMIT of a rewrite waits for a holder, updates of unlocked rows go on. */
 class WaitingRewriteTest extends RowLockFixture {
     @Test
-    void waitForOnePartitionBlocksAWaitingUpdateOfAnother() throws IOException {
+    void waitForOnePartitionBlocksNoWaitingUpdateOfAnother() throws IOException {
         client.queryRows("""
                 CREATE TABLE orders (id int, sold int) PARTITION BY LIST (id);
                 CREATE TABLE first_orders PARTITION OF orders FOR VALUES IN (1);
@@ -23,8 +22,7 @@ class WaitingRewriteTest extends RowLockFixture {
         try (var writer = server.connect()) {
             List<String> response =
                     writer.query(BEGIN_WAITING + "SET lock_timeout = '200ms'; UPDATE first_orders SET sold = 1");
-            ExpectedFailure.assertStillFails(
-                    "E:55P03", () -> assertThat(response).contains("C:UPDATE 1"));
+            assertThat(response).contains("C:UPDATE 1");
         }
     }
 }

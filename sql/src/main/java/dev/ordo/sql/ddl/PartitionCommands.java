@@ -23,6 +23,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Creates partitioned tables, and creates, attaches and detaches partitions. None of the latter changes the parent's definition. */
 record PartitionCommands(DdlContext context) {
@@ -130,7 +131,17 @@ record PartitionCommands(DdlContext context) {
                         constraint -> new ConstraintCommands(context).addConstraint(context.getTable(oid), constraint));
     }
 
+    private void honorTableLocks(Table parent, Table partition) {
+        context.execution
+                .getRowLocker()
+                .honorTableLocks(Stream.concat(
+                                Stream.of(partition), Partitions.listPathToRoot(context.getCatalog(), parent).stream())
+                        .map(Table::oid)
+                        .toList());
+    }
+
     private void addPartition(Table parent, Table table, PartitionCommand.Bound bound) {
+        honorTableLocks(parent, table);
         Table defaultPartition = Partitions.findDefault(context.getCatalog(), parent);
         context.editor.put(new PartitionBounds(context, parent).assignBound(table, bound));
         // A concurrent change of an ancestor's bounds checks neither the rows of table nor those that this transaction
@@ -203,6 +214,7 @@ record PartitionCommands(DdlContext context) {
                 context.support.checkUnreferenced(context.getCatalog(), leaf, key);
             }
         }
+        honorTableLocks(parent, table);
         context.editor.put(table.withPartition(null));
         table.triggers().stream()
                 .filter(trigger -> Partitions.findParentMemberOid(table, trigger.oid()) != 0)

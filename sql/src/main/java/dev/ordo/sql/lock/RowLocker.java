@@ -82,5 +82,8 @@ public interface RowLocker {
     /** Locks all rows of the tables with tableOids in mode, and excludes insertions into them. It ignores an oid that no committed table has. */
     default void lockTables(Collection<Integer> tableOids, RowLockMode mode, boolean isNowait) {}
 
+    /** Makes DDL that changes which rows the tables with tableOids have meet their locks of {@link #lockTables}, as an insertion does. */
+    default void honorTableLocks(Collection<Integer> tableOids) {}
+
     Selection openSelection();
 }

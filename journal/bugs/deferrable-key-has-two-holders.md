@@ -1,0 +1,17 @@
+# A new deferrable or exclusion key has two holders
+
+Status: open
+
+Found by the review of [the fix for new unique keys](upserted-row-has-two-holders.md).
+
+Symptom: two transactions insert rows that conflict under a deferrable unique key or an exclusion constraint, and each locks its own row. Both get it. Only one commits, and the other gets 40001 or
+the constraint's error after its side effects. PostgreSQL does the same for a deferred constraint, but makes the second INSERT wait otherwise.
+
+Cause: a lock names one key. The entries of these indexes end with their row's locator, so conflicting entries have different keys.
+
+Rejected: locking the whole index. Any two transactions that lock their own new rows of that table would then exclude each other, and with the default setting the second would fail. An exclusion
+constraint needs locks on ranges, which the lock table does not have. Not tried: a lock on the values of a deferrable key, without the locator.
+
+Workaround: take `pg_advisory_xact_lock` on the key, or lock a parent row, before the INSERT.
+
+Test: `OwnRowLockTest.newDeferrableOrExclusionKeyHasTwoHolders` is expected to fail.
