@@ -43,6 +43,11 @@ public final class PointInTimeRecovery {
             throw new IOException("the target precedes %s; use an earlier backup"
                     .formatted(base.getSummary().format()));
         }
+        if (target instanceof RecoveryTarget.AtTime(Instant time) && time.isBefore(base.readMajorityTime())) {
+            throw new IOException(
+                    "the target precedes %s. Its site's clock was slow, and it has the state at %s; use an earlier backup"
+                            .formatted(base.getSummary().format(), base.readMajorityTime()));
+        }
         UUID clusterId = ArchiveReader.findClusterId(directories, base.readOrderState());
         List<Path> archiveDirectories = ArchiveReader.selectHistory(directories, clusterId, base.readOrderState());
         long lastSeqno = switch (target) {

@@ -76,6 +76,9 @@ final class Replica implements Node, Follower.Listener {
     private volatile boolean hasStoreFailed;
     private volatile boolean isDraining;
 
+    /** Whether an earlier run has left unflushed commits, and this one has not been current since. */
+    private volatile boolean lacksEarlierCommits;
+
     /** Starts the replica. The parameters are those of a {@link Site}. */
     Replica(
             SiteConfiguration configuration,
@@ -88,7 +91,14 @@ final class Replica implements Node, Follower.Listener {
         address = configuration.getLocalSite();
         Duration failureTimeout = configuration.get(Setting.FAILURE_TIMEOUT);
         store = new StoreWithLog(directory.getPath()).openStore(configuration);
-        closer.register(() -> closeStore(store, directory.getUnflushedMarker()));
+        lacksEarlierCommits = !Files.notExists(directory.getUnflushedMarker());
+        closer.register(() -> {
+            if (lacksEarlierCommits) {
+                store.close();
+            } else {
+                closeStore(store, directory.getUnflushedMarker());
+            }
+        });
         Files.write(directory.getUnflushedMarker(), new byte[0]);
         StateFile.syncPath(directory.getPath());
         OrderState state = StoredOrderState.findPublishedState(store);
@@ -221,6 +231,9 @@ final class Replica implements Node, Follower.Listener {
                 .toList();
         // The search for another upstream ends within the lease, if any site can be reached.
         boolean hasLease = engine.isCurrent();
+        if (hasLease) {
+            lacksEarlierCommits = false;
+        }
         return new ReadinessGate.Sample(
                 hasLease,
                 hasLease || cluster.hasMajority(),
@@ -352,6 +365,7 @@ final class Replica implements Node, Follower.Listener {
         isDraining = true;
         clientListener.drain(timeout);
         if (engine.isCurrent()) {
+            lacksEarlierCommits = false;
             engine.endReplicaRun().join();
         }
     }

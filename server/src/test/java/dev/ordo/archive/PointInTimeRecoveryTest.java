@@ -78,6 +78,17 @@ class PointInTimeRecoveryTest {
                 .isEmpty();
     }
 
+    /** The later backup is stamped with the present, an hour behind the sites' clocks. */
+    @Test
+    void refusesBackupThatASlowClockHasStampedBeforeTheTarget() throws IOException {
+        startMillis += 3_600_000;
+        writeArchive(3, 0);
+        base = PointInTimeRecovery.recoverBackup(
+                base, listArchives(), new RecoveryTarget.AtSeqno(300), directory.resolve("later"));
+
+        assertThatThrownBy(this::recoverBackup).hasMessageContainingAll("clock was slow", "use an earlier backup");
+    }
+
     /** These are the archives that sites 1 and 2 leave if site 3 then forces a recovery. */
     @Test
     void refusesHistoryThatAForcedRecoveryMayHaveDiscardedUnlessAllowed() throws IOException {

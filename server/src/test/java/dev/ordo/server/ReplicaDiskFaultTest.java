@@ -1,9 +1,13 @@
 package dev.ordo.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.ordo.recovery.files.StoreDirectories;
+import dev.ordo.recovery.startup.OfflineSite;
+import dev.ordo.server.config.DataDirectory;
+import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.SiteState;
 import dev.ordo.server.status.SiteStatus;
 import java.io.IOException;
@@ -70,6 +74,49 @@ class ReplicaDiskFaultTest {
             Files.deleteIfExists(link);
         }
         await().atMost(TestSites.TIMEOUT).until(this::isReady);
+    }
+
+    @Test
+    void migrationCommitsBesideReplicaThatCannotWriteIt() throws Exception {
+        sites.execute(1, "CREATE TABLE sales (id int PRIMARY KEY, seat int)");
+        sites.execute(1, "INSERT INTO sales SELECT i, i FROM generate_series(1, 100000) i");
+        assertThat(sites.execute(REPLICA_ID, "SELECT count(*) FROM sales")).isEqualTo("100000");
+        // Until it restarts, the replica cannot create the directory of a bulk load.
+        for (int number = 1; number <= 500; number++) {
+            Files.write(store.resolve("temporary-" + number), new byte[0]);
+        }
+
+        sites.execute(1, "CREATE INDEX seats ON sales (seat)");
+
+        await().atMost(TestSites.TIMEOUT)
+                .ignoreExceptions()
+                .until(
+                        () -> sites.execute(REPLICA_ID, "SELECT count(*) FROM pg_indexes WHERE indexname = 'seats'"),
+                        "1"::equals);
+        assertThat(sites.execute(REPLICA_ID, "SELECT id FROM sales WHERE seat = 7"))
+                .isEqualTo("7");
+    }
+
+    @Test
+    void offlineBackupAfterACrashIsRefusedUntilARunHasCaughtUp(@TempDir Path backups) throws Exception {
+        SiteConfiguration configuration = sites.getConfiguration(REPLICA_ID);
+        sites.stopSite(REPLICA_ID);
+        sites.stopSite(1);
+        try (DataDirectory directory = DataDirectory.open(configuration)) {
+            Files.write(directory.getUnflushedMarker(), new byte[0]);
+        }
+
+        sites.startSite(REPLICA_ID);
+        sites.stopSite(REPLICA_ID);
+        assertThatThrownBy(() -> OfflineSite.createBackup(configuration, backups.resolve("refused")))
+                .hasMessageContaining("--stale");
+
+        sites.startAll();
+        sites.stopSite(REPLICA_ID);
+        assertThat(OfflineSite.createBackup(configuration, backups.resolve("complete"))
+                        .getSummary()
+                        .seqno())
+                .isPositive();
     }
 
     private boolean isReady() {

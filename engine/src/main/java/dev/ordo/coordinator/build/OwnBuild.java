@@ -229,12 +229,10 @@ public final class OwnBuild {
         return isReady(siteId) || hasDiskFailure(siteId);
     }
 
-    /** A large transaction commits without such a site, as a small one does. The site applies it once its disk works. */
+    /** A build commits without such a site or replica, as a small transaction does. It applies the commit once its disk works. */
     private boolean hasDiskFailure(int siteId) {
         Message.ReportBuild report = reportsBySiteId.get(siteId);
-        return report != null
-                && report.failure().endsWith(SqlState.IO_ERROR.code())
-                && getLocalBuild().header.isUpload();
+        return report != null && report.failure().endsWith(SqlState.IO_ERROR.code());
     }
 
     private boolean isReady(int siteId) {

@@ -16,6 +16,8 @@ import dev.ordo.recovery.files.StoredOrderState;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.PrivateFiles;
 import dev.ordo.statemachine.StateMachine;
+import dev.ordo.statemachine.cluster.ClusterRecord;
+import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.persistent.RocksStore;
 import dev.ordo.storage.persistent.StoreFiles;
 import dev.ordo.storage.platform.ThreadPriority;
@@ -166,6 +168,19 @@ public final class Backup {
 
     public OrderState readOrderState() {
         return StoredOrderState.readState(directory.resolve(STORE_DIRECTORY));
+    }
+
+    /** Returns the time that a majority's clocks had reached in this state. {@link Summary#createdAt} is that of one clock. */
+    public Instant readMajorityTime() {
+        return StoreFiles.readStore(directory.resolve(STORE_DIRECTORY), state -> {
+            List<Long> clocks = ClusterRecord.read(state, BlockingMode.BLOCKING)
+                    .getVoterClocks(StoredOrderState.readState(state).getConfiguration())
+                    .values()
+                    .stream()
+                    .sorted()
+                    .toList();
+            return Instant.ofEpochMilli(clocks.get((clocks.size() - 1) / 2));
+        });
     }
 
     public Summary getSummary() {

@@ -1,0 +1,17 @@
+# A backup of a site with a slow clock was accepted for an earlier target
+
+Status: fixed
+
+Found by the independent test of operations at 71122c50.
+
+Symptom: with that site's clock 60 s slow, `restore --to-time` succeeded with a DELETE that began 6 s after the target.
+
+Cause: the target was compared only with the backup's time, which is that of one clock.
+
+Fix: it is also compared with the time that a majority's leases had reached in the backup's state. That works for existing backups too.
+
+Failed attempts: none.
+
+Cost: none.
+
+Test: `PointInTimeRecoveryTest.refusesBackupThatASlowClockHasStampedBeforeTheTarget`.
