@@ -2,9 +2,9 @@ package dev.ordo.sql.executor.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.keyspace.RowFilter;
@@ -38,7 +38,7 @@ public final class StatementSnapshot extends ForwardingTransaction {
     private final List<DeletedRange> deletedRanges = new ArrayList<>();
     private long originalBytes;
     private long reportedBytes;
-    private @Nullable Execution execution;
+    private @Nullable ExecutionContext execution;
     private int savepoint;
     private boolean mayRevisitRows = true;
 
@@ -60,7 +60,7 @@ public final class StatementSnapshot extends ForwardingTransaction {
      * @param execution reserves the memory of this view
      * @param mayRevisitRows whether the statement may pass one key to {@link #beginRowChange} twice
      */
-    public KeyValueTransaction getWriter(Execution execution, boolean mayRevisitRows) {
+    public KeyValueTransaction getWriter(ExecutionContext execution, boolean mayRevisitRows) {
         this.execution = execution;
         this.mayRevisitRows = mayRevisitRows;
         this.savepoint = delegate.createSavepoint();
@@ -135,7 +135,7 @@ public final class StatementSnapshot extends ForwardingTransaction {
             execution.reserveMemory(2 * (originalBytes - reportedBytes));
             reportedBytes = originalBytes;
         }
-        if (execution != null && !readsAtSavepoint && execution.shouldSpill(originalBytes)) {
+        if (execution != null && !readsAtSavepoint && originalBytes > execution.getSpillThresholdBytes()) {
             execution.denyReplay("a large statement that reads tables after its writes");
             readsAtSavepoint = true;
         }
