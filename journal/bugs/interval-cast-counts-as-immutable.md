@@ -14,7 +14,7 @@ depend on the style.
 
 Failed attempts: none.
 
-Cost: Such definitions were accepted before. Existing ones stay, and a restore accepts them. Drop them if sessions differ in whether their style
-is `sql_standard`. In a view, such a constant still has the value of the style `postgres`, because stored text must keep its meaning.
+Cost: Such definitions were accepted before. Existing ones stay, and a restore accepts them. Such an index was [corrected later](index-on-interval-cast-misses-rows.md).
+ In a view, such a constant still has the value of the style `postgres`, because stored text must keep its meaning.
 
 Test: `IntervalCastTest`.

@@ -22,26 +22,29 @@ final class Migrations {
     private Migrations() {}
 
     /** Returns all migrations, in the order in which they run. */
-    private static List<Migration> listMigrations(SqlEngine sqlEngine, StoreWriter writer) {
+    private static List<Migration> listMigrations(SqlEngine sqlEngine, StoreWriter writer, int targetVersion) {
         return List.of(
-                new Migration(ClusterVersion.BOUND_DEFINITIONS, sqlEngine::migrateDefinitions),
+                new Migration(
+                        ClusterVersion.BOUND_DEFINITIONS,
+                        transaction -> sqlEngine.migrateDefinitions(
+                                transaction, targetVersion >= ClusterVersion.SECOND_CORRECTIONS)),
                 new Migration(ClusterVersion.SECOND_CORRECTIONS, CatalogStore::endVersion5Semantics),
                 new Migration(
                         ClusterVersion.SECOND_CORRECTIONS,
-                        transaction -> resetIndexesOfHiddenRoutines(transaction, sqlEngine.getCatalogStore(), writer)));
+                        transaction -> resetIndexesForVersion6(transaction, sqlEngine.getCatalogStore(), writer)));
     }
 
-    private static void resetIndexesOfHiddenRoutines(
+    private static void resetIndexesForVersion6(
             KeyValueTransaction transaction, CatalogStore catalogStore, StoreWriter writer) {
         CatalogCertifier certifier = new CatalogCertifier(writer, catalogStore);
         IdAllocator ids = (kind, _, idCount) -> Math.toIntExact(
                 ((Outcome.Block) certifier.reserveIds(new Message.ReserveCatalogIds(kind, idCount))).firstValue());
-        new DefinitionMigration(transaction, catalogStore.load(transaction), ids).resetIndexesOfHiddenRoutines();
+        new DefinitionMigration(transaction, catalogStore.load(transaction), ids).resetIndexesForVersion6();
     }
 
     /** Converts the state of writer from previousVersion to the version of record, and adds the writes to the digest. */
     static void runMigrations(StoreWriter writer, ClusterRecord record, int previousVersion, SqlEngine sqlEngine) {
-        for (Migration migration : listMigrations(sqlEngine, writer)) {
+        for (Migration migration : listMigrations(sqlEngine, writer, record.getClusterVersion())) {
             if (previousVersion < migration.clusterVersion()
                     && migration.clusterVersion() <= record.getClusterVersion()) {
                 BufferedTransaction transaction = new BufferedTransaction(writer, BlockingMode.BLOCKING);

@@ -3,6 +3,11 @@ package dev.ordo.sql.catalog;
 import com.google.common.base.Ascii;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundTrees;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.parser.Lexer;
+import dev.ordo.sql.parser.Token;
+import dev.ordo.sql.type.Casts;
+import dev.ordo.sql.type.TypeKind;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -61,6 +66,12 @@ public final class FunctionRevisions {
                     "\\bnullif\\b(?!" + FIRST_ARGUMENT
                             + "'[^']*+'\\s*+\\))|\\bexecute\\b|\\bdate\"?\\s*+\\([\\s(]*+(\\w?&?'|\\$\\D)"));
 
+    // Templates of numbers, without and with a fraction. No element of a date template has the digit 0 or 9.
+    private static final Pattern NUMBER_TEMPLATE = Pattern.compile("[09]");
+    private static final Pattern FRACTION_TEMPLATE = Pattern.compile("[.Dd][09]");
+    private static final Pattern MSK_NAME = Pattern.compile("(?i)(?<![a-z])msk\\b");
+    private static final Pattern FLOAT_TYPE_NAME = Pattern.compile("(?i)\\b(real|float[48]?|double)\\b");
+
     /** A correction, the calls in a bound tree that it can affect, and the same for the text of a quoted body. */
     private record Change(int revision, Predicate<BoundExpression.Call> affectsCall, Pattern affectedText) {
         Change(int revision, Predicate<BoundExpression.Call> affectsCall, String regex) {
@@ -92,12 +103,82 @@ public final class FunctionRevisions {
         return CHANGES.stream().anyMatch(change -> change.revision > revision && change.affectsIndex(index, catalog));
     }
 
+    /** Returns whether the finalization of cluster version 6 has to rebuild index. */
+    public static boolean isOutdatedByVersion6(Index index, Catalog catalog) {
+        if (index.getExpressions().isEmpty()) {
+            return false;
+        }
+        // The migration to cluster version 5 has rebuilt the indexes that it has found.
+        boolean mayBeMissed = CHANGES.stream().noneMatch(change -> change.affectsIndex(index, catalog));
+        return parsesInterval(index, catalog)
+                || mayCallHiddenRoutine(index, catalog)
+                || ReachableRoutines.listForIndex(index, catalog).stream()
+                        .anyMatch(routine -> routine.listTrees().stream().anyMatch(tree -> formatsFloat(tree, catalog))
+                                || (routine.findStandardBody(catalog) == null && hasChangedCall(routine, mayBeMissed)));
+    }
+
+    /** Returns whether index casts a text of its row to an interval. Its keys may then differ from the values of a session with another IntervalStyle. */
+    public static boolean parsesInterval(Index index, Catalog catalog) {
+        return index.getExpressions().stream()
+                .flatMap(tree -> BoundTrees.findAll(tree.decode(catalog), BoundExpression.Cast.class).stream())
+                .anyMatch(cast -> Casts.parsesInterval(cast.operand().type(), cast.type())
+                        && !BoundTrees.findAll(cast, BoundExpression.ColumnReference.class)
+                                .isEmpty());
+    }
+
+    private static boolean formatsFloat(StoredTree tree, Catalog catalog) {
+        return BoundTrees.findAll(tree.decode(catalog), BoundExpression.Call.class).stream()
+                .anyMatch(call -> call.function().name().equals("to_char")
+                        && call.arguments().getFirst().type().kind() == TypeKind.FLOAT);
+    }
+
+    /** Searches the quoted body of routine for {@code to_char} of a float and, if includesEarlierChanges, for the calls of all CHANGES. */
+    private static boolean hasChangedCall(Routine routine, boolean includesEarlierChanges) {
+        List<Token> tokens;
+        try {
+            tokens = Lexer.tokenize(routine.body());
+        } catch (SqlException _) {
+            return false; // It has never computed a key.
+        }
+        Pattern floatTemplate = FLOAT_TYPE_NAME.matcher(routine.body()).find()
+                        || routine.parameters().stream()
+                                .anyMatch(parameter ->
+                                        parameter.type().scalarType().kind() == TypeKind.FLOAT)
+                ? NUMBER_TEMPLATE
+                : FRACTION_TEMPLATE;
+        return tokens.stream()
+                        .anyMatch(token -> token.is("execute")
+                                || (includesEarlierChanges
+                                        && token.kind() == Token.Kind.STRING
+                                        && MSK_NAME.matcher(token.text()).find()))
+                || QuotedCall.listCalls(tokens).stream()
+                        .anyMatch(
+                                call -> (call.name().equals("to_char") && call.mayMatch(1, floatTemplate.asPredicate()))
+                                        || (includesEarlierChanges && mayBeCorrected(call)));
+    }
+
+    private static boolean mayBeCorrected(QuotedCall call) {
+        Predicate<String> hasSeveralMatches = regex -> !regex.matches(SIMPLE_REGEX);
+        return switch (call.name()) {
+            case "to_date", "to_timestamp" -> true;
+            case "to_char" -> call.mayMatch(1, CORRECTED_TEMPLATE.asPredicate());
+            case "substring" ->
+                call.arguments().size() == 2 && !call.isInteger(1) && call.mayMatch(1, hasSeveralMatches);
+            case "nullif" -> call.mayMatch(1, _ -> false);
+            case "date" -> call.arguments().size() == 1 && !call.mayMatch(0, _ -> false);
+            case String name when name.startsWith("regexp_") -> call.mayMatch(1, hasSeveralMatches);
+            default ->
+                call.mayMatch(
+                        ZONE_ARGUMENT_INDEX_BY_FUNCTION.getOrDefault(call.name(), Integer.MAX_VALUE),
+                        MSK_NAME.asPredicate());
+        };
+    }
+
     /**
      * Returns whether index may call a routine that a built-in function has hidden since its entries were computed. Release 0.4.0 added
-     * functions without rebuilding such indexes, and let those of extensions hide a routine under some search paths. The finalization of cluster
-     * version 6 rebuilds them.
+     * functions without rebuilding such indexes, and let those of extensions hide a routine under some search paths.
      */
-    public static boolean mayCallHiddenRoutine(Index index, Catalog catalog) {
+    private static boolean mayCallHiddenRoutine(Index index, Catalog catalog) {
         // A bound tree names its routine by oid. Only a quoted body resolves the name again.
         return ReachableRoutines.listForIndex(index, catalog).stream()
                 .filter(routine -> routine.findStandardBody(catalog) == null)

@@ -153,6 +153,12 @@ final class EnumCommands {
                                     .formatted(column.name(), table.name()));
                 }
             }
+            if (table.partitionKey() != null
+                    && table.partitionKey().listExpressions().stream().anyMatch(readsLabels)) {
+                throw SqlException.unsupported(
+                        "renaming an enum label while the partition key of \"%s\" depends on its spelling"
+                                .formatted(table.name()));
+            }
             new TableStorage(context).rebuildIndexes(table, readsLabels);
         }
     }

@@ -330,7 +330,7 @@ public final class SqlEngine {
     }
 
     /** Runs the {@link DefinitionMigration} on transaction. */
-    public void migrateDefinitions(KeyValueTransaction transaction) {
-        new DefinitionMigration(transaction, catalogStore.load(transaction)).migrateAll();
+    public void migrateDefinitions(KeyValueTransaction transaction, boolean rejectsLostStars) {
+        new DefinitionMigration(transaction, catalogStore.load(transaction)).migrateAll(rejectsLostStars);
     }
 }

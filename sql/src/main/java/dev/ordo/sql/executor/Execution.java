@@ -23,6 +23,7 @@ import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.trace.StatementTrace;
+import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
@@ -579,6 +580,21 @@ public final class Execution extends ForwardingContext implements CatalogContext
     @Override
     public SqlTimeZone getTimeZone() {
         return overridingZone != null ? overridingZone : context.getTimeZone();
+    }
+
+    @Override
+    public boolean hasVersion5Semantics() {
+        return catalog.hasVersion5Semantics();
+    }
+
+    /** Returns whether the keys of an index are being computed, which must not depend on the session's IntervalStyle. */
+    public boolean usesDefaultIntervalStyle() {
+        return isMaintainingIndex && !catalog.hasVersion5Semantics();
+    }
+
+    @Override
+    public IntervalStyle getIntervalStyle() {
+        return usesDefaultIntervalStyle() ? IntervalStyle.POSTGRES : context.getIntervalStyle();
     }
 
     @Override

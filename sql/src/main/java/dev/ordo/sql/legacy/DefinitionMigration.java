@@ -1,12 +1,15 @@
 package dev.ordo.sql.legacy;
 
+import dev.ordo.sql.bound.InvalidDefinition;
 import dev.ordo.sql.bound.StandardBody;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogEditor;
 import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.sql.catalog.DefinitionText;
 import dev.ordo.sql.catalog.FunctionRevisions;
 import dev.ordo.sql.catalog.IdAllocator;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.LostStars;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SchemaChange;
@@ -16,9 +19,11 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.ddl.SchemaChangeProgress;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.List;
+import java.util.Objects;
 
 /** Converts a catalog at the finalization of an upgrade. It reads no row, and its writes depend on the catalog alone. */
 public final class DefinitionMigration {
@@ -38,8 +43,11 @@ public final class DefinitionMigration {
         this.editor = new CatalogEditor(transaction, catalog, ids);
     }
 
-    /** Stores each text as a bound tree, and empties each index whose functions have changed, so that it is rebuilt. */
-    public void migrateAll() {
+    /** Stores each text as a bound tree, and empties each index whose functions have changed, so that it is rebuilt.
+     *
+     * @param rejectsLostStars whether a view with {@link LostStars.Evidence#STRONG} becomes invalid, which release 0.4.0 does not do
+     */
+    public void migrateAll(boolean rejectsLostStars) {
         // A new catalog version makes every transaction that spans the finalization conflict.
         editor.put(catalog.getSchema(Schema.PG_CATALOG_OID));
         for (SchemaObject object : catalog.listUnmigratedObjects()) {
@@ -49,7 +57,15 @@ public final class DefinitionMigration {
                             table.mapExpressions(StoredTree::withoutSource)
                                     .mapTriggerConditions(StoredTree::withoutSource);
                         case View view ->
-                            new View(view.header(), view.columns(), view.query().withoutSource(), view.options());
+                            new View(
+                                    view.header(),
+                                    view.columns(),
+                                    rejectsLostStars
+                                                    && LostStars.findEvidence(view, catalog)
+                                                            == LostStars.Evidence.STRONG
+                                            ? invalidateQuery(view)
+                                            : view.query().withoutSource(),
+                                    view.options());
                         case Routine routine -> migrateRoutine(routine);
                         default -> object;
                     });
@@ -57,14 +73,23 @@ public final class DefinitionMigration {
         editor.getCatalog().getObjects(Table.class).forEach(this::resetOutdatedIndexes);
     }
 
-    /** Empties each index whose routine may be hidden by a built-in function, so that it is rebuilt. */
-    public void resetIndexesOfHiddenRoutines() {
+    private static StoredTree invalidateQuery(View view) {
+        DefinitionText source = Objects.requireNonNull(view.query().findSource());
+        return StoredTree.of(new InvalidDefinition(
+                source.text(),
+                SqlState.AMBIGUOUS_COLUMN,
+                "a subquery of view \"%s\" may have lost the table name of an outer table's *".formatted(view.name()),
+                source.dependencies()));
+    }
+
+    /** Empties each index whose entries may be wrong from cluster version 6 on, so that it is rebuilt. */
+    public void resetIndexesForVersion6() {
         for (Table table : catalog.getObjects(Table.class)) {
             if (!table.isPartitioned()) {
                 resetIndexes(
                         table,
                         table.indexes().stream()
-                                .filter(index -> FunctionRevisions.mayCallHiddenRoutine(index, catalog))
+                                .filter(index -> FunctionRevisions.isOutdatedByVersion6(index, catalog))
                                 .toList());
             }
         }

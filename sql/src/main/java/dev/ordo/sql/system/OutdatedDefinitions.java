@@ -3,12 +3,14 @@ package dev.ordo.sql.system;
 import dev.ordo.sql.bound.InvalidDefinition;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.FunctionRevisions;
+import dev.ordo.sql.catalog.LostStars;
 import dev.ordo.sql.catalog.ObjectNames;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.catalog.TableIndex;
+import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
@@ -37,13 +39,21 @@ final class OutdatedDefinitions {
             if (entry.index().isOutdated()
                     || FunctionRevisions.hasChangedFunction(entry.index(), catalog)
                     || (catalog.hasVersion5Semantics()
-                            && FunctionRevisions.mayCallHiddenRoutine(entry.index(), catalog))) {
+                            && FunctionRevisions.isOutdatedByVersion6(entry.index(), catalog))) {
                 entries.add(new Entry(
                         Types.REGCLASS,
                         entry.index().oid(),
                         "outdated index",
                         "If no site rebuilds it after the finalization, run SCHEMA CHANGE REBUILD "
                                 + entry.index().oid()));
+            }
+            if (FunctionRevisions.parsesInterval(entry.index(), catalog)) {
+                entries.add(
+                        new Entry(
+                                Types.REGCLASS,
+                                entry.index().oid(),
+                                "unused index",
+                                "It casts text to interval, so no query reads it after the finalization. Index a column of type interval."));
             }
         }
         for (SchemaObject object : catalog.getObjects(SchemaObject.class)) {
@@ -54,6 +64,16 @@ final class OutdatedDefinitions {
                         object.oid(),
                         "ambiguous body",
                         "It may be quoted or standard. Run its CREATE OR REPLACE again."));
+            }
+            if (object instanceof View view
+                    && catalog.hasVersion5Semantics()
+                    && LostStars.findEvidence(view, catalog) != LostStars.Evidence.NONE) {
+                entries.add(
+                        new Entry(
+                                regType,
+                                object.oid(),
+                                "ambiguous view",
+                                "If release 0.3.0 has stored it, and a subquery had an outer table's *, define it again with qualified column names."));
             }
             for (StoredTree tree : object.listTrees()) {
                 if (tree.decode(catalog) instanceof InvalidDefinition invalid) {

@@ -78,6 +78,11 @@ public final class Casts {
                 : type.innermostType().category() == 'D' && DateTimeParser.mayDependOnDateOrder(text);
     }
 
+    /** Returns whether the cast from source to target parses an interval, which depends on IntervalStyle. */
+    public static boolean parsesInterval(SqlType source, SqlType target) {
+        return source.scalarType().category() == 'S' && target.scalarType().kind() == TypeKind.INTERVAL;
+    }
+
     /** Returns whether target takes a value of source as it is. */
     public static boolean isUnnecessary(SqlType source, SqlType target) {
         return source.equals(target)

@@ -162,6 +162,16 @@ class StoredNamesTest {
     }
 
     @Test
+    void labelWhoseSpellingIsAPartitionKeyCannotBeRenamed() {
+        database.executeScript("""
+                CREATE TYPE state AS ENUM ('open'); CREATE TABLE seats (id int, state state) PARTITION BY RANGE (id);
+                CREATE TABLE low_seats PARTITION OF seats DEFAULT PARTITION BY LIST ((state::text));
+                CREATE TABLE open_seats PARTITION OF low_seats FOR VALUES IN ('open'); INSERT INTO seats VALUES (1, 'open')""");
+        assertThatThrownBy(() -> database.execute("ALTER TYPE state RENAME VALUE 'open' TO 'free'"))
+                .hasMessageContaining("partition key of \"low_seats\"");
+    }
+
+    @Test
     void printedRowOfUsingKeepsItsFieldNames() {
         database.execute(
                 "CREATE VIEW merged AS SELECT to_jsonb(j.*) FROM (SELECT 1 AS i) a JOIN (SELECT 1 AS i) b USING (i) AS j");

@@ -52,7 +52,7 @@ class EarlierDefinitionsTest {
     }
 
     private void migrateDefinitions() {
-        database.getEngine().migrateDefinitions(database.getTransaction());
+        database.getEngine().migrateDefinitions(database.getTransaction(), true);
         assertThat(loadCatalog().listUnmigratedObjects()).isEmpty();
     }
 
@@ -63,7 +63,7 @@ class EarlierDefinitionsTest {
             database.getTransaction().put(key, json.replace(text, replacement).getBytes(StandardCharsets.UTF_8));
         }
         // This engine has not cached the former text.
-        new SqlEngine(SiteObjects.NONE).migrateDefinitions(database.getTransaction());
+        new SqlEngine(SiteObjects.NONE).migrateDefinitions(database.getTransaction(), true);
     }
 
     private void rebuildIndex(String name) {
@@ -361,12 +361,35 @@ class EarlierDefinitionsTest {
     }
 
     /** Release 0.3.0 stores {@code r.*} in a subquery as column names without {@code r}. */
-    @Test
-    void starOfAnOuterTableKeepsItsColumns() throws IOException {
+    private void migrateLateralSubquery(String subquery) throws IOException {
         loadKeyspace("0.3.0");
         migrateWithEditedText(
                 "SELECT r.origin FROM public.routes r (destination, origin)",
-                "SELECT s.origin FROM public.routes r, LATERAL (SELECT origin, destination FROM (SELECT 'Zug'::text AS origin) z) s");
+                "SELECT s.origin FROM public.routes r, LATERAL (" + subquery + ") s");
+    }
+
+    @Test
+    void viewThatHasLostTheTableOfAStarFailsAndIsListed() throws IOException {
+        migrateLateralSubquery("SELECT origin, destination FROM (SELECT 'Zug'::text AS origin) z");
+        assertThatThrownBy(() -> database.query("TABLE returns")).hasMessageContaining("may have lost the table name");
+        assertThat(database.query("SELECT object_name, problem FROM ordo_outdated_definitions"))
+                .contains("returns|invalid definition");
+        database.execute(
+                "CREATE OR REPLACE VIEW returns AS SELECT s.origin FROM routes r, LATERAL (SELECT r.* FROM (SELECT 'Zug'::text AS origin) z) s");
+        assertThat(database.query("TABLE returns")).containsExactly("Bern");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"z.origin, r.destination", "z.origin, destination", "destination, origin", "origin"})
+    void selectListThatNoStarProducesKeepsItsMeaning(String columns) throws IOException {
+        migrateLateralSubquery("SELECT " + columns + " FROM (SELECT 'Zug'::text AS origin) z");
+        assertThat(database.query("TABLE returns")).containsExactly("Zug");
+    }
+
+    @Test
+    void starOfAnOuterTableKeepsItsColumnsIfAnInnerTableHasAllOfThem() throws IOException {
+        migrateLateralSubquery(
+                "SELECT origin, destination FROM (SELECT 'Zug'::text AS origin, 'Thun'::text AS destination) z");
         ExpectedFailure.assertStillFails(
                 "Zug", () -> assertThat(database.query("TABLE returns")).containsExactly("Bern"));
     }
@@ -438,9 +461,10 @@ class EarlierDefinitionsTest {
         assertThat(database.query("SELECT mask('a')")).containsExactly(expectedResult);
     }
 
-    /** An index can contain these values through an immutable function. */
+    /** An index can contain these values through an immutable function, until the finalization rebuilds it. */
     @Test
-    void toCharOfAFloatKeepsTheResultsOfEarlierReleases() {
+    void toCharOfAFloatKeepsTheResultsOfEarlierReleases() throws IOException {
+        loadKeyspace("0.3.0");
         assertThat(database.query("SELECT to_char(52.5::real, '90.00000') || to_char(-0.01::float8, '0.9')"))
                 .containsExactly(" 52.50000 0.0");
     }

@@ -9,6 +9,7 @@ import dev.ordo.sql.trace.TracedOperator;
 import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
+import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
@@ -255,10 +256,14 @@ public final class SpecialFormExpression extends Scalar {
 
     public static Scalar createCast(Scalar operand, SqlType target, Cast cast, CastContext castContext) {
         SqlType source = operand.getType();
+        boolean parsesInterval = Casts.parsesInterval(source, target);
         Supplier<@Nullable TracedOperator> operator =
                 TracedOperator.memoize(() -> TracedOperator.findCast(source, target, castContext));
         return create("::" + target, target, List.of(operand), (operands, frame) -> {
-            Object tracedValue = operands[0].evaluateTraced(frame);
+            // A partial replay would repeat the cast with the session's style.
+            Object tracedValue = parsesInterval && frame.execution.usesDefaultIntervalStyle()
+                    ? operands[0].evaluate(frame)
+                    : operands[0].evaluateTraced(frame);
             Object value = TracedValue.unwrap(tracedValue);
             if (value == null) {
                 return TracedValue.guard(tracedValue);

@@ -1,5 +1,6 @@
 package dev.ordo.sql.planner.optimizer;
 
+import dev.ordo.sql.catalog.FunctionRevisions;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.executor.Operator;
@@ -115,8 +116,11 @@ final class AccessPlanner {
         PhysicalPlan best = bestPath.createPlan(needsKey);
         Map<IndexPath, PhysicalPlan> plans = new LinkedHashMap<>(Map.of(bestPath, best));
         for (Index index : table.indexes()) {
-            if (index.isReadable() && !table.isClustered(index) && !best.isSingleRow()) {
-
+            if (index.isReadable()
+                    && !table.isClustered(index)
+                    && !best.isSingleRow()
+                    && (context.catalog.hasVersion5Semantics()
+                            || !FunctionRevisions.parsesInterval(index, context.catalog))) {
                 IndexPath path = new IndexPath(context, source, index, required);
                 if (path.isUsable()) {
                     PhysicalPlan plan = path.createPlan(needsKey);

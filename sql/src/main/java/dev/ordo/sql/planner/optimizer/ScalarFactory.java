@@ -13,7 +13,6 @@ import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
 import dev.ordo.sql.type.WorkBudget;
@@ -66,8 +65,7 @@ public final class ScalarFactory {
             return new Scalar.Parameter(target, parameter.getIndex());
         }
         context.isImmutable &= Casts.isImmutable(source, target);
-        context.parsesInterval |=
-                source.scalarType().category() == 'S' && target.scalarType().kind() == TypeKind.INTERVAL;
+        context.parsesInterval |= Casts.parsesInterval(source, target);
         return evaluateOnce(SpecialFormExpression.createCast(value, target, cast, castContext));
     }
 

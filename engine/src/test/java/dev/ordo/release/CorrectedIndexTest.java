@@ -1,0 +1,103 @@
+package dev.ordo.release;
+
+import static dev.ordo.testkit.TestClient.catchError;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.ordo.sql.type.IntervalStyle;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The finalization of cluster version 6 rebuilds the indexes whose keys may differ from the present results. */
+class CorrectedIndexTest {
+    private static final String LIST_PROBLEMS = "SELECT object_name, problem FROM ordo_outdated_definitions";
+
+    private final VirtualCluster cluster = new VirtualCluster(1, 5);
+    private final TestClient client = cluster.connect(1);
+
+    private void finalizeAndRebuild() {
+        cluster.finalizeUpgrade();
+        await().atMost(Duration.ofMinutes(2)).pollInSameThread().until(() -> {
+            cluster.runFor(Duration.ofMillis(100));
+            return client.run(LIST_PROBLEMS + " WHERE problem = 'outdated index'")
+                    .isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            to_char(t, 'Y,' || 'YYY');                                     true
+            to_char(t + interval '1 day', code);                           true
+            to_char(t, E'Y\\x2cYYY');                                      true
+            (t AT /* local */ TIME ZONE code)::text;                       true
+            timezone('M' || 'SK', t)::text;                                true
+            date_trunc('day', greatest(t, t), code)::text;                 true
+            make_timestamptz(2013, 1, 1, 0, 0, 0, code)::text;             true
+            (t - '2013-06-01 10:00 MSK'::timestamptz)::text;               true
+            substring(code FROM code);                                     true
+            to_char(length(code) / 3.0::float8, 'FM990');                  true
+            to_char(sqrt(length(code)), '990.00');                         true
+            to_char(length(code), 'FM0000');                               false
+            to_char(t AT TIME ZONE 'UTC', 'YYYY-MM-DD HH24:MI:SS.MS');     false
+            date_trunc('day', t, 'Europe/Zurich')::text;                   false
+            substring(code, length(code) - 3);                             false
+            substring(code FROM length(code) FOR length(code));            false
+            regexp_replace(code, '[^0-9]+', '', 'g');                      false
+            nullif(lower(code), '');                                       false
+            """)
+    void indexIsEmptiedOnlyIfItsQuotedBodyMayHaveChanged(String expression, boolean isOutdated) {
+        client.run(
+                "CREATE FUNCTION get_key(t timestamptz, code text) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT %s; $$"
+                        .formatted(expression));
+        client.run("CREATE TABLE trips (t timestamptz, code text)");
+        client.run("CREATE INDEX by_key ON trips (get_key(t, code))");
+        List<String> expected = isOutdated ? List.of("by_key,outdated index") : List.of();
+        assertThat(client.run(LIST_PROBLEMS)).isEqualTo(expected);
+        cluster.finalizeUpgrade();
+        assertThat(client.run(LIST_PROBLEMS)).isEqualTo(expected);
+    }
+
+    @Test
+    void indexOnToCharOfAFloatGetsTheDigitsOfPostgres() {
+        client.run("CREATE FUNCTION format_delay(delay float8) RETURNS text IMMUTABLE RETURN to_char(delay, '0.9')");
+        client.run("CREATE TABLE trips (delay float8)");
+        client.run("CREATE UNIQUE INDEX ON trips (format_delay(delay))");
+        client.run("INSERT INTO trips VALUES (-0.01)");
+        String query = "SELECT format_delay(-0.01), to_char(0.1::real, '0.999999999')";
+        assertThat(client.run(query)).containsExactly(" 0.0, 0.100000001");
+
+        finalizeAndRebuild();
+        assertThat(client.run(query)).containsExactly("-0.0, 0.10000");
+        assertThat(client.run("SELECT count(*) FROM trips WHERE format_delay(delay) = '-0.0'"))
+                .containsExactly("1");
+        assertThat(catchError(() -> client.run("INSERT INTO trips VALUES (-0.02)"))
+                        .code())
+                .isEqualTo("23505");
+    }
+
+    @Test
+    void indexOnACastToIntervalIgnoresTheStyle() {
+        client.run("CREATE TABLE delays (duration text)");
+        client.searchPath = List.of();
+        client.run("CREATE UNIQUE INDEX by_duration ON public.delays ((duration::interval))");
+        client.searchPath = List.of("public");
+        String insertion = "INSERT INTO delays VALUES ('-1 2:00:00')";
+        client.intervalStyle = IntervalStyle.SQL_STANDARD;
+        client.run(insertion);
+
+        finalizeAndRebuild();
+        assertThat(client.run(LIST_PROBLEMS)).containsExactly("by_duration,unused index");
+        for (IntervalStyle style : List.of(IntervalStyle.POSTGRES, IntervalStyle.SQL_STANDARD)) {
+            client.intervalStyle = style;
+            assertThat(client.run(
+                            "SELECT count(*) FROM delays WHERE duration::interval = '-1 2:00:00'::text::interval"))
+                    .containsExactly("1");
+            assertThat(catchError(() -> client.run(insertion)).code()).isEqualTo("23505");
+        }
+    }
+}
