@@ -13,6 +13,6 @@ Fix: an entry counts as stalled only until the engine has applied it.
 
 Failed attempts: none.
 
-Cost: none. A change of the configuration still makes such a site wait for four fsyncs.
+Cost: none.
 
 Test: `ApplyPipelineTest.takesSlowWritesAfterAnEntryForNoStall`.

@@ -212,6 +212,7 @@ final class TransactionState {
 
     private RecordingTransaction refreshSnapshot(boolean isUpdate, BlockingMode mode) {
         long nowNanos = services.getNanoTime();
+        context.session.gate = gate;
         boolean isStale = gate.checkOpen(options, hasFinalSnapshot(), isUpdate);
         if (recording == null) {
             takeSnapshot(isStale, nowNanos);

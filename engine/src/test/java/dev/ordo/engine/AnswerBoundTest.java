@@ -8,6 +8,8 @@ import dev.ordo.testkit.VirtualCluster;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All waits of one request share the bound of 3 s on its answer. */
 class AnswerBoundTest {
@@ -74,6 +76,38 @@ class AnswerBoundTest {
         client.commit();
 
         assertThat(client.run("SELECT count(*) FROM events")).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1800, 2500})
+    void countsDelayOfFirstLockRequest(long delayMillis) {
+        TestClient client = cluster.connect(3);
+        client.run("SELECT 1");
+        site.applyDelayNanos = Duration.ofMillis(delayMillis).toNanos();
+        long startNanos = cluster.getNanoTime();
+
+        assertThat(catchError(() -> client.execute("SELECT id FROM events WHERE id = 0 FOR UPDATE"))
+                        .code())
+                .isIn("57P03", "25006");
+        // A session waits for its site again when its statement resumes.
+        cluster.await(client.getTransaction().awaitReady());
+
+        assertThat(getTimeSince(startNanos)).isLessThan(Duration.ofMillis(2800));
+    }
+
+    @Test
+    void shortensFirstLockRequestByEarlierWaits() {
+        TestClient client = cluster.connect(3);
+        client.run("SELECT 1");
+        client.getTransaction().countQueueWait(Duration.ofMillis(1400).toNanos());
+        site.applyDelayNanos = Duration.ofSeconds(10).toNanos();
+        long startNanos = cluster.getNanoTime();
+
+        assertThat(catchError(() -> client.execute("SELECT id FROM events WHERE id = 0 FOR UPDATE"))
+                        .code())
+                .isEqualTo("57P03");
+
+        assertThat(getTimeSince(startNanos)).isLessThan(Duration.ofMillis(1400));
     }
 
     private Duration getTimeSince(long startNanos) {

@@ -150,8 +150,8 @@ public final class Submitter {
     }
 
     /** Submits a message that begins an update, and that {@link #shedNewUpdates} therefore rejects like a commit. */
-    public CompletableFuture<Delivery> submitNewUpdate(Message message) {
-        return enqueueMessage(message, true, timeouts.submissionNanos(), null, null);
+    public CompletableFuture<Delivery> submitNewUpdate(Message message, long timeoutNanos) {
+        return enqueueMessage(message, true, timeoutNanos, null, null);
     }
 
     /**

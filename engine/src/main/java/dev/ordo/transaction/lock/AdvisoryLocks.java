@@ -13,6 +13,7 @@ import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.participant.CommitBuilder;
+import dev.ordo.transaction.snapshot.ReadGate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The advisory locks of one connection. Acquiring one blocks the calling worker for at least a round of the order. */
@@ -49,9 +51,9 @@ public final class AdvisoryLocks {
     /** In the order of their acquisition. */
     private final List<Lock> transactionLocks = new ArrayList<>();
 
-    public AdvisoryLocks(LockManager manager, ClientContext client) {
+    public AdvisoryLocks(LockManager manager, ClientContext client, Supplier<@Nullable ReadGate> gate) {
         this.manager = manager;
-        this.session = new LockSession(manager, client, () -> !ticketsByLock.isEmpty());
+        this.session = new LockSession(manager, client, gate, () -> !ticketsByLock.isEmpty());
         this.table = manager.table;
     }
 
@@ -119,7 +121,7 @@ public final class AdvisoryLocks {
                 lock.id(), manager.random.nextLong(), session.id, lock.isShared(), timeoutNanos > 0);
         LockWait wait = new LockWait(manager, request.ticket(), "advisory lock " + lock.id(), startNanos, timeoutNanos);
         return isFirst
-                ? manager.submitFirstRequest(wait, request)
+                ? manager.submitFirstRequest(wait, request, session.gate.get())
                 : manager.submitRequest(
                         wait, preceding == null ? request : new Message.AcquireNextLock(preceding.ticket, request));
     }

@@ -12,6 +12,7 @@ import dev.ordo.coordinator.contention.RowIntents;
 import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.transaction.snapshot.LocalDatabase;
+import dev.ordo.transaction.snapshot.ReadGate;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -20,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** What the sessions of a site share to take locks through the order. Thread-safe. */
 public final class LockManager {
@@ -95,10 +97,18 @@ public final class LockManager {
         return registerWait(wait, submitter.submit(request));
     }
 
-    /** As {@link #submitRequest}, for a session's first lock. This is where an overloaded site refuses it, with 53000. */
-    LockWait submitFirstRequest(LockWait wait, Message request) {
+    /** As {@link #submitRequest}, for a session's first lock. This is where an overloaded site refuses it, with 53000. It shares the bound of gate with the statement's other waits. */
+    LockWait submitFirstRequest(LockWait wait, Message request, @Nullable ReadGate gate) {
         admission.admitFirstLockRequest();
-        CompletableFuture<Submitter.Delivery> delivery = submitter.submitNewUpdate(request);
+        long startNanos = scheduler.getNanoTime();
+        CompletableFuture<Submitter.Delivery> delivery = submitter
+                .submitNewUpdate(request, gate == null ? timeouts.submissionNanos() : gate.getRemainingNanos())
+                .whenComplete((_, _) -> {
+                    // A statement that was canceled has had its answer.
+                    if (gate != null && !wait.answer.isDone()) {
+                        gate.countLatency(scheduler.getNanoTime() - startNanos);
+                    }
+                });
         Futures.whenDone(delivery, _ -> admission.endSubmission());
         return registerWait(wait, delivery);
     }

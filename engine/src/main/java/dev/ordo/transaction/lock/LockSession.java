@@ -6,12 +6,14 @@ import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.client.ClientContext;
 import dev.ordo.transaction.record.RecordingTransaction;
+import dev.ordo.transaction.snapshot.ReadGate;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's identity in the lock table. It sends the requests and releases of advisory locks and row locks alike. */
@@ -26,6 +28,9 @@ final class LockSession {
     final LockTable table;
     final long id;
 
+    /** Yields the gate of the running statement. */
+    final Supplier<@Nullable ReadGate> gate;
+
     final BooleanSupplier holdsAdvisoryLocks;
     boolean holdsRowLocks;
 
@@ -35,7 +40,12 @@ final class LockSession {
     /** Set when the lock for which its statement is queued has passed to another holder. */
     volatile @Nullable LockWait waitWithNewHolder;
 
-    LockSession(LockManager manager, ClientContext client, BooleanSupplier holdsAdvisoryLocks) {
+    LockSession(
+            LockManager manager,
+            ClientContext client,
+            Supplier<@Nullable ReadGate> gate,
+            BooleanSupplier holdsAdvisoryLocks) {
+        this.gate = gate;
         this.holdsAdvisoryLocks = holdsAdvisoryLocks;
         this.manager = manager;
         this.client = client;

@@ -571,7 +571,7 @@ final class StatementLocks implements RowLocker {
         try {
             return hasGrant() || held.getGrantCount() > 0 || session.holdsAdvisoryLocks.getAsBoolean()
                     ? session.manager.submitRequest(newWait, message)
-                    : session.manager.submitFirstRequest(newWait, message);
+                    : session.manager.submitFirstRequest(newWait, message, session.gate.get());
         } catch (SqlException e) {
             throw new StatementAbort(e); // Replay could not repeat a routine's handling of the refusal.
         }

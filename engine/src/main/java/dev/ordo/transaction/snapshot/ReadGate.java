@@ -161,6 +161,18 @@ public final class ReadGate {
         waitedNanos = Math.max(waitedNanos, Math.min(waitedNanos + waitNanos, maxNanos));
     }
 
+    /** Returns how long a message may still take through the order, within the bound on the next answer. */
+    public long getRemainingNanos() {
+        return authority.timeouts.submissionNanos() - waitedNanos;
+    }
+
+    /** Counts a message's latencyNanos towards that bound if the order has stalled. A statement may send any number of prompt ones. */
+    public void countLatency(long latencyNanos) {
+        if (latencyNanos > authority.timeouts.getReserveNanos()) {
+            waitedNanos = Math.addExact(waitedNanos, latencyNanos);
+        }
+    }
+
     /** Continues the request of aborted, which has taken durationNanos so far. */
     public void continueRequest(ReadGate aborted, long durationNanos) {
         waitedNanos = durationNanos;

@@ -6,12 +6,17 @@ import dev.ordo.transaction.lock.LockManager;
 import dev.ordo.transaction.sequence.SessionSequences;
 import dev.ordo.transaction.sequence.SiteSequences;
 import dev.ordo.transaction.snapshot.ClientVisibility;
+import dev.ordo.transaction.snapshot.ReadGate;
 import org.jspecify.annotations.Nullable;
 
 /** What the statements of a connection keep from one transaction to the next. Each part is created on first use. */
 public final class SessionState {
     public final ClientContext client;
     public final ClientVisibility visibility;
+
+    /** The gate of the transaction whose statement has begun last. Null before the first. */
+    public @Nullable ReadGate gate;
+
     private final SiteSequences siteSequences;
     private final LockManager lockManager;
     private @Nullable SessionSequences sequences;
@@ -40,7 +45,7 @@ public final class SessionState {
     }
 
     public AdvisoryLocks getLocks() {
-        locks = locks != null ? locks : new AdvisoryLocks(lockManager, client);
+        locks = locks != null ? locks : new AdvisoryLocks(lockManager, client, () -> gate);
         return locks;
     }
 

@@ -26,7 +26,7 @@ public final class LastRunFile {
     private long configurationVersion;
 
     /** Evidence of a rollback stays until {@link #discardEvidence}. */
-    private boolean keepsEvidence;
+    private volatile boolean keepsEvidence;
 
     /** The content of {@code file}. */
     public record LastRun(Path file, long incarnation, long configurationVersion) {}
@@ -63,10 +63,13 @@ public final class LastRunFile {
     }
 
     /** Call it once this run is admitted, or the vote on disk is suspect, which keeps the site from voting by itself. */
-    public synchronized void discardEvidence() {
+    public void discardEvidence() {
+        // The apply thread calls it at each publication, and must not wait for another thread's write.
         if (keepsEvidence) {
-            keepsEvidence = false;
-            writeFile();
+            synchronized (this) {
+                keepsEvidence = false;
+                writeFile();
+            }
         }
     }
 

@@ -12,6 +12,7 @@ import dev.ordo.recovery.evidence.CleanStopFile;
 import dev.ordo.recovery.evidence.IncarnationFile;
 import dev.ordo.recovery.evidence.LastRunFile;
 import dev.ordo.recovery.evidence.LogWatermark;
+import dev.ordo.recovery.evidence.MembershipRecorder;
 import dev.ordo.recovery.evidence.StoredVote;
 import dev.ordo.recovery.evidence.VolatileWatermark;
 import dev.ordo.recovery.evidence.VoterCountFile;
@@ -46,6 +47,7 @@ public final class SiteDisk {
     private final DataDirectory directory;
     private final CleanStopFile cleanStop;
     private final LastRunFile lastRun;
+    private final MembershipRecorder membershipRecorder;
 
     /**
      * Opens the site's files. After a crash at any point, the next start trusts the disk no more than this one.
@@ -101,6 +103,12 @@ public final class SiteDisk {
         watermark = new LogWatermark(directory.getWatermarkDirectory(), plan.durablePosition(), watermarkThreadFactory);
         closer.register(cleanStop::recordStop);
         closer.register(watermark::close);
+        membershipRecorder = closer.register(new MembershipRecorder(this::writeMembership, watermarkThreadFactory));
+    }
+
+    private void writeMembership(Configuration membership) {
+        VoterCountFile.recordMembership(configuration, membership);
+        lastRun.recordConfiguration(membership);
     }
 
     private DiskEvidence collectEvidence(DiskEvidence.Log logEvidence, List<LogWatermark.Mark> marks)
@@ -179,8 +187,7 @@ public final class SiteDisk {
         }
         for (Entry entry : entries) {
             if (entry.body() instanceof Configuration membership) {
-                VoterCountFile.recordMembership(configuration, membership);
-                lastRun.recordConfiguration(membership);
+                membershipRecorder.recordMembership(membership);
             }
         }
     }
