@@ -12,8 +12,18 @@ import java.util.regex.Pattern;
 /** Finds defaults such as {@code 'now'}. They become constants when they are bound, so only their statement shows them. */
 final class ClockLiterals {
     private static final Pattern CLOCK_WORD = Pattern.compile("(?i)(?<![a-z])(now|today|tomorrow|yesterday)(?![a-z])");
-    private static final Set<TypeKind> TIME_KINDS =
-            EnumSet.of(TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
+    /** The types of a time, and of a difference or a comparison of times. */
+    private static final Set<TypeKind> TIME_KINDS = EnumSet.of(
+            TypeKind.DATE,
+            TypeKind.TIME,
+            TypeKind.TIMESTAMP,
+            TypeKind.TIMESTAMPTZ,
+            TypeKind.INTERVAL,
+            TypeKind.INTEGER,
+            TypeKind.NUMERIC,
+            TypeKind.FLOAT,
+            TypeKind.BOOLEAN);
 
     private static final List<String> TIME_TYPE_WORDS = List.of("date", "time", "timestamp", "timestamptz", "zone");
 

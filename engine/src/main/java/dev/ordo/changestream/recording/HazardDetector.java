@@ -10,6 +10,7 @@ import dev.ordo.sql.catalog.SchemaEvent;
 import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -32,6 +33,9 @@ final class HazardDetector {
     /** By table oid, the last column id at the transaction's first insertion. */
     private final Map<Integer, Integer> lastInsertedColumnIds = new HashMap<>();
 
+    /** The names of the columns whose default or generation the current statement has changed. */
+    private final Set<String> changedSourceNames = new HashSet<>();
+
     private String statementText = "";
 
     HazardDetector(SchemaHistory formerNames, Consumer<Hazard> listener) {
@@ -46,6 +50,9 @@ final class HazardDetector {
     void examineEvent(SchemaEvent event, CapturedTables tables) {
         if (event instanceof SchemaEvent.StatementStart statement) {
             statementText = statement.text();
+            changedSourceNames.clear();
+        } else if (event instanceof SchemaEvent.ChangedValueSource(String name)) {
+            changedSourceNames.add(name);
         } else if (event instanceof SchemaEvent.ConvertedValues(int tableOid, String name)) {
             reportColumn(tables.findTable(tableOid), name, "is converted to other values");
         } else if (event instanceof SchemaEvent.IrreproducibleValues(int tableOid, String name)) {
@@ -142,9 +149,12 @@ final class HazardDetector {
                 reportColumn(published, column.name(), IRREPRODUCIBLE_DEFAULT);
             } else if (old == null && sendsWholeOldRows && column.missingValue() != null) {
                 reportColumn(published, column.name(), "is added to the replica identity with a default");
-            } else if (old != null
-                    && column.id() > lastInsertedColumnIds.getOrDefault(table.oid(), Integer.MAX_VALUE)
-                    && !Objects.equals(old.defaultValue(), column.defaultValue())) {
+            } else if (old == null && changedSourceNames.contains(column.name()) && column.generation() != null) {
+                reportColumn(published, column.name(), "is generated, but not for the older rows");
+            } else if (column.id() > lastInsertedColumnIds.getOrDefault(table.oid(), Integer.MAX_VALUE)
+                    && (old == null
+                            ? changedSourceNames.contains(column.name())
+                            : !Objects.equals(old.defaultValue(), column.defaultValue()))) {
                 // A subscriber fills the column of those insertions with its own default.
                 reportColumn(published, column.name(), "is added after insertions, and then gets another default");
             }

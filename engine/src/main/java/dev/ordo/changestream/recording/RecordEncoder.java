@@ -85,8 +85,10 @@ final class RecordEncoder implements TransactionHistory.Visitor {
                 unsentStatement = schemaHistory.findPendingStatement(changeOid);
             }
             case SchemaEvent.Truncation truncation -> encodeTruncation(truncation, tables);
-            case SchemaEvent.Rewrite _, SchemaEvent.ConvertedValues _, SchemaEvent.IrreproducibleValues _ ->
-                hazards.examineEvent(event, tables);
+            case SchemaEvent.Rewrite _,
+                    SchemaEvent.ConvertedValues _,
+                    SchemaEvent.IrreproducibleValues _,
+                    SchemaEvent.ChangedValueSource _ -> hazards.examineEvent(event, tables);
         }
     }
 

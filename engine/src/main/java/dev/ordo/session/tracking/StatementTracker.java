@@ -135,6 +135,9 @@ public final class StatementTracker {
     /** Starts the commit of a transaction that has written. */
     public void beginCommit() {
         commitStartNanos = System.nanoTime();
+        if (requestStartNanos == 0) {
+            requestStartNanos = commitStartNanos; // The later transactions of a procedure begin no statement.
+        }
     }
 
     /** Does nothing without {@link #beginCommit}. */

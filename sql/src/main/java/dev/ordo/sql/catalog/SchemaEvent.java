@@ -26,6 +26,9 @@ public sealed interface SchemaEvent {
     /** A type change alters stored values of the column. */
     record ConvertedValues(int tableOid, String columnName) implements SchemaEvent {}
 
+    /** The default or the generation of a column changes, in a table or in its partitions. The same statement may have added it. */
+    record ChangedValueSource(String columnName) implements SchemaEvent {}
+
     /** The existing rows get values in a new column that another run of the statement would not reproduce. */
     record IrreproducibleValues(int tableOid, String columnName) implements SchemaEvent {}
 }

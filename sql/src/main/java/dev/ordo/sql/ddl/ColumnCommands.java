@@ -239,12 +239,14 @@ final class ColumnCommands {
                     describe(table, column) + " is " + (column.generation() != null ? "a generated" : "an identity")
                             + " column");
         }
+        context.execution.reportSchemaEvent(new SchemaEvent.ChangedValueSource(column.name()));
         putDefault(table, column, action.value());
     }
 
     /** Starts or ends the generation of a column by every later write. Stored values stay as they are. */
     void setExpression(Table table, AlterTableAction.SetExpression action) {
         Column column = table.getColumn(action.column());
+        context.execution.reportSchemaEvent(new SchemaEvent.ChangedValueSource(column.name()));
         if (action.value() == null) {
             if (column.generation() == null) {
                 context.skipOrThrow(
