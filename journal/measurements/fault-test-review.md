@@ -163,3 +163,14 @@ The scenarios of `ordo fault-test`, its checker, the models in `spec`, the exist
 A script searched the about 260 new test methods for missing assertions, assumptions and caught exceptions. Its five matches all assert, some in a helper.
 The others were not read one by one, nor run without their fixes. `refusesHistoryThatAForcedRecoveryHasDiscarded` has the same archive as
 `namesSiteThatMayHaveDiscardedTheHistory`, which requires the restore to succeed, so no fix can make both pass.
+
+## Regression tests without their fixes
+
+The tests of 48 commits between e16199f4 and 71122c50 ran on their own commit, with the previous commit's main code. In 35 commits, at least one test failed.
+Those of 10 need the fix to compile, so this method shows nothing for them. Three commits passed: one changes the layering, one adds a test to an earlier fix, and
+one has `PartitionedClaimTest`, which does fail at a later commit once its fix is reverted.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The checker's `Connectivity` | It counts a standby towards the majority after a takeover | Stricter. It had excused all sites in `standby-takeover` |
+| The serial comparison | It checks the order of `SKIP LOCKED`, and has subpartitions, ties, float sums and `ctid` | Stricter. The ties fail on e16199f4 in both seeds. The subpartitions passed there in four seeds |
