@@ -138,10 +138,30 @@ public final class StoreRepair implements VerifiedSite, AutoCloseable {
 
     @Override
     public void replaceStore(String reason) {
-        if (!isReplacing.getAndSet(true)) {
-            quarantineStore(reason);
-            host.requestRestart(reason);
+        if (!isReplacing.getAndSet(true) && !tryQuarantineAndRestart(reason)) {
+            requestThread.execute(() -> repeatQuarantine(reason));
         }
+    }
+
+    private void repeatQuarantine(String reason) {
+        try {
+            do {
+                Thread.sleep(settings.retryDelay());
+            } while (!tryQuarantineAndRestart(reason));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private boolean tryQuarantineAndRestart(String reason) {
+        try {
+            quarantineStore(reason);
+        } catch (UncheckedIOException e) {
+            LOG.error("Cannot put the store in quarantine, and will try again: {}", String.valueOf(e.getCause()));
+            return false;
+        }
+        host.requestRestart(reason);
+        return true;
     }
 
     @Override

@@ -2,9 +2,11 @@ package dev.ordo.recovery.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ordo.recovery.TestStores;
 import dev.ordo.recovery.files.CheckpointFile;
+import dev.ordo.recovery.files.FileFaults;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.storage.persistent.RocksStore;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +80,38 @@ class BackupSeriesTest {
 
         assertThat(Files.isSameFile(findLargestFile(first), findLargestFile(second)))
                 .isTrue();
+    }
+
+    @Test
+    void keepsAVerifiedBackupAndResumesAfterEachFailedSyncOrLink() throws Exception {
+        assertThat(FileFaults.failEachOperation(ScheduledBackup.class, FileFaults.ENOSPC, directory))
+                .anyMatch(operation -> operation.startsWith("link "))
+                .anyMatch(operation -> operation.matches("fsync .*/backup.json"));
+    }
+
+    public static final class ScheduledBackup implements FileFaults.Scenario {
+        @Override
+        public void run(Path directory, FileFaults faults) throws Exception {
+            Path checkpoint = directory.resolveSibling("checkpoint");
+            if (!Files.exists(checkpoint)) {
+                try (RocksStore store = TestStores.createStore(directory.resolve("store"))) {
+                    store.createCheckpoint(checkpoint);
+                }
+            }
+            Path seriesDirectory = directory.resolve("series");
+            BackupSeries series = new BackupSeries(seriesDirectory, 1, BYTES_PER_SECOND, 0);
+            series.addBackup(checkpoint);
+
+            Throwable[] failure = new Throwable[1];
+            faults.runWithFault(seriesDirectory, () -> failure[0] = catchThrowable(() -> series.addBackup(checkpoint)));
+
+            assertThat(failure[0] != null).isEqualTo(faults.getFailedOperation().startsWith("fsync"));
+            List<Path> backups = CheckpointFile.listDirectory(seriesDirectory);
+            assertThat(Backup.openVerified(backups.getLast()).getSummary().seqno())
+                    .isEqualTo(TestStores.ENTRY_COUNT);
+            Path next = Path.of(series.addBackup(checkpoint).directory());
+            assertThat(CheckpointFile.listDirectory(seriesDirectory)).containsExactly(next);
+        }
     }
 
     @Test

@@ -13,9 +13,11 @@ import dev.ordo.recovery.TestNetwork;
 import dev.ordo.recovery.TestStores;
 import dev.ordo.recovery.api.RecoveryHost;
 import dev.ordo.recovery.files.CheckpointFile;
+import dev.ordo.recovery.files.FileFaults;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.recovery.startup.StoreWithLog;
 import dev.ordo.recovery.verification.StateChecksum;
+import dev.ordo.recovery.verification.StoreRepair;
 import dev.ordo.storage.persistent.RocksStore;
 import dev.ordo.transport.BulkTransport;
 import java.io.IOException;
@@ -144,6 +146,60 @@ class StateTransferTest {
                         })
                         .hasMessageContaining("Input/output error");
             }
+        }
+    }
+
+    @Test
+    void resumesAfterEachFailedSyncOrRename() throws Exception {
+        assertThat(FileFaults.failEachOperation(
+                        Transfer.class, FileFaults.ENOSPC, Files.createDirectory(directory.resolve("faults"))))
+                .contains("fsync /incoming/partial-.sst", "fsync /incoming", "rename /received", "fsync ");
+    }
+
+    @Test
+    void replacesWrongStoreAfterEachFailedSyncOrRename() throws Exception {
+        assertThat(FileFaults.failEachOperation(
+                        Quarantine.class, FileFaults.ENOSPC, Files.createDirectory(directory.resolve("faults"))))
+                .contains("fsync /quarantine.new", "rename /quarantine", "fsync ");
+    }
+
+    /** All runs share the donors. */
+    public static final class Transfer implements FileFaults.Scenario {
+        private final StateTransferTest test = new StateTransferTest();
+
+        @Override
+        public void run(Path directory, FileFaults faults) throws Exception {
+            if (test.directory == null) {
+                test.directory = directory.resolveSibling("sites");
+                test.startDonors();
+            }
+            Path dataDirectory = test.getDirectories(4).dataDirectory();
+            TestJoiner joiner = test.createJoiner(4);
+            faults.runWithFault(dataDirectory, () -> {
+                joiner.joiner.requireTransfer("test");
+                joiner.waitForRestartRequest();
+            });
+            joiner.checkInstalled();
+            joiner.joiner.close();
+            StoreDirectories.deleteRecursively(dataDirectory);
+        }
+    }
+
+    public static final class Quarantine implements FileFaults.Scenario {
+        @Override
+        public void run(Path directory, FileFaults faults) throws Exception {
+            StateTransferTest test = new StateTransferTest();
+            test.directory = directory;
+            StoreDirectories directories = test.getDirectories(4);
+            TestJoiner host = test.createJoiner(4);
+            try (StoreRepair repair = new StoreRepair(
+                    4, host, directories, test.network.getTransport(4), SETTINGS, _ -> new CompletableFuture<>())) {
+                faults.runWithFault(directories.dataDirectory(), () -> {
+                    repair.replaceStore("its rows differ");
+                    host.waitForRestartRequest();
+                });
+            }
+            assertThat(directories.getQuarantineMarker()).hasContent("its rows differ");
         }
     }
 
@@ -335,8 +391,12 @@ class StateTransferTest {
                     new Joiner(this, network.getTransport(siteId), getDirectories(siteId), SETTINGS, _ -> usableBytes);
         }
 
+        void waitForRestartRequest() {
+            await().atMost(TEST_TIMEOUT).pollInterval(Duration.ofMillis(10)).until(() -> isRestartRequested);
+        }
+
         void checkInstalled() throws IOException {
-            await().atMost(TEST_TIMEOUT).until(() -> isRestartRequested);
+            waitForRestartRequest();
             try (RocksStore store =
                     TestStores.openStore(new StoreWithLog(getDirectories(siteId).dataDirectory()).prepareStore())) {
                 assertThat(store.getPublishedSeqno()).isEqualTo(TestStores.ENTRY_COUNT);
