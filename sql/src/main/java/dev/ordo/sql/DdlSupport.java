@@ -136,4 +136,7 @@ public interface DdlSupport {
 
     /** Passes the rows of query, which is stored in view, to consumer. It runs as the owner of view. */
     void runQueryAsOwner(Catalog catalog, Table view, BoundQuery query, Consumer<@Nullable Object[]> consumer);
+
+    /** Returns whether a function or trigger that the statement has called has begun DDL or setval. */
+    boolean hasNestedCatalogChange();
 }

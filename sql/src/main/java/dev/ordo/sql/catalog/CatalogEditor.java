@@ -3,9 +3,12 @@ package dev.ordo.sql.catalog;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 
 /** Changes the catalog within one statement. Each change is written to the transaction at once. */
 public final class CatalogEditor {
@@ -20,6 +23,7 @@ public final class CatalogEditor {
 
     private final KeyValueTransaction transaction;
     private final IdAllocator ids;
+    private final BooleanSupplier hasNestedChange;
     private final CatalogVersion parentVersion;
     private final CatalogSizes parentSizes;
     private final Set<Integer> changedOids = new TreeSet<>();
@@ -35,6 +39,13 @@ public final class CatalogEditor {
     }
 
     public CatalogEditor(KeyValueTransaction transaction, Catalog catalog, IdAllocator ids) {
+        this(transaction, catalog, ids, () -> false);
+    }
+
+    /** @param hasNestedChange whether a function that the statement has called may have changed the catalog through another editor */
+    public CatalogEditor(
+            KeyValueTransaction transaction, Catalog catalog, IdAllocator ids, BooleanSupplier hasNestedChange) {
+        this.hasNestedChange = hasNestedChange;
         this.ids = ids;
         this.transaction = transaction;
         this.parentVersion = catalog.getVersion();
@@ -78,6 +89,7 @@ public final class CatalogEditor {
 
     /** Adds {@code object}, or replaces the object with its oid. */
     public void put(CatalogObject object) {
+        checkVersionIsCurrent();
         byte[] value = CatalogCodec.encode(object);
         checkGrowth(object.oid(), value.length);
         transaction.put(CatalogKeys.encodeObjectKey(object.oid()), value);
@@ -98,8 +110,36 @@ public final class CatalogEditor {
 
     /** Removes the object with {@code oid}. */
     public void remove(int oid) {
+        checkVersionIsCurrent();
         transaction.delete(CatalogKeys.encodeObjectKey(oid));
         recordChange(oid, DELETED, catalog.objects.withoutObject(oid));
+    }
+
+    /** The next version would omit the changes of another editor, and so would the catalogs that the sites derive from it. */
+    private void checkVersionIsCurrent() {
+        if (hasNestedChange.getAsBoolean()
+                && !VersionEntry.decode(Objects.requireNonNull(transaction.getUnrecorded(CatalogKeys.VERSION)))
+                        .version()
+                        .digest()
+                        .equals(version.digest())) {
+            throw SqlException.unsupported(
+                            "DDL, TRUNCATE or setval in a function that this statement calls before its last change")
+                    .withHint("Split the statement, or add the column first and fill it with UPDATE.");
+        }
+    }
+
+    /** Raises 55006 if another editor has changed a table that this one has changed. */
+    public void checkTablesUnchanged() {
+        for (int oid : hasNestedChange.getAsBoolean() ? changedOids : Set.<Integer>of()) {
+            if (catalog.findObject(oid) instanceof Table table
+                    && !Arrays.equals(
+                            CatalogCodec.encode(table), transaction.getUnrecorded(CatalogKeys.encodeObjectKey(oid)))) {
+                throw SqlException.format(
+                        SqlState.OBJECT_IN_USE,
+                        "cannot alter \"%s\" because it is being used by active queries in this session",
+                        table.name());
+            }
+        }
     }
 
     private void recordChange(int oid, byte[] value, ObjectIndex newObjects) {

@@ -55,7 +55,8 @@ final class DdlContext {
         this.transaction = transaction;
         this.execution = execution;
         this.support = support;
-        this.editor = new CatalogEditor(transaction, catalog, execution.getIdAllocator());
+        this.editor =
+                new CatalogEditor(transaction, catalog, execution.getIdAllocator(), support::hasNestedCatalogChange);
         this.access = new AccessControl(catalog, catalog.getRole(execution.getRoleName()));
         this.searchPath = Catalog.expandSearchPath(execution.getSearchPath(), execution.getRoleName()).stream()
                 .filter(access::maySearchSchema)

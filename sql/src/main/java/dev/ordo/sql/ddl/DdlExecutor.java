@@ -130,7 +130,9 @@ public final class DdlExecutor {
         if (statement instanceof DdlStatement.Drop drop && drop.cascade()) {
             context.getCatalog().getPossibleUsers(Table.class).forEach(EscrowCommands::checkColumns);
         }
-
+        if (!(statement instanceof DdlStatement.Truncate)) { // Its AFTER triggers run when it is complete.
+            context.editor.checkTablesUnchanged();
+        }
         return commandTag;
     }
 

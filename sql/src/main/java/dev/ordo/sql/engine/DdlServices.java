@@ -63,10 +63,17 @@ final class DdlServices implements DdlSupport {
 
     private final SqlEngine engine;
     private final Execution execution;
+    private final int initialChangeCount;
 
     DdlServices(SqlEngine engine, Execution execution) {
         this.engine = engine;
         this.execution = execution;
+        this.initialChangeCount = execution.getCatalogChangeCount();
+    }
+
+    @Override
+    public boolean hasNestedCatalogChange() {
+        return execution.getCatalogChangeCount() != initialChangeCount;
     }
 
     /** Returns the environment of catalog, and makes the execution see the statement's changes so far. */

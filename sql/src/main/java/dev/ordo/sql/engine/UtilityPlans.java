@@ -63,6 +63,7 @@ final class UtilityPlans {
                 execution.reportRoutineDdl(text);
             }
             execution.checkWriteAllowed("DDL");
+            execution.beginCatalogChange();
             String tag = DdlExecutor.execute(
                     statement,
                     text,

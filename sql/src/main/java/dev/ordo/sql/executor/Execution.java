@@ -88,6 +88,7 @@ public final class Execution extends ForwardingContext implements CatalogContext
     private boolean isWriteAllowed = true;
     private boolean isWorkMetered;
     private int depth;
+    private int catalogChangeCount;
     private long memoryBytes;
     private long reservedBytes;
     private long reservedValueBytes;
@@ -198,6 +199,18 @@ public final class Execution extends ForwardingContext implements CatalogContext
         catalog = catalogStore.load(ForwardingTransaction.withUnrecordedReads(transaction));
         accessControl = null;
         reloadSettings();
+    }
+
+    /** Call it before DDL or setval. The DDL that has called their function may have changed the catalog. */
+    public void beginCatalogChange() {
+        if (catalogChangeCount++ > 0 && !isReplay) {
+            reloadCatalog();
+        }
+    }
+
+    /** Returns the number of calls of {@link #beginCatalogChange}. */
+    public int getCatalogChangeCount() {
+        return catalogChangeCount;
     }
 
     /** Reads the catalog again after the statement may have changed it. */

@@ -189,6 +189,7 @@ public final class StatefulFunctions {
 
     private static Object setSequenceValue(Execution execution, @Nullable Object[] arguments, boolean reservesRange) {
         execution.checkWriteAllowed("setval");
+        execution.beginCatalogChange();
         Sequence sequence = getSequence(execution, arguments[0], Privilege.UPDATE);
         execution.getAccessControl().checkPrivilege(sequence, Privilege.UPDATE);
         Long value = (Long) requireNonNull(arguments[1]);

@@ -30,7 +30,7 @@ public final class StatementSnapshot extends ForwardingTransaction {
     private record Original(byte @Nullable [] value) {}
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record DeletedRange(byte[] start, byte[] end) {}
+    private record DeletedRange(byte[] start, byte[] end, int savepoint) {}
 
     private static final int ENTRY_BYTES = 80;
     private static final int REPORT_STEP_BYTES = 8 << 20;
@@ -80,6 +80,18 @@ public final class StatementSnapshot extends ForwardingTransaction {
             public void delete(byte[] key) {
                 keepOriginal(key);
                 super.delete(key);
+            }
+
+            @Override
+            public void deleteRange(byte[] start, byte[] end) {
+                invalidateRange(start, end);
+                super.deleteRange(start, end);
+            }
+
+            @Override
+            public void rollbackToSavepoint(int targetSavepoint) {
+                deletedRanges.removeIf(range -> range.savepoint >= targetSavepoint);
+                super.rollbackToSavepoint(targetSavepoint);
             }
         };
     }
@@ -155,7 +167,7 @@ public final class StatementSnapshot extends ForwardingTransaction {
 
     /** Makes reads from start to end fail, because DDL has deleted that range without keeping its values. */
     public void invalidateRange(byte[] start, byte[] end) {
-        deletedRanges.add(new DeletedRange(start, end));
+        deletedRanges.add(new DeletedRange(start, end, delegate.createSavepoint()));
     }
 
     private void checkNotDeleted(byte[] key) {
