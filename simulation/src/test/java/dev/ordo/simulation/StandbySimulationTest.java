@@ -146,6 +146,18 @@ class StandbySimulationTest {
         assertThat(getVoterIds()).containsExactly(2, STANDBY_1);
     }
 
+    @Test
+    void forcedRecoveryAtStandbyTakesTheVoteOfItsRegion() {
+        scenario.cluster.crash(1, 0);
+        scenario.cluster.crash(3, 0);
+        scenario.loop.runFor(2 * SECOND);
+        SiteProcess survivor = scenario.cluster.findProcess(STANDBY_2);
+        scenario.cluster.checker.acceptLossAfter(survivor.getStatus().lastSeqno());
+        survivor.execute(() -> survivor.broadcast.forceConfiguration(Set.of(2, STANDBY_1, STANDBY_2)));
+        scenario.loop.runFor(10 * SECOND);
+        assertThat(getVoterIds()).containsExactly(STANDBY_1, STANDBY_2);
+    }
+
     private static void runRandomFaults(
             int seedCount,
             RandomSimulation.Variant variant,

@@ -69,15 +69,30 @@ public final class Membership {
 
     public void forceConfiguration(Set<Integer> survivorSiteIds) {
         Configuration configuration = log.getConfiguration();
+        int predecessorId = findPredecessorId(configuration, survivorSiteIds);
         List<Configuration.Site> sites = configuration.sites().stream()
                 .filter(member -> member.id() == site.id || survivorSiteIds.contains(member.id()))
                 .map(member -> member.id() == site.id
                         ? member.asVoter()
                         : new Configuration.Site(
-                                member.id(), false, member.descriptor(), member.region(), member.isStandby()))
+                                member.id(),
+                                false,
+                                member.descriptor(),
+                                member.region(),
+                                member.isStandby() || member.id() == predecessorId))
                 .toList();
         forcedConfiguration = new Configuration(configuration.version() + 1, sites);
         election.forceCampaign();
+    }
+
+    /** Returns the surviving voter whose vote this site takes if it is a standby, or 0. That one would otherwise be promoted beside it. */
+    private int findPredecessorId(Configuration configuration, Set<Integer> survivorSiteIds) {
+        return configuration.findSite(site.id).filter(Configuration.Site::isStandby).stream()
+                .flatMap(standby -> configuration.listRegionPeers(standby).stream())
+                .filter(member -> member.isVoter() && survivorSiteIds.contains(member.id()))
+                .mapToInt(Configuration.Site::id)
+                .findFirst()
+                .orElse(0);
     }
 
     public void handleRejoinRequest(int siteId, RejoinRequest request) {
