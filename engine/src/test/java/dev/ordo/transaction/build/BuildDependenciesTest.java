@@ -66,6 +66,44 @@ class BuildDependenciesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | shift_twice  | CREATE SCHEMA unrelated
+            true  | shift_twice  | CREATE FUNCTION unrelated() RETURNS int RETURN 1
+            false | shift_twice  | CREATE OR REPLACE FUNCTION shift(n int) RETURNS int IMMUTABLE RETURN n + 1
+            false | shift_quoted | CREATE OR REPLACE FUNCTION shift(n int) RETURNS int IMMUTABLE RETURN n + 1
+            false | shift_quoted | CREATE FUNCTION shift(n smallint) RETURNS int IMMUTABLE RETURN n + 1
+            """)
+    void buildDependsOnTheRoutinesThatItCanReach(boolean isCommitted, String function, String concurrentChange) {
+        createSchema(ClusterVersion.SUPPORTED, TREE + """
+                ; CREATE FUNCTION shift_twice(n int) RETURNS int IMMUTABLE RETURN shift(shift(n));
+                CREATE FUNCTION quoted(n int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT shift(n::smallint)';
+                CREATE FUNCTION shift_quoted(n int) RETURNS int IMMUTABLE RETURN quoted(n)""");
+        client.execute("CREATE INDEX ON imported (%s(day))".formatted(function));
+        other.run(concurrentChange);
+
+        if (isCommitted) {
+            assertThat(client.commit()).isPositive();
+        } else {
+            assertThat(catchError(client::commit).code()).isEqualTo("40001");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE sales ADD CHECK (price >= 0)", "CREATE INDEX ON sales (price)"})
+    void smallTableThatGetsANewParentConflictsWithARowOutsideItsBounds(String change) {
+        createSchema(ClusterVersion.SUPPORTED, "CREATE TABLE sales AS SELECT 1 AS id, 0 AS price");
+        executeAll(change + """
+                ; CREATE TABLE all_sales (LIKE sales) PARTITION BY RANGE (id);
+                ALTER TABLE all_sales ATTACH PARTITION sales FOR VALUES FROM (0) TO (100)""");
+        other.run("INSERT INTO sales VALUES (100, 0)");
+        cluster.settle();
+
+        SqlException error = catchError(client::commit);
+        assertThat(error.code()).isEqualTo("40001");
+        assertThat(error).hasMessageContaining("concurrent update of public.sales");
+    }
+
     @Test
     void partitionBelowFixedBoundsCommitsBesideANewSiblingOfItsParent() {
         createSchema(ClusterVersion.SUPPORTED, TREE);

@@ -119,8 +119,9 @@ public final class NewMembers {
         };
         Predicate<Integer> isNullInOldRows =
                 id -> id > before.lastColumnId() && after.getColumn(id).missingValue() == null;
-        // The old catalog may lack the new schema and the new owner.
+        // The old catalog may lack the new schema, owner and parent. New bounds have a scan or a build of their own.
         return after.withHeader(before.header().withName(after.name()))
+                .withPartition(null)
                 .withColumns(after.columns().stream()
                         .map(column -> Column.of(column.id(), column.name(), column.type())
                                 .withMissingValue(column.missingValue())
