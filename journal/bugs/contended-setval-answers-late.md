@@ -6,8 +6,14 @@ Found by the independent test of recorded bugs at e16199f4.
 
 Symptom: while blocks at a near site call `setval` in a loop, an autocommit `setval` of that sequence at a distant site gets 40001 after 60 s.
 
-Cause: its site repeats it for a minute, and transaction blocks do not queue behind it.
+Cause: its site repeats it for a minute, and transaction blocks did not queue behind it.
 
-Not yet tried: letting blocks yield to the oldest queued statement. A timeout of 3 s alone would fail the statements that now commit after some lost rounds.
+Fix: the commit of a block that changes the schema waits, for at most 1 s, while another site has the turn that a losing statement requests. That statement then commits within 3 s. This needs no new message.
 
-Test: `SchemaChangeFairnessTest.setvalBesideTransactionBlocksAnswersLate` is expected to fail.
+Still open for blocks that do not yield. One that holds a lock may be what the statement waits for, one with a build or many rows would lose much work, and `ordo.row_locks = off` asks for no yielding.
+
+Rejected: a timeout of 3 s alone. It would fail the statements that commit after some lost rounds.
+
+Cost: such a block can commit up to 1 s later, and gets 40001 if the statement changes one of its objects.
+
+Test: `SchemaChangeFairnessTest.commitsBesideTransactionBlocksWithinTheAnswerTimeout`. `setvalBesideBlocksThatDoNotYieldAnswersLate` is expected to fail.

@@ -41,7 +41,9 @@ public final class CommitLoop {
         Transaction.SoleStatement statement = isAutocommit ? transaction.findSoleStatement() : null;
         return new CommitLoop(
                 transaction,
-                statement != null ? new RepeatableStatement(transaction, statement) : new RepeatableExecution());
+                statement != null
+                        ? new RepeatableStatement(transaction, statement)
+                        : new RepeatableExecution(transaction));
     }
 
     /**

@@ -7,6 +7,7 @@ import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.request.ChainLink;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.SnapshotExpiredException;
@@ -15,6 +16,7 @@ import dev.ordo.transaction.build.BuildParticipant;
 import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.commit.CommitClient;
 import dev.ordo.transaction.commit.Committer;
+import dev.ordo.transaction.lock.LockParticipant;
 import dev.ordo.transaction.participant.CommitBuilder;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.readset.NameLookups;
@@ -82,6 +84,17 @@ final class CommitPreparation {
 
     /** It throws only {@link WouldBlockException}, and the future never fails. */
     CompletableFuture<CommitResult> submit(boolean mayReexecute, BlockingMode mode) {
+        LockParticipant locks = state.context.participants.find(LockParticipant.class);
+        boolean holdsOnlyTableLocks = locks != null && locks.holdsOnlyTableLocks();
+        CompletableFuture<CommitResult> outcome = submitOrFail(mayReexecute, mode);
+        return holdsOnlyTableLocks
+                ? outcome.thenApply(result -> result instanceof CommitResult.Aborted aborted
+                        ? new CommitResult.Aborted(LockTable.translateTableLockLoss(aborted.error()))
+                        : result)
+                : outcome;
+    }
+
+    private CompletableFuture<CommitResult> submitOrFail(boolean mayReexecute, BlockingMode mode) {
         try {
             finishExecution(mode);
             if (failure == null) {

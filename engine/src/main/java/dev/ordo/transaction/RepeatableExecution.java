@@ -1,14 +1,47 @@
 package dev.ordo.transaction;
 
+import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.transaction.build.BuildParticipant;
+import dev.ordo.transaction.client.RowLockPolicy;
+import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.retry.RetryPolicy;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction that a schema change has aborted. It commits after all if a re-execution has the same results. */
 final class RepeatableExecution implements RepeatableWork {
+    private final TransactionState state;
     private @Nullable Long firstAbortNanos;
+    private boolean hasAwaitedTurn;
+
+    RepeatableExecution(Transaction transaction) {
+        this.state = transaction.state;
+    }
+
+    /** A schema change that does not queue lets one that has lost at another site go first. Otherwise a nearer site would win every round. */
+    @Override
+    public CompletableFuture<Void> awaitFirstCommit() {
+        RecordingTransaction current = state.recording;
+        if (hasAwaitedTurn || current == null || !current.hasStructuralWrites() || !mayYield(current)) {
+            return Futures.DONE;
+        }
+        hasAwaitedTurn = true;
+        CompletableFuture<Void> turnEnd = state.services.schemaChangeQueue().awaitOtherSitesTurn();
+        return turnEnd.isDone() ? turnEnd : state.gate.countWait(turnEnd);
+    }
+
+    /** The other statement may be waiting for the transaction's locks, and large work must not lose to it. */
+    private boolean mayYield(RecordingTransaction current) {
+        BuildParticipant builds = current.participants.find(BuildParticipant.class);
+        return state.context.client.getRowLockPolicy() != RowLockPolicy.OFF
+                && !state.context.session.holdsLocks()
+                && (builds == null || !builds.isUsed())
+                && !current.isLarge()
+                && current.findSpill() == null;
+    }
 
     @Override
     public boolean allowsRetry(Transaction aborted, int attemptCount) {

@@ -2,6 +2,7 @@ package dev.ordo.transaction;
 
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.contention.SchemaChangeQueue;
+import dev.ordo.sql.ProcedureProgress;
 import dev.ordo.statemachine.message.BufferedResult;
 import dev.ordo.statemachine.message.SessionEffects;
 import dev.ordo.storage.BlockingMode;
@@ -20,6 +21,10 @@ final class RepeatableStatement implements RepeatableWork {
     private final QueryResult heldResult;
     private final long startNanos;
     private final SchemaChangeQueue.@Nullable Ticket ticket;
+
+    /** Whether it is a procedure's transaction that has reached COMMIT. No held response exists then, so its notices go out as they are raised. */
+    private final boolean endsAtProcedureCommit;
+
     private @Nullable QueryResult latestResult;
 
     /** Those of the latest attempt. They must precede its result, so they replace the held response together with it. */
@@ -35,6 +40,8 @@ final class RepeatableStatement implements RepeatableWork {
                 false,
                 false);
         startNanos = first.state.snapshotNanos;
+        ProcedureProgress progress = first.state.context.findProcedureProgress();
+        endsAtProcedureCommit = progress != null && progress.end != null;
         ticket = statement.isSchemaChange() ? services.schemaChangeQueue().createTicket() : null;
     }
 
@@ -50,7 +57,9 @@ final class RepeatableStatement implements RepeatableWork {
     public boolean runAgain(Transaction aborted, Supplier<Transaction> successor) {
         Transaction attempt = successor.get();
         latestNotices = new ArrayList<>();
-        attempt.state.context.collectNotices(latestNotices);
+        if (!endsAtProcedureCommit) {
+            attempt.state.context.collectNotices(latestNotices);
+        }
         latestResult = attempt.state.context.client.runWithStatementTimeout(
                 () -> attempt.execute(call, BlockingMode.BLOCKING));
         return latestResult.isBuffered();

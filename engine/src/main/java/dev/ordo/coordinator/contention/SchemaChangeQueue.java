@@ -25,7 +25,10 @@ public final class SchemaChangeQueue {
     /** The first ticket yields to other sites for this long, unless it has conflicted and so requests a turn of its own. */
     private static final long MAX_YIELD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** Ends the retries against schema changes that do not queue, such as those in transaction blocks. */
+    /** A schema change without a ticket yields for this long, which leaves its commit time to answer. */
+    private static final long MAX_UNQUEUED_YIELD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Ends the retries against schema changes that neither queue nor yield. */
     private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private static final long FIRST_TICKET_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -50,6 +53,21 @@ public final class SchemaChangeQueue {
     public Ticket createTicket() {
         synchronized (tickets) {
             return new Ticket(++ticketCount);
+        }
+    }
+
+    /** For a schema change without a ticket: returns a future that completes once no other site has the turn, or after a timeout. */
+    public CompletableFuture<Void> awaitOtherSitesTurn() {
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        pollTurn(scheduler.getNanoTime() + MAX_UNQUEUED_YIELD_NANOS, end);
+        return end;
+    }
+
+    private void pollTurn(long deadlineNanos, CompletableFuture<Void> end) {
+        if (intents.isReservedForOtherSite(VERSION_KEY) && scheduler.getNanoTime() - deadlineNanos < 0) {
+            scheduler.schedule(() -> pollTurn(deadlineNanos, end), FIRST_TICKET_POLL_NANOS);
+        } else {
+            Futures.complete(end);
         }
     }
 

@@ -57,6 +57,9 @@ public final class LockTable {
 
     private static final int MAX_SMALL_REQUEST_ROW_COUNT = 100;
 
+    private static final String LOST_LOCK_MESSAGE =
+            "transaction aborted: the session lost an advisory lock while this site was out of contact";
+
     public final YieldedCommits yieldedCommits = new YieldedCommits();
 
     private final StoreWriter writer;
@@ -400,13 +403,22 @@ public final class LockTable {
         return true;
     }
 
+    /** Returns the error for a session whose only advisory locks stand for tables, if error is one of {@link #findRefusal}. Otherwise it returns error. */
+    public static SqlException translateTableLockLoss(SqlException error) {
+        return error.state() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
+                        && LOST_LOCK_MESSAGE.equals(error.getMessage())
+                ? new SqlException(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "transaction aborted: it has lost the lock on a table while this site was out of contact")
+                        .withHint("Retry the transaction.")
+                : error;
+    }
+
     /** Returns the error for a commit whose session has lost one of its advisory locks, or null. Thread-safe. */
     public @Nullable SqlException findRefusal(List<Long> tickets) {
         return areGranted(tickets)
                 ? null
-                : new SqlException(
-                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                                "transaction aborted: the session lost an advisory lock while this site was out of contact")
+                : new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, LOST_LOCK_MESSAGE)
                         .withHint(
                                 "Retry the transaction. If it is a session-level lock, unlock it and take it again first.");
     }

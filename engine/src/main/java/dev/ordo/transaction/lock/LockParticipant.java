@@ -60,11 +60,20 @@ public final class LockParticipant implements TransactionParticipant {
     /** Null until the running statement has requested its deferred locks. */
     private @Nullable AdvisoryLockBatch batch;
 
+    /** Whether the client has asked for an advisory lock, or its session held a lock before. LOCK TABLE and DDL take others. */
+    private boolean hasClientLocks;
+
     public LockParticipant(
             LockManager manager, AdvisoryLocks locks, Function<Snapshot, @Nullable SqlException> requestIdCheck) {
         this.manager = manager;
         this.locks = locks;
         this.requestIdCheck = requestIdCheck;
+        this.hasClientLocks = locks.holdsAnyLock();
+    }
+
+    /** Returns whether it holds advisory locks, all of which stand for tables. */
+    public boolean holdsOnlyTableLocks() {
+        return !hasClientLocks && locks.getTransactionLockCount() > 0;
     }
 
     /** Returns whether it holds a lock, and has read a snapshot without the writes of the previous holder. */
@@ -83,6 +92,7 @@ public final class LockParticipant implements TransactionParticipant {
         // A table's lock is no side effect: a retry of the transaction releases it, and takes it again.
         if (!TransactionLocks.isRelationKey(key)) {
             attempt.recordSideEffect();
+            hasClientLocks = true;
         }
         // As in replay, a refusal is an input: the session may hold the lock by now.
         boolean isAcquired = attempt.getRepeatedValue(CapturedValues.ADVISORY_LOCK, call) != ~call
@@ -94,6 +104,15 @@ public final class LockParticipant implements TransactionParticipant {
 
     /** Returns whether the session holds lock. */
     public boolean acquireLock(AdvisoryLocks.Lock lock, boolean waits, StatementAttempt attempt) {
+        hasClientLocks |= lock.scope() == AdvisoryLocks.Scope.SESSION;
+        try {
+            return acquireOrInheritLock(lock, waits, attempt);
+        } catch (SqlException e) {
+            throw holdsOnlyTableLocks() ? LockTable.translateTableLockLoss(e) : e;
+        }
+    }
+
+    private boolean acquireOrInheritLock(AdvisoryLocks.Lock lock, boolean waits, StatementAttempt attempt) {
         attempt.requireWorker();
         attempt.checkEffectsAllowed();
         if (waits && tryDeferLock(lock, attempt)) {

@@ -80,8 +80,17 @@ class SchemaChangeFairnessTest {
         assertThat(result).isCompletedWithValue(List.of(SqlState.SERIALIZATION_FAILURE));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {COMMENT, COMMENT_SCRIPT, SETVAL})
+    void commitsBesideTransactionBlocksWithinTheAnswerTimeout(String query) {
+        CompletableFuture<List<SqlState>> result = startQueryBesideBlocks(query, "");
+        cluster.runFor(Duration.ofSeconds(3));
+
+        assertThat(result).isCompletedWithValue(List.of());
+    }
+
     @Test
-    void setvalBesideTransactionBlocksAnswersLate() {
+    void setvalBesideBlocksThatDoNotYieldAnswersLate() {
         CompletableFuture<List<SqlState>> result = startStarvedQuery(SETVAL);
         cluster.runFor(Duration.ofSeconds(3));
 
@@ -132,10 +141,14 @@ class SchemaChangeFairnessTest {
         assertThat(queryCount - earlierQueryCount).isGreaterThan(1000);
     }
 
-    /** Transaction blocks do not queue, so those at site 1 win against every attempt of query. */
+    /** These transaction blocks neither queue nor yield, so they win against every attempt of query. */
     private CompletableFuture<List<SqlState>> startStarvedQuery(String query) {
+        return startQueryBesideBlocks(query, "SET LOCAL ordo.row_locks = off; ");
+    }
+
+    private CompletableFuture<List<SqlState>> startQueryBesideBlocks(String query, String settings) {
         cluster.getSite(3).submitDelayNanos = Duration.ofMillis(100).toNanos();
-        startQueryLoop(1, "BEGIN; " + COMMENT + "; SELECT setval('tickets', 1); COMMIT");
+        startQueryLoop(1, "BEGIN; " + settings + COMMENT + "; SELECT setval('tickets', 1); COMMIT");
         cluster.connect(2, "starved").run("SELECT 1");
         return new VirtualSession(cluster, 3, "starved").startQuery(query.formatted(-1));
     }

@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.pgwire.testkit.WireClient;
-import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.request.ChainLink;
 import java.io.IOException;
@@ -13,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disconnect, a timeout or a termination reaches a statement that waits, or that its site runs again. */
 class InterruptedWaitTest extends RowLockFixture {
@@ -41,19 +42,18 @@ class InterruptedWaitTest extends RowLockFixture {
                 .contains("E:57014");
     }
 
-    @Test
-    void repetitionOfAProcedureDropsItsNotices() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "ROLLBACK;", "RETURN;"})
+    void repetitionOfAProcedureSendsItsNoticesOnce(String end) throws IOException {
         otherClient.queryRows("CREATE SEQUENCE attempts");
         otherClient.queryRows("BEGIN; " + LOCK_FIRST_SEAT);
         List<String> response = client.query("""
                 DO $$ BEGIN
-                  IF nextval('attempts') = 1 THEN UPDATE seats SET sold = 1 WHERE id = 1; ELSE RAISE WARNING 'sold out'; END IF;
+                  IF nextval('attempts') = 1 THEN UPDATE seats SET sold = 1 WHERE id = 1; ELSE RAISE WARNING 'sold out'; %s END IF;
                   COMMIT;
-                END $$""");
+                END $$""".formatted(end));
         assertThat(response).contains("C:DO");
-        ExpectedFailure.assertStillFails(
-                "the warning",
-                () -> assertThat(response).as("the warning").anyMatch(message -> message.startsWith("N:")));
+        assertThat(response).filteredOn(message -> message.startsWith("N:")).hasSize(1);
     }
 
     @Test
