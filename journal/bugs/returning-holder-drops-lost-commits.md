@@ -21,4 +21,6 @@ space for it.
 A site without that file reads the last 16 views from its log, because the first version of this fix, which did not, quarantined the good store of
 each site that was down during an upgrade. The case remains if the donor's log was trimmed past that view under 0.4.0.
 
-Test: `ReturningHolderTest`.
+The independent test of operations at 71122c50 showed that a replica still deleted such a store, since it compared only generations. It now uses the same history, at the same cost.
+
+Tests: `ReturningHolderTest` and `ReplicaTransferTest`.

@@ -18,9 +18,13 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Copies a site's checkpoint to a replica, and then restarts the replica, which installs it. */
 public final class ReplicaTransfer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaTransfer.class);
+
     private final StoreDirectories directories;
     private final Consumer<String> restartRequester;
     private final Supplier<@Nullable OrderState> appliedState;
@@ -102,11 +106,15 @@ public final class ReplicaTransfer implements AutoCloseable {
         @Override
         public void protectLostCommits(OrderState checkpoint, ViewHistory views) throws IOException {
             OrderState applied = appliedState.get();
-            if (applied != null
-                    && Entry.getGeneration(applied.getView()) != Entry.getGeneration(checkpoint.getView())) {
-                directories.quarantineStore(
-                        "a forced recovery may have lost commits that this replica has applied, up to seqno="
-                                + applied.getSeqno());
+            if (applied == null) {
+                return;
+            }
+            boolean isForced = Entry.getGeneration(applied.getView()) != Entry.getGeneration(checkpoint.getView());
+            if (isForced || views.mayLackEntries(checkpoint, applied)) {
+                String reason = "%s may have lost commits that this replica has applied, up to seqno=%d"
+                        .formatted(isForced ? "a forced recovery" : "the sites", applied.getSeqno());
+                LOG.error("This replica keeps its rows in {}: {}", directories.getDiscarded(), reason);
+                directories.quarantineStore(reason);
             }
         }
 
