@@ -14,3 +14,5 @@ No fix: the leftover grant is stored exactly as a deliberate one. In the reprodu
 equals a deliberate call of that function. Revoking or rebinding would break the deliberate ones. Neither can arise in a later release.
 
 Repair: review `\dp` and `\dn+`, and the functions of other owners that `pg_depend` lists for views and tables.
+
+Test: `EarlierDefinitionsTest.formerOwnerOfRelease020KeepsNoPrivilege` and `viewOfRelease020CallsItsOriginalFunction`, which are expected to fail.

@@ -205,6 +205,7 @@ final class Replica implements Node, Follower.Listener {
         protection = new ProtectionMonitor(configuration, store, this, metrics, threads);
         closer.register(protection::close);
         protection.start();
+        closer.register(new DefinitionPreloader(engine, threads)::close);
         closer.register(PasswordReset.startPolling(configuration, engine, threads.createFactory("password-reset")));
     }
 

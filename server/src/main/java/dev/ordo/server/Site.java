@@ -264,6 +264,7 @@ final class Site implements Node, SiteMonitor.Source {
                 configuration, readiness, monitor::sampleReadiness, clientListener, threads)::close);
         closer.register(protection::close);
         protection.start();
+        closer.register(new DefinitionPreloader(engine, threads)::close);
     }
 
     static EngineConfig createEngineConfig(SiteConfiguration configuration, DataDirectory directory) {

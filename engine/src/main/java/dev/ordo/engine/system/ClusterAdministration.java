@@ -5,6 +5,7 @@ import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.consistency.LeaseKeeper;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.legacy.TextDefinitions;
 import dev.ordo.statemachine.message.GeneratedRequestId;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
@@ -38,6 +39,8 @@ public record ClusterAdministration(
 
     long finalizeUpgrade() {
         int version = ClusterVersion.SUPPORTED;
+        // Each site does this in the background from its start, so the others have finished about when this one has.
+        TextDefinitions.bindAll(database.loadLatestCatalog(BlockingMode.BLOCKING), () -> false);
         if (database.getClusterVersion() < ClusterVersion.EXPLICIT_FINALIZATION
                 || !((Outcome.Answer) applyMessage(new Message.FinalizeUpgrade(version))).value()) {
             throw new SqlException(

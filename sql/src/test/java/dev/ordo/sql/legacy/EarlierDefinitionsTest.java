@@ -12,7 +12,9 @@ import dev.ordo.sql.catalog.CatalogCodec;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.ddl.SchemaChangeDriver;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
@@ -22,6 +24,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -224,6 +227,42 @@ class EarlierDefinitionsTest {
         long readRowCount = database.getChargedRowCount() - startRowCount;
         ExpectedFailure.assertStillFails(
                 "less than", () -> assertThat(readRowCount).isLessThan(100));
+    }
+
+    @Test
+    void migrationReusesTheTreesThatWereBoundInAdvance() throws IOException {
+        loadKeyspace("0.3.0");
+        Catalog stored = loadCatalog();
+        View view = stored.getObjects(View.class).getFirst();
+        AtomicInteger bindingCount = new AtomicInteger();
+        StoredTree query = StoredTree.ofText(view.query().findSource(), () -> {
+            bindingCount.incrementAndGet();
+            return view.query().decode(stored);
+        });
+        Catalog catalog = stored.withUnstoredObject(new View(view.header(), view.columns(), query, view.options()));
+
+        TextDefinitions.bindAll(catalog, () -> false);
+
+        assertThat(bindingCount).hasValue(1);
+        new DefinitionMigration(database.getTransaction(), catalog).migrateAll(false);
+        assertThat(bindingCount).hasValue(1);
+    }
+
+    @Test
+    void formerOwnerOfRelease020KeepsNoPrivilege() throws IOException {
+        loadKeyspace("0.2.0-privileges");
+        migrateDefinitions();
+        List<String> rows = database.query("SELECT 'granted' WHERE has_table_privilege('app', 'salaries', 'SELECT')");
+        ExpectedFailure.assertStillFails("granted", () -> assertThat(rows).isEmpty());
+    }
+
+    @Test
+    void viewOfRelease020CallsItsOriginalFunction() throws IOException {
+        loadKeyspace("0.2.0-privileges");
+        migrateDefinitions();
+        List<String> rows = database.query("TABLE masked_cards");
+        List<String> expectedRows = database.query("SELECT pg_catalog.md5(number) FROM cards");
+        ExpectedFailure.assertStillFails("captured", () -> assertThat(rows).isEqualTo(expectedRows));
     }
 
     @Test
