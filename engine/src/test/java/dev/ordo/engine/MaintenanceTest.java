@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What clients see while a site shuts down or is out of disk space. */
@@ -38,6 +39,23 @@ class MaintenanceTest {
                         .code())
                 .isEqualTo("53100");
         assertThat(client.run(deletion + "SELECT count(*) FROM deleted")).containsExactly("1");
+    }
+
+    @Test
+    void diskShortagePermitsDropAndTruncateInRoutine() {
+        TestClient client = cluster.connect(1);
+        client.run("CREATE TABLE seats AS SELECT generate_series(1, 2) AS id");
+        cluster.getSite(1).diskShortage = "the disk is nearly full";
+
+        for (String body : List.of("TRUNCATE seats; INSERT INTO seats VALUES (3);", "CREATE TABLE sales (id int);")) {
+            assertThat(catchError(() -> client.run("DO $$ BEGIN " + body + " END $$"))
+                            .code())
+                    .isEqualTo("53100");
+        }
+        client.run("DO $$ BEGIN TRUNCATE seats; END $$");
+        assertThat(client.run("SELECT count(*) FROM seats")).containsExactly("0");
+        client.run("DO $$ BEGIN DROP TABLE seats; END $$");
+        assertThat(catchError(() -> client.run("TABLE seats")).code()).isEqualTo("42P01");
     }
 
     @Test

@@ -41,6 +41,9 @@ final class SpillUpload {
 
     private int chunkBytes;
 
+    /** The size of the rows that the chunks have put so far. */
+    private long putBytes;
+
     SpillUpload(RecordingTransaction transaction, OwnBuild build) {
         this.transaction = transaction;
         this.build = build;
@@ -124,6 +127,12 @@ final class SpillUpload {
             return;
         }
         Step step = new Step(null, chunkReads, chunkWrites);
+        putBytes += chunkWrites.stream()
+                .filter(write -> write.value() != null)
+                .mapToLong(Write::getByteCount)
+                .sum();
+        // A large DELETE may update a few rows, as for ON DELETE SET NULL: up to one byte for each of its writes.
+        boolean mayAddRows = putBytes > transaction.getWriteCount();
         build.sendChunk(
                 step.withChecksum(RowChecksum.compute(
                                 step,
@@ -133,7 +142,7 @@ final class SpillUpload {
                                 transaction.getSnapshotSeqno(),
                                 BlockingMode.BLOCKING))
                         .encode(),
-                chunkWrites.stream().anyMatch(write -> write.value() != null));
+                mayAddRows);
         chunkReads.clear();
         chunkWrites.clear();
         chunkBytes = 0;

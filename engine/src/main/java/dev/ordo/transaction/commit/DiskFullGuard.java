@@ -3,7 +3,9 @@ package dev.ordo.transaction.commit;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.certification.Write;
 import dev.ordo.transaction.record.RecordingTransaction;
+import java.util.List;
 
 /** Refuses a transaction while the disks are nearly full, unless all its updates delete. */
 public final class DiskFullGuard {
@@ -22,9 +24,13 @@ public final class DiskFullGuard {
         }
     }
 
-    /** A DELETE within a query has another command tag. The upload of spilled writes checks those. */
+    /** A DELETE within a query, or a DROP in a routine, has another command tag. The upload of spilled writes checks those. */
     private static boolean hasOnlyDeleted(RecordingTransaction transaction) {
+        List<Write> writes = transaction.getResidentNetWrites();
+        // DROP and TRUNCATE also write the catalog.
+        boolean deletesRange = writes.stream().anyMatch(write -> write.end() != null && write.getStorageId() >= 0);
         return transaction.getWriteCount() > 0
-                && transaction.getResidentNetWrites().stream().allMatch(write -> write.value() == null);
+                && writes.stream()
+                        .allMatch(write -> write.value() == null || (deletesRange && write.getStorageId() < 0));
     }
 }

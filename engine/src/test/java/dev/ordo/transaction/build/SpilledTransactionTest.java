@@ -91,6 +91,22 @@ class SpilledTransactionTest {
     }
 
     @Test
+    void diskShortagePermitsDeletionThatUpdatesFewRows() {
+        client.run("CREATE TABLE reports (id int PRIMARY KEY, event_id int REFERENCES events ON DELETE SET NULL)");
+        client.run("CREATE INDEX ON reports (event_id)");
+        client.run(INSERT, 1);
+        client.run("INSERT INTO reports VALUES (1, 7)");
+        cluster.getSite(1).diskShortage = "the disk is nearly full";
+
+        assertThat(catchError(() -> client.run("UPDATE events SET speed = 1")).code())
+                .isEqualTo("53100");
+        client.run("DELETE FROM events");
+
+        assertThat(client.run("SELECT count(event_id) FROM reports")).containsExactly("0");
+        cluster.runUntil(() -> cluster.getSite(3).countSystemRows(SystemKeys.BUILD) == 0);
+    }
+
+    @Test
     void diskShortageEndsRunningBuild() {
         client.run(INSERT, 1);
         cluster.settle();
