@@ -10,8 +10,9 @@ Cause: `TimeSearch` took a clock for fast if half of the clocks were behind it, 
 
 Fix: a tie that changes the result is refused, and the message has the seqno of each half for `--to-seqno`.
 
-Failed attempts: none was built. The earlier leases of a stopped site could break the tie, but not if a clock has jumped since.
+Failed attempts: the first version kept a tie for good, so one fast clock and an earlier pause of another site gave a refusal, as the independent test of operations at 71122c50 showed.
+A tie now ends once a majority has proven that lead. The earlier leases of a stopped site could break the tie, but not if a clock has jumped since.
 
 Cost: two running sites with one fast clock, for which the result was right, now need `--to-seqno` too.
 
-Test: `PointInTimeRecoveryTest.refusesTimeOnWhichTwoRunningSitesDisagree`.
+Tests: `PointInTimeRecoveryTest.refusesTimeOnWhichTwoRunningSitesDisagree` and `returningSiteSettlesADisputeOnlyAgainstAFastClock`.

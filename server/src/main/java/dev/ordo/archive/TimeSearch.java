@@ -10,6 +10,7 @@ import dev.ordo.statemachine.message.Message;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -35,13 +36,17 @@ final class TimeSearch {
     /** By the time that one site has sent this many leases, every other running site has sent one. */
     private static final int SAMPLED_LEASE_COUNT = 3;
 
+    /** Two measurements of one clock's lead can differ by this much. */
+    private static final Duration MAX_LEAD_ERROR = Duration.ofMillis(400);
+
     private final Instant targetTime;
     private final ClockLeads clockLeads = new ClockLeads();
 
     /** In the order of their seqnos. */
     private final LinkedHashMap<Integer, Candidate> candidatesByOrigin = new LinkedHashMap<>();
 
-    private long disputedSeqno;
+    /** The first candidate of each origin that only half of the clocks have refuted. */
+    private final Map<Integer, Candidate> disputesByOrigin = new HashMap<>();
 
     /** An entry that began after the target by its origin's clock, and the leases from it on. */
     private static final class Candidate {
@@ -117,17 +122,18 @@ final class TimeSearch {
                 clockLeads.addReplicaLease(entry.getOriginId(), startTime);
             } else if (message instanceof Message.Lease lease) {
                 clockLeads.addSiteLease(entry.getSeqno(), entry.getOriginId(), startTime, lease.digestSeqno());
+                disputesByOrigin.entrySet().removeIf(dispute -> isSettled(dispute.getKey(), dispute.getValue()));
                 candidatesByOrigin
                         .values()
                         .forEach(candidate -> candidate.addLease(
                                 entry.getOriginId(), startTime, entry.getEntry().stableSeqno()));
             }
         }
-        for (Candidate candidate : candidatesByOrigin.values()) {
-            if (disputedSeqno == 0 && candidate.isRefuted() && candidate.isTie()) {
-                disputedSeqno = candidate.seqno;
+        candidatesByOrigin.forEach((originId, candidate) -> {
+            if (candidate.isRefuted() && candidate.isTie()) {
+                disputesByOrigin.putIfAbsent(originId, candidate);
             }
-        }
+        });
         candidatesByOrigin.values().removeIf(Candidate::isRefuted);
         Map.Entry<Integer, Candidate> first = candidatesByOrigin.firstEntry();
         return first != null && first.getValue().isConfirmed() ? first.getValue().seqno : 0;
@@ -141,9 +147,19 @@ final class TimeSearch {
                 : getStartTime(message).minus(lead).isAfter(targetTime);
     }
 
+    /** Returns whether a majority has since proven the lead that half of the clocks had shown, as when a site has returned. */
+    private boolean isSettled(int originId, Candidate dispute) {
+        Duration lead = clockLeads.getLead(originId);
+        return lead.compareTo(MAX_LINK_DELAY) > 0
+                && lead.plus(MAX_LEAD_ERROR).compareTo(Collections.max(dispute.leadsBySite.values())) >= 0;
+    }
+
     /** Returns the first entry that was passed over although only half of the clocks were behind its origin's, or 0. */
     long getDisputedSeqno() {
-        return disputedSeqno;
+        return disputesByOrigin.values().stream()
+                .mapToLong(dispute -> dispute.seqno)
+                .min()
+                .orElse(0);
     }
 
     private static Instant getStartTime(Message message) {

@@ -67,6 +67,20 @@ class PointInTimeRecoveryTest {
                 .hasMessageContainingAll("clocks", "seqno=101 by the faster", laterChoice, "--to-seqno");
     }
 
+    /** Site 3 is down until seqno 200. The clock of site 2 is first slow, with the target at seqno 100, and then fast, with it at seqno 300. */
+    @Test
+    void returningSiteSettlesADisputeOnlyAgainstAFastClock() throws IOException {
+        IntUnaryOperator siteIdBySeqno = seqno -> 1 + seqno % (seqno < 200 ? 2 : 3);
+        writeSegment(1, createEntries(siteIdBySeqno, 10_000));
+        assertThatThrownBy(this::recoverBackup).hasMessageContaining("by the faster half");
+
+        startMillis -= 10_000;
+        writeSegment(1, createEntries(siteIdBySeqno, -60_000));
+        startMillis += 10_000;
+
+        assertThat(recoverBackup().getSummary().seqno()).isEqualTo(301);
+    }
+
     @Test
     void outvotesOneSlowClockOfThree() throws IOException {
         writeArchive(3, 10_000);
