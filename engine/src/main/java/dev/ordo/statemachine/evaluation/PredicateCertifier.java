@@ -10,6 +10,7 @@ import dev.ordo.statemachine.certification.BufferedTransaction;
 import dev.ordo.statemachine.certification.ChangedKeys;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.message.CapturedValues;
 import dev.ordo.statemachine.message.Invocation;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.message.PredicateRead;
@@ -74,8 +75,12 @@ record PredicateCertifier(SqlEngine sqlEngine, ReplayContext context) implements
 
         PreparedSql statement = sqlEngine.prepare(fields.text(), fields.declaredTypes(), transaction, context);
         fields.checkTypesOf(statement);
-        RowFilter filter =
-                sqlEngine.bindRowFilter(statement, invocation.decodeParameters(statement), transaction, context);
+        RowFilter filter = sqlEngine.bindRowFilter(
+                statement,
+                invocation.decodeParameters(statement),
+                CapturedValues.findPartitionStorageId(invocation.capturedValues()),
+                transaction,
+                context);
         if (filter == null) {
             throw new ReplayAbortException("the statement does not begin with a filtered scan");
         }

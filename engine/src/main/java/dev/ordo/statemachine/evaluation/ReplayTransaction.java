@@ -20,6 +20,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -138,11 +139,9 @@ final class ReplayTransaction extends BufferedTransaction {
     /** Omits the rows that failed the condition in the first execution and have not changed. */
     @Override
     public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {
-        Read range = Objects.requireNonNull(step).findFilteredRange();
-        if (range == null
-                || !Arrays.equals(range.key(), start)
-                || !Arrays.equals(range.end(), end)
-                || !CatalogLog.areDependenciesUnchanged(state, commit, getReadMode())) {
+        Read range = Objects.requireNonNull(step)
+                .findFilteredRange(read -> Arrays.equals(read.key(), start) && Arrays.equals(read.end(), end));
+        if (range == null || !CatalogLog.areDependenciesUnchanged(state, commit, getReadMode())) {
             return filter.isRecorded() ? scan(start, end, reverse) : scanUnrecorded(start, end, reverse);
         }
         ChangedKeys log = new ChangedKeys(state, getReadMode());
@@ -154,9 +153,14 @@ final class ReplayTransaction extends BufferedTransaction {
         TreeSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
         keys.addAll(Objects.requireNonNull(range.candidateKeys()));
         keys.addAll(changedKeys);
-        getWrites(0, getWriteCount()).forEach(write -> keys.add(write.key()));
+        Consumer<Write> keyCollector = write -> {
+            if (range.coversKey(write.key())) {
+                keys.add(write.key());
+            }
+        };
+        getWrites(0, getWriteCount()).forEach(keyCollector);
         // The first execution tested its own version of these rows, which replay may not have written.
-        commit.steps().forEach(each -> each.writes().forEach(write -> keys.add(write.key())));
+        commit.steps().forEach(each -> each.writes().forEach(keyCollector));
         NavigableSet<byte[]> keysInRange = keys.subSet(start, true, end, false);
         context.chargeCost(keysInRange.size() * READ_COST);
         return new KeyListCursor(reverse ? keysInRange.descendingIterator() : keysInRange.iterator());

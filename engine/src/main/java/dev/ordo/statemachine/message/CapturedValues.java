@@ -24,7 +24,20 @@ public final class CapturedValues {
     /** The {@link Invocation#computeLabelDigest} of its parameters, if one has an enum type. */
     public static final long PARAMETER_LABELS = -9;
 
+    /** In a {@link PredicateRead} of a partitioned table, the storage id of the one partition that it covers. */
+    public static final long PARTITION_STORAGE_ID = -10;
+
     private CapturedValues() {}
+
+    /** Returns the value of {@link #PARTITION_STORAGE_ID} in capturedValues, or -1. */
+    public static int findPartitionStorageId(long[] capturedValues) {
+        for (int index = 0; index < capturedValues.length; index += 2) {
+            if (capturedValues[index] == PARTITION_STORAGE_ID) {
+                return (int) capturedValues[index + 1];
+            }
+        }
+        return -1;
+    }
 
     public static long describeLock(long lockId, boolean isShared, boolean waits) {
         return Hashes.chain(lockId, (isShared ? 1 : 0) + (waits ? 2L : 0));

@@ -6,6 +6,7 @@ import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.Write;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,11 +53,16 @@ public record Step(
         return (encoding[0] & HAS_CHECKSUM) != 0;
     }
 
-    /** Returns the watched range of which replay need read only the candidates and the changed rows, or null. */
+    /** Returns a watched range of which replay need read only the candidates and the changed rows, or null. */
     public @Nullable Read findFilteredRange() {
+        return findFilteredRange(_ -> true);
+    }
+
+    /** As the other overload, among the ranges that satisfy condition. A scan of partitions has one for each. */
+    public @Nullable Read findFilteredRange(Predicate<Read> condition) {
         for (int i = 0; i < reads.size(); i++) {
             Read read = reads.get(i);
-            if (read.kind() == Read.Kind.WATCHED_RANGE && read.candidateKeys() != null) {
+            if (read.kind() == Read.Kind.WATCHED_RANGE && read.candidateKeys() != null && condition.test(read)) {
                 return read;
             }
         }

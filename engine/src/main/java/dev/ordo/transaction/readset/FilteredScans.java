@@ -1,5 +1,6 @@
 package dev.ordo.transaction.readset;
 
+import com.google.common.base.Suppliers;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.keyspace.KeyValueCursor;
@@ -20,6 +21,7 @@ import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FilteredScans implements TransactionParticipant {
     private static final int MAX_SCAN_COUNT = 16;
+    private static final int MAX_PARTITION_SCAN_COUNT = 64;
 
     /** A smaller scan rarely conflicts, so only a migration has its table watched for it. */
     private static final int MIN_ROW_COUNT = 1000;
@@ -41,14 +44,22 @@ public final class FilteredScans implements TransactionParticipant {
     private static final int MAX_SINGLE_KEY_COUNT = 20_000;
 
     /** A completed scan. readIndexes locates its range, and the rows that it read through an index, in the transaction's reads. */
-    private record Scan(Read range, int storageId, boolean isSecondary, Object definition, BitSet readIndexes) {}
+    private record Scan(
+            Read range,
+            int storageId,
+            boolean isSecondary,
+            boolean isPartition,
+            boolean readsSetting,
+            Object definition,
+            BitSet readIndexes) {}
 
-    private record ScanStep(Scan scan, int stepIndex, CapturedStatement statement) {}
+    /** totalRowCount includes the statement's scans of other partitions. */
+    private record ScanStep(Scan scan, long totalRowCount, int stepIndex, CapturedStatement statement) {}
 
     private final RecordingTransaction transaction;
     private final List<ScanStep> scanSteps = new ArrayList<>();
     private final List<Scan> predicateScans = new ArrayList<>();
-    private @Nullable Scan currentScan;
+    private final List<Scan> currentScans = new ArrayList<>();
     private int matchedKeyCount;
     private long statementCount;
     private long rejectedRowCount;
@@ -64,7 +75,7 @@ public final class FilteredScans implements TransactionParticipant {
 
     @Override
     public int createSavepoint() {
-        currentScan = null;
+        currentScans.clear();
         rejectedRowCount = 0;
         statementCount++;
         return 0;
@@ -79,17 +90,34 @@ public final class FilteredScans implements TransactionParticipant {
         return new RecordingCursor(entries, filter);
     }
 
-    /** Keeps the scan of statement, which has completed and is about to become a step, if the commit may need it. */
-    public void keepScan(PreparedSql statement, Supplier<CapturedStatement> inputs) {
-        Scan scan = currentScan;
-        if (scan != null
-                && (scan.range().rowCount() >= MIN_ROW_COUNT
-                        || transaction.hasStructuralWrites()
-                        || !statement.isReadOnly())
-                && scanSteps.size() < MAX_SCAN_COUNT
-                && SqlEngine.mayHaveRowFilter(statement)) {
-            scanSteps.add(new ScanStep(scan, transaction.getStepCount(), inputs.get()));
+    /**
+     * Keeps the scans of statement, which has completed and is about to become a step, if the commit may need them.
+     *
+     * @param mayHaveChangedSettings whether the captured settings may differ from those with which a row was tested
+     */
+    public void keepScan(PreparedSql statement, boolean mayHaveChangedSettings, Supplier<CapturedStatement> inputs) {
+        if (currentScans.isEmpty()) {
+            return;
         }
+        long totalRowCount =
+                currentScans.stream().mapToLong(scan -> scan.range().rowCount()).sum();
+        if ((totalRowCount < MIN_ROW_COUNT && !transaction.hasStructuralWrites() && statement.isReadOnly())
+                || !SqlEngine.mayHaveRowFilter(statement)) {
+            return;
+        }
+        boolean isPartition = currentScans.getFirst().isPartition();
+        long freeCount = (isPartition ? MAX_PARTITION_SCAN_COUNT : MAX_SCAN_COUNT)
+                - scanSteps.stream()
+                        .filter(step -> step.scan().isPartition() == isPartition)
+                        .count();
+        Supplier<CapturedStatement> captured = Suppliers.memoize(inputs::get);
+        List<Scan> largestScans = currentScans.stream()
+                .filter(scan -> !(scan.readsSetting() && mayHaveChangedSettings))
+                .sorted(Comparator.comparingLong(scan -> -scan.range().rowCount()))
+                .limit(freeCount)
+                .toList();
+        largestScans.forEach(
+                scan -> scanSteps.add(new ScanStep(scan, totalRowCount, transaction.getStepCount(), captured.get())));
     }
 
     @Override
@@ -108,11 +136,12 @@ public final class FilteredScans implements TransactionParticipant {
     }
 
     private boolean needsPredicate(ScanStep step) {
-        long rowCount = step.scan().range().rowCount();
+        long rowCount = step.totalRowCount();
         if (!transaction.isRecording()
                 || (rowCount < MIN_ROW_COUNT && !transaction.hasStructuralWrites())
                 || (transaction.findSpill() != null
-                        && (rowCount < MIN_ROW_COUNT || step.scan().isSecondary()))) {
+                        && (step.scan().range().rowCount() < MIN_ROW_COUNT
+                                || step.scan().isSecondary()))) {
             return false;
         }
         if (!transaction.isReplayable()) {
@@ -143,7 +172,9 @@ public final class FilteredScans implements TransactionParticipant {
         scanSteps.clear();
         PredicatePlanning planning = BackfillScans.planMembers(transaction, transactionTimestamp);
         for (ScanStep step : selected) {
-            Invocation invocation = step.statement().createPredicateInvocation();
+            Invocation invocation = step.statement()
+                    .createPredicateInvocation(
+                            step.scan().isPartition() ? step.scan().storageId() : -1);
             PredicateValidator.Result result = invocation == null
                     ? null
                     : new PredicateValidator(
@@ -231,16 +262,18 @@ public final class FilteredScans implements TransactionParticipant {
                     && transaction.isReplayable()
                     && matchedKeyCount + matchCount <= Replayer.MAX_ROW_COUNT) {
                 transaction.readSet.attachCandidates(matchedKeys);
-                rejectedRowCount = range.rowCount() - matchedKeys.size();
+                rejectedRowCount += range.rowCount() - matchedKeys.size();
                 matchedKeyCount += matchedKeys.size();
             }
             readIndexes.set(reads.size() - 1);
-            currentScan = new Scan(
+            currentScans.add(new Scan(
                     range,
                     TableWatches.getStorageId(filter.getTablePrefix()),
                     filter.isSecondary(),
+                    filter.isPartition(),
+                    filter.readsSetting(),
                     filter.getDefinition(),
-                    readIndexes);
+                    readIndexes));
         }
 
         @Override

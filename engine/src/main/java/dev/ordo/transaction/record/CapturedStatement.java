@@ -1,5 +1,6 @@
 package dev.ordo.transaction.record;
 
+import com.google.common.primitives.Longs;
 import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PreparedSql;
@@ -58,8 +59,12 @@ public record CapturedStatement(
                 && dateOrder == context.getDateOrder();
     }
 
-    /** Returns the inputs that a condition without volatile functions can use, or null if they are too large. */
-    public @Nullable Invocation createPredicateInvocation() {
+    /**
+     * Returns the inputs that a condition without volatile functions can use, or null if they are too large.
+     *
+     * @param partitionStorageId -1, or that of the partition to which the condition applies
+     */
+    public @Nullable Invocation createPredicateInvocation(int partitionStorageId) {
         long[] values = capturedValues;
         long[] stableValues = IntStream.range(0, values.length)
                 .filter(index -> values[index & ~1] == CapturedValues.STATEMENT_TIMESTAMP
@@ -70,7 +75,10 @@ public record CapturedStatement(
                 0,
                 createDefinition(),
                 Invocation.encodeParameters(statement, parameters),
-                stableValues,
+                partitionStorageId < 0
+                        ? stableValues
+                        : Longs.concat(
+                                stableValues, new long[] {CapturedValues.PARTITION_STORAGE_ID, partitionStorageId}),
                 null,
                 false,
                 false,

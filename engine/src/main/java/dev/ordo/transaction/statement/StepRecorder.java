@@ -84,7 +84,7 @@ public final class StepRecorder {
                 : null;
         FilteredScans scans = current.participants.find(FilteredScans.class);
         if (scans != null) {
-            scans.keepScan(statement, () -> captureStatement(parameters, result, current));
+            scans.keepScan(statement, attempt.hasSideEffects(), () -> captureStatement(parameters, result, current));
         }
         current.endStep(attempt.isReplayDenied() ? null : captured, attempt.findNonReplayableReason());
         if (!current.isReplayable()) {

@@ -125,10 +125,11 @@ public final class SqlEngine {
         };
     }
 
-    /** Returns the filter of the outermost scan of statement's query, or null if there is none. It reads no row. */
+    /** Returns the result of {@link StatementPlan#bindRowFilter} for the query of statement. */
     public @Nullable RowFilter bindRowFilter(
             PreparedSql statement,
             @Nullable Object[] parameters,
+            int partitionStorageId,
             KeyValueTransaction transaction,
             ExecutionContext context) {
         Execution execution = createExecution(transaction, context);
@@ -137,7 +138,7 @@ public final class SqlEngine {
             case DdlStatement.Refresh refresh -> planRefreshQuery(refresh, execution);
             default -> ((CachedStatement) statement).getPlan(execution);
         };
-        return plan == null ? null : plan.bindRowFilter(parameters, execution);
+        return plan == null ? null : plan.bindRowFilter(parameters, partitionStorageId, execution);
     }
 
     /** Returns null unless the role is the view's owner, because the query's filter may read current_user. */

@@ -159,8 +159,9 @@ record StatementTemplate(String text, List<String> literals, List<SqlType> types
             }
 
             @Override
-            public @Nullable RowFilter bindRowFilter(@Nullable Object[] parameters, Execution execution) {
-                return templatePlan.bindRowFilter(parseLiterals(execution), execution);
+            public @Nullable RowFilter bindRowFilter(
+                    @Nullable Object[] parameters, int partitionStorageId, Execution execution) {
+                return templatePlan.bindRowFilter(parseLiterals(execution), partitionStorageId, execution);
             }
 
             private @Nullable Object[] parseLiterals(Execution execution) {

@@ -119,6 +119,9 @@ public final class Execution extends ForwardingContext implements CatalogContext
 
     public boolean isOutermostScanTaken;
 
+    /** Null, or the scans of partitions that count as the outermost scan and are not open yet. */
+    public @Nullable Set<Operator> outermostPartitionScans;
+
     /** Whether an index's own expressions are being evaluated, and not the body of a routine that they call. */
     public boolean isMaintainingIndex;
 
@@ -686,6 +689,11 @@ public final class Execution extends ForwardingContext implements CatalogContext
             statementToken = new Object();
         }
         return statementToken;
+    }
+
+    /** Returns true, once, if scan is one of {@link #outermostPartitionScans}. */
+    public boolean takePartitionScan(Operator scan) {
+        return outermostPartitionScans != null && outermostPartitionScans.remove(scan);
     }
 
     /** Returns true, once, if isFirstLeaf holds for the root of the top-level plan, so that no other row is in the scope of a scan. */

@@ -50,8 +50,13 @@ public interface StatementPlan {
         return 0;
     }
 
-    /** Returns the filter of the outermost scan, or null if there is none. It reads no row. */
-    default @Nullable RowFilter bindRowFilter(@Nullable Object[] parameters, Execution execution) {
+    /**
+     * Returns the filter of the outermost scan, or null if there is none. It reads no row.
+     *
+     * @param partitionStorageId -1, or that of one partition if the scanned table has partitions
+     */
+    default @Nullable RowFilter bindRowFilter(
+            @Nullable Object[] parameters, int partitionStorageId, Execution execution) {
         return null;
     }
 

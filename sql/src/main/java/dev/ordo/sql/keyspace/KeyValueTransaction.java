@@ -27,7 +27,7 @@ public interface KeyValueTransaction {
 
     /**
      * As {@link #scan}, for a caller that ignores every entry whose row fails filter, and calls {@link
-     * KeyValueCursor#markMatch} on the others. A statement has one such scan at most. A change of a row that fails filter
+     * KeyValueCursor#markMatch} on the others. A statement has one such scan at most, or one for each partition of a table. A change of a row that fails filter
      * before and after it need not be a conflict.
      */
     default KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {

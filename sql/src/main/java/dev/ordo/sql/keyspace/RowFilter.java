@@ -21,6 +21,16 @@ public interface RowFilter {
         return true;
     }
 
+    /** Returns whether the scan is one of several that a statement makes of the partitions of a table. */
+    default boolean isPartition() {
+        return false;
+    }
+
+    /** Returns whether the condition calls {@code current_setting}. */
+    default boolean readsSetting() {
+        return false;
+    }
+
     /** Returns the key of the row that a scanned entry is or refers to. */
     byte[] decodeRowKey(byte[] entryKey, byte[] entryValue);
 

@@ -171,7 +171,7 @@ final class ModificationCompiler {
             Scalar prepared = preparedValues.get(values.size());
             boolean keepsExpression = table.columns().get(columnIndex).addsDifferences()
                     && !prepared.equals(expression)
-                    && TableScan.countLocalFilters(List.of(expression)) == 1
+                    && TableScan.countLocalFilters(List.of(expression), false) == 1
                     && LogicalPlan.unite(rows.outputs, LogicalPlan.collectSlots(List.of(expression)))
                             .equals(rows.outputs);
             values.add(keepsExpression ? expression : prepared);

@@ -63,8 +63,11 @@ public final class TableScan implements Operator {
      *
      * @param isPoint whether the equalities give whole keys of a unique index
      * @param isRecorded false for the candidates of SKIP LOCKED
+     * @param isPartition whether the plan serves the partitions of a table
+     * @param allowsSettings whether the settings of the session count as inputs of the statement in its {@link Condition}
      */
-    public record Mode(boolean isPoint, boolean isReverse, boolean isRecorded) {}
+    public record Mode(
+            boolean isPoint, boolean isReverse, boolean isRecorded, boolean isPartition, boolean allowsSettings) {}
 
     /**
      * What a stored row must satisfy, whatever the other rows are.
@@ -105,14 +108,13 @@ public final class TableScan implements Operator {
         this.ranges = ranges;
         this.output = output;
         this.mode = mode;
-        this.localFilters = filters.subList(0, countLocalFilters(filters)).toArray(new Scalar[0]);
+        this.localFilters = filters.subList(0, countLocalFilters(filters, mode.allowsSettings))
+                .toArray(new Scalar[0]);
         this.otherFilters = filters.subList(localFilters.length, filters.size()).toArray(new Scalar[0]);
         this.isSecondary = !Arrays.equals(tablePrefix, ranges.prefix());
         this.isSingleRange = ranges.isSingleRange();
-        this.hasRowLocalFilter = isSingleRange
-                && output.rowDecoder != null
-                && localFilters.length > 0
-                && condition.conjuncts.stream().allMatch(TableScan::isRowLocal);
+        this.hasRowLocalFilter =
+                isSingleRange && output.rowDecoder != null && localFilters.length > 0 && isConditionLocal();
     }
 
     /** Returns true only if the rows that both scans return come in the same order. */
@@ -124,8 +126,14 @@ public final class TableScan implements Operator {
     }
 
     /** Returns the number of leading filters that depend on the row and the statement's inputs alone. */
-    public static int countLocalFilters(List<Scalar> filters) {
-        return (int) filters.stream().takeWhile(TableScan::isRowLocal).count();
+    public static int countLocalFilters(List<Scalar> filters, boolean allowsSettings) {
+        return (int) filters.stream()
+                .takeWhile(filter -> isRowLocal(filter, allowsSettings))
+                .count();
+    }
+
+    private boolean isConditionLocal() {
+        return countLocalFilters(condition.conjuncts, mode.allowsSettings) == condition.conjuncts.size();
     }
 
     /** Returns the scan that is the first leaf of root, so that no other row is in its scope, or null. */
@@ -137,27 +145,29 @@ public final class TableScan implements Operator {
                         : findOutermost(root.getInputs().getFirst());
     }
 
+    /** Returns whether the scan can pass a filter to {@link KeyValueTransaction#scanFiltered}, and is not that of SKIP LOCKED. */
+    public boolean hasRecordedFilter() {
+        return hasRowLocalFilter && mode.isRecorded && !mode.isPoint;
+    }
+
     /** Returns the filter that the scan would pass to {@link KeyValueTransaction#scanFiltered}, that of a range of SKIP LOCKED, or null. */
     public @Nullable RowFilter bindFilter(Frame frame) {
-        boolean isCandidateRange = !mode.isRecorded
-                && !mode.isPoint
-                && isSingleRange
-                && condition.conjuncts.stream().allMatch(TableScan::isRowLocal);
+        boolean isCandidateRange = !mode.isRecorded && !mode.isPoint && isSingleRange && isConditionLocal();
         return hasRowLocalFilter || isCandidateRange ? new RangeCursor(frame, Collections.emptyIterator()) : null;
     }
 
     /** Returns whether expression depends on its slots and the statement's inputs alone. */
-    private static boolean isRowLocal(Scalar expression) {
+    private static boolean isRowLocal(Scalar expression, boolean allowsSettings) {
         boolean isNodeLocal = switch (expression) {
             case Scalar.Constant _, Scalar.Parameter _, Scalar.Slot _, SpecialFormExpression _, Quantified _ -> true;
             case Call call ->
                 !(call.getFunction().body() instanceof RoutineBody)
-                        && !StatefulFunctions.readsSetting(call.getFunction());
+                        && (allowsSettings || !StatefulFunctions.readsSetting(call.getFunction()));
             default -> false;
         };
         return isNodeLocal
                 && !expression.isVolatile()
-                && expression.getOperands().stream().allMatch(TableScan::isRowLocal);
+                && expression.getOperands().stream().allMatch(operand -> isRowLocal(operand, allowsSettings));
     }
 
     @Override
@@ -379,7 +389,8 @@ public final class TableScan implements Operator {
 
         private boolean takeFilteredScan() {
             return hasRowLocalFilter
-                    && frame.execution.takeOutermostScan(root -> TableScan.this.equals(findOutermost(root)));
+                    && (frame.execution.takePartitionScan(TableScan.this)
+                            || frame.execution.takeOutermostScan(root -> TableScan.this.equals(findOutermost(root))));
         }
 
         private KeyValueCursor scanRecorded(byte[] start, byte[] end, boolean isFiltered) {
@@ -436,6 +447,16 @@ public final class TableScan implements Operator {
         @Override
         public boolean isRecorded() {
             return mode.isRecorded;
+        }
+
+        @Override
+        public boolean isPartition() {
+            return mode.isPartition;
+        }
+
+        @Override
+        public boolean readsSetting() {
+            return countLocalFilters(condition.conjuncts, false) < condition.conjuncts.size();
         }
 
         @Override

@@ -27,16 +27,17 @@ public final class LeafScan implements Operator {
 
     @Override
     public Cursor open(Frame frame) {
-        Table leaf = (Table) Objects.requireNonNull(frame.slots[leafSlot]);
-        return scansByOid
-                .computeIfAbsent(
-                        leaf.oid(),
-                        _ -> template.withStorage(
-                                leaf.storageId(),
-                                indexPosition < 0
-                                        ? leaf.storageId()
-                                        : leaf.indexes().get(indexPosition).storageId()))
-                .open(frame);
+        return getScan((Table) Objects.requireNonNull(frame.slots[leafSlot])).open(frame);
+    }
+
+    TableScan getScan(Table leaf) {
+        return scansByOid.computeIfAbsent(
+                leaf.oid(),
+                _ -> template.withStorage(
+                        leaf.storageId(),
+                        indexPosition < 0
+                                ? leaf.storageId()
+                                : leaf.indexes().get(indexPosition).storageId()));
     }
 
     @Override

@@ -118,6 +118,11 @@ public final class PartitionTree {
         return hasBeforeTriggers;
     }
 
+    @Nullable
+    Leaf findLeaf(int storageId) {
+        return leavesByStorageId.get(storageId);
+    }
+
     Leaf getLeaf(int storageId) {
         return Objects.requireNonNull(leavesByStorageId.get(storageId));
     }

@@ -19,6 +19,7 @@ import dev.ordo.sql.executor.operator.LockRows;
 import dev.ordo.sql.executor.operator.Operators;
 import dev.ordo.sql.executor.operator.ResultEncoder;
 import dev.ordo.sql.executor.operator.TableScan;
+import dev.ordo.sql.executor.partition.PartitionScan;
 import dev.ordo.sql.executor.snapshot.StatementSnapshot;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.keyspace.RowFilter;
@@ -144,6 +145,7 @@ public record DmlPlan(
             execution.rootOperator = root;
         } else if (execution.rootOperator == root) {
             execution.isOutermostScanTaken = true; // The parameters of this call may stem from rows.
+            execution.outermostPartitionScans = null;
         }
         chargeStart(execution);
         if (effect == Effect.NONE) {
@@ -190,6 +192,7 @@ public record DmlPlan(
             return null;
         }
         execution.isOutermostScanTaken = true;
+        execution.outermostPartitionScans = null;
         chargeStart(execution);
         execution.releaseDepth(depth); // Each fetch charges it.
         return new SnapshotQuery(this, parameters, execution);
@@ -256,8 +259,13 @@ public record DmlPlan(
     }
 
     @Override
-    public @Nullable RowFilter bindRowFilter(@Nullable Object[] parameters, Execution execution) {
-        TableScan scan = replayProfile.deniedConstruct() == null ? TableScan.findOutermost(root) : null;
+    public @Nullable RowFilter bindRowFilter(
+            @Nullable Object[] parameters, int partitionStorageId, Execution execution) {
+        TableScan scan = replayProfile.deniedConstruct() != null
+                ? null
+                : partitionStorageId < 0
+                        ? TableScan.findOutermost(root)
+                        : PartitionScan.findOutermostScan(root, partitionStorageId);
         return scan == null
                 ? null
                 : scan.bindFilter(new Frame(execution, execution.getTransaction(), parameters, new Object[slotCount]));

@@ -407,7 +407,7 @@ public final class IndexPath {
                 layout.getPrefix(),
                 ranges,
                 output,
-                new TableScan.Mode(isPoint, isReverse, !source.isSkipLocked),
+                new TableScan.Mode(isPoint, isReverse, !source.isSkipLocked, source.leafSlot >= 0, allowsSettings()),
                 residual,
                 createCondition());
         if (source.statistics != null) {
@@ -441,9 +441,15 @@ public final class IndexPath {
                 isPoint && ranges.isSingleRange());
     }
 
+    /** The request of SKIP LOCKED may lack a setting that no row has needed yet. */
+    private boolean allowsSettings() {
+        return !source.isSkipLocked && !context.catalog.hasVersion5Semantics();
+    }
+
     private TableScan.Condition createCondition() {
         List<Scalar> conjuncts = new ArrayList<>(required.filters());
-        residual.subList(TableScan.countLocalFilters(residual), residual.size()).forEach(conjuncts::remove);
+        residual.subList(TableScan.countLocalFilters(residual, allowsSettings()), residual.size())
+                .forEach(conjuncts::remove);
         List<Column> columns = LogicalPlan.collectSlots(conjuncts)
                 .get(source.firstSlot, source.firstSlot + source.table.columns().size())
                 .stream()
