@@ -72,6 +72,8 @@ public final class RowReservations {
         return current == null
                 || !state.hasWrites()
                 || state.executor.runAttempt(
-                        current, BlockingMode.BLOCKING, () -> RowVersions.areCurrent(versions, current));
+                        current,
+                        BlockingMode.BLOCKING,
+                        () -> RowVersions.areCurrent(versions, current, current::loadCurrentCatalog));
     }
 }

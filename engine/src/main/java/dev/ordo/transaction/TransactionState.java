@@ -11,6 +11,7 @@ import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.build.BuildParticipant;
 import dev.ordo.transaction.client.TransactionOptions;
 import dev.ordo.transaction.lock.LockParticipant;
 import dev.ordo.transaction.lock.RowLockParticipant;
@@ -164,7 +165,7 @@ final class TransactionState {
         return !hasRunModification && !needsCertification() && hasFences();
     }
 
-    /** A lock's holder that read an older snapshot is certified even without writes. */
+    /** A lock's holder that read an older snapshot is certified even without writes. So is a reader that has yet to confirm the result of an undone build. */
     private boolean needsCertification() {
         if (recording == null) {
             return false;
@@ -172,7 +173,9 @@ final class TransactionState {
         LockParticipant locks = context.participants.find(LockParticipant.class);
 
         RowLockParticipant rowLocks = findRowLocks();
+        BuildParticipant builds = recording.participants.find(BuildParticipant.class);
         return hasWrites()
+                || (builds != null && builds.hasVerdicts() && recording.hasReadRows())
                 || (rowLocks != null && rowLocks.mayHaveLostLocks())
                 || (locks != null && !options.isReadOnly() && locks.needsCertification(recording));
     }

@@ -47,6 +47,7 @@ import dev.ordo.transaction.participant.Savepoint;
 import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.record.TransactionSpill;
+import dev.ordo.transaction.retry.StatementAbort;
 import dev.ordo.transaction.snapshot.ComparingReader;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.ArrayList;
@@ -88,6 +89,11 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
 
     /** The same before the running attempt. */
     private Set<Integer> earlierObservedStorageIds = Set.of();
+
+    /** Those of the failed and the undone builds that the snapshot has yet to confirm, now and before the running attempt. */
+    private final List<BuildVerdict> verdicts = new ArrayList<>();
+
+    private List<BuildVerdict> earlierVerdicts = List.of();
 
     private final Set<Integer> tableOids = new HashSet<>();
 
@@ -210,7 +216,14 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
                 return false;
             }
             observedStorageIds.addAll(inputStorageIds); // The transaction may outlive the error.
-            throw e instanceof SqlException error ? translateRowError(error) : e;
+            if (!(e instanceof SqlException buildError)) {
+                throw e;
+            }
+            SqlException error = translateRowError(buildError);
+            if (BuildVerdict.isRowError(error)) {
+                verdicts.add(new BuildVerdict(build, error.code()));
+            }
+            throw error;
         }
         build.writeCount = transaction.getWriteCount();
         build.isRewrite = definition.copiesRows()
@@ -342,15 +355,8 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
     }
 
     private BulkLoad buildForSnapshot(TransactionBuild build, Snapshot snapshot) {
-        LocalDatabase database = transaction.database;
         try {
-            return TableBuilder.buildOnce(
-                    database.store,
-                    database.sqlEngine,
-                    build.stages,
-                    snapshot,
-                    BuildRunner.createWorkers(),
-                    client::checkInterrupted);
+            return computeOutput(build, snapshot);
         } catch (SqlException e) {
             throw e.code().startsWith("2")
                     ? new SqlException(
@@ -359,6 +365,43 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
                             e)
                     : e;
         }
+    }
+
+    private BulkLoad computeOutput(TransactionBuild build, Snapshot snapshot) {
+        LocalDatabase database = transaction.database;
+        return TableBuilder.buildOnce(
+                database.store,
+                database.sqlEngine,
+                build.stages,
+                snapshot,
+                BuildRunner.createWorkers(),
+                client::checkInterrupted);
+    }
+
+    /** Returns whether the client has a result of a build that the snapshot has not confirmed. */
+    public boolean hasVerdicts() {
+        return !verdicts.isEmpty();
+    }
+
+    /** Throws 40001 unless the snapshot, which then stays, gives each failed or undone build the same result. The commit certifies their inputs. */
+    private void confirmVerdicts() {
+        while (!verdicts.isEmpty()) {
+            requireWorker(transaction.getReadMode());
+            transaction.pinSnapshot();
+            BuildVerdict verdict = verdicts.getLast();
+            if (!verdict.isRepeatedBy(() -> computeOutput(verdict.build(), transaction.getSnapshot()))) {
+                throw new StatementAbort(new SqlException(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "could not serialize access: a concurrent update has changed the result of a build that has failed or was rolled back")
+                        .withHint("Retry the transaction."));
+            }
+            verdicts.removeLast();
+        }
+    }
+
+    @Override
+    public void completeAttempt() {
+        confirmVerdicts();
     }
 
     private static void requireWorker(BlockingMode mode) {
@@ -374,6 +417,7 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
 
     /** Completes the read set, and waits until the sites are ready for the commit. Call it on a worker, after the last statement. */
     public void finishExecution() {
+        confirmVerdicts();
         TransactionSpill spill = transaction.findSpill();
         if (spill != null) {
             spill.finishExecution(CpuPacer::paceCurrentTask);
@@ -476,6 +520,9 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
             takeOutputReads(undone.outputStorageIds);
             undoneStorageIds.addAll(undone.outputStorageIds);
             observedStorageIds.addAll(undone.inputStorageIds); // The client has seen that no row makes it fail.
+            if (!undone.stages.isEmpty()) {
+                verdicts.add(new BuildVerdict(undone, null));
+            }
             undone.handle.discard();
             undone.closeSnapshotOutput();
         }
@@ -484,6 +531,7 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
     @Override
     public int createSavepoint() {
         earlierObservedStorageIds = Set.copyOf(observedStorageIds);
+        earlierVerdicts = List.copyOf(verdicts);
         return 0;
     }
 
@@ -492,6 +540,7 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
     public void rollbackTo(Savepoint savepoint, RollbackCause cause) {
         if (cause == RollbackCause.STATEMENT_RESTART) {
             observedStorageIds.retainAll(earlierObservedStorageIds);
+            verdicts.retainAll(earlierVerdicts);
         }
     }
 

@@ -219,6 +219,10 @@ public final class CatalogUse {
             int oid = CatalogKeys.decodeOid(write.key());
             readKeys.add(CertificationKeys.ofObject(oid));
             readKeys.add(CertificationKeys.ofUsers(oid));
+            if (catalog.hasVersion5Semantics()) {
+                invalidatedKeys.addAll(
+                        CatalogInvalidation.listDetachmentKeys(transaction.loadCommittedCatalog(), catalog, oid));
+            }
             if (catalog.findObject(oid) instanceof SchemaObject object) {
                 for (StoredTree tree : object.listTrees()) {
                     for (Dependency dependency : tree.getDependencies()) {

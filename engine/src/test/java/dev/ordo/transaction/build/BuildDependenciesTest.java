@@ -7,6 +7,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
+import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +103,24 @@ class BuildDependenciesTest {
         SqlException error = catchError(client::commit);
         assertThat(error.code()).isEqualTo("40001");
         assertThat(error).hasMessageContaining("concurrent update of public.sales");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, ''", "6, ''", "5, INITIALLY DEFERRED", "6, INITIALLY DEFERRED"})
+    void deletionOfAParentConflictsWithTheDetachmentOfAChild(int clusterVersion, String deferral) {
+        createSchema(clusterVersion, """
+                CREATE TABLE trips (id int PRIMARY KEY);
+                INSERT INTO trips VALUES (1), (2);
+                CREATE TABLE tickets (trip_id int REFERENCES trips %s) PARTITION BY LIST (trip_id);
+                CREATE TABLE tickets_1 PARTITION OF tickets FOR VALUES IN (1);
+                CREATE TABLE tickets_2 PARTITION OF tickets FOR VALUES IN (2)""".formatted(deferral));
+        client.execute("DELETE FROM trips WHERE id = 1");
+        other.run("ALTER TABLE tickets DETACH PARTITION tickets_2");
+        other.run("INSERT INTO tickets_2 VALUES (1)");
+        cluster.runFor(Duration.ofMillis(200));
+        client.execute("INSERT INTO trips VALUES (3)");
+
+        assertThat(catchError(client::commit).code()).isIn("40001", "23503");
     }
 
     @Test

@@ -192,4 +192,21 @@ class LockingCursorTest extends ServerFixture {
 
         assertThat(client.queryRows("FETCH ALL FROM c")).containsExactly("2", "3", "4");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            FOR UPDATE             | ALTER TABLE fares ALTER price TYPE numeric
+            FOR UPDATE             | TRUNCATE fares
+            FOR UPDATE SKIP LOCKED | ALTER TABLE fares ALTER price TYPE numeric
+            LIMIT 200 FOR UPDATE   | ALTER TABLE fares ALTER price TYPE numeric
+            """)
+    void fetchFailsOnceItsTransactionHasReplacedTheTable(String clause, String change) throws IOException {
+        client.queryRows(
+                "CREATE TABLE fares (id int PRIMARY KEY, price int); INSERT INTO fares SELECT generate_series(1, 300), 0");
+        client.queryRows("BEGIN; DECLARE fare CURSOR FOR SELECT id FROM fares ORDER BY id " + clause);
+        assertThat(client.queryRows("FETCH 2 fare")).containsExactly("1", "2");
+        client.queryRows(change);
+
+        assertThat(client.query("FETCH ALL fare")).contains("E:55006");
+    }
 }

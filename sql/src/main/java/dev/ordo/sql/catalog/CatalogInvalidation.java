@@ -33,6 +33,25 @@ public final class CatalogInvalidation {
         return invalidation.keys;
     }
 
+    /** Returns the keys that a detachment of the table with oid invalidates, and that {@link #listKeys} omits below cluster version 6. */
+    public static Set<Long> listDetachmentKeys(Catalog before, Catalog after, int oid) {
+        CatalogInvalidation invalidation = new CatalogInvalidation(before, after);
+        invalidation.addDetachedKeys(before.findObject(oid), after.findObject(oid));
+        return invalidation.keys;
+    }
+
+    /** A detached partition's copy of a foreign key is a new rule, since the search of the partitioned table no longer covers it. */
+    private void addDetachedKeys(@Nullable CatalogObject oldObject, @Nullable CatalogObject newObject) {
+        if (oldObject instanceof Table oldTable && newObject instanceof Table newTable) {
+            for (ForeignKey key : newTable.foreignKeys()) {
+                int parentKeyOid = Partitions.findParentMemberOid(oldTable, key.oid());
+                if (parentKeyOid != 0 && parentKeyOid != Partitions.findParentMemberOid(newTable, key.oid())) {
+                    addTreeStorage(before.findObject(key.referencedTableOid()), CertificationKeys::ofWriteRules);
+                }
+            }
+        }
+    }
+
     private void addChange(int oid, @Nullable CatalogObject oldObject, @Nullable CatalogObject newObject) {
         keys.add(CertificationKeys.ofObject(oid));
         Set<ObjectIndex.Key> oldLookups = listLookups(oldObject);
@@ -52,6 +71,9 @@ public final class CatalogInvalidation {
         addStorage(oldObject, CertificationKeys::ofStorage);
         addStorage(newObject, CertificationKeys::ofStorage);
         addPartitionChange(oldObject, newObject);
+        if (!before.hasVersion5Semantics()) {
+            addDetachedKeys(oldObject, newObject);
+        }
         if (newObject instanceof SchemaObject named
                 && !(oldObject instanceof SchemaObject old
                         && old.schemaOid() == named.schemaOid()

@@ -17,7 +17,9 @@ public final class RowsUnchanged extends Scalar {
     public Object compute(Frame frame) {
         return frame.readsLaterState
                 || RowVersions.areCurrent(
-                        requireNonNull(operands[0].evaluate(frame)), frame.execution.getTransaction());
+                        requireNonNull(operands[0].evaluate(frame)),
+                        frame.execution.getTransaction(),
+                        frame.execution::getCatalog);
     }
 
     @Override
