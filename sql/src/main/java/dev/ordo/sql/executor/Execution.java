@@ -1,6 +1,8 @@
 package dev.ordo.sql.executor;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.catalog.AccessControl;
@@ -20,6 +22,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.snapshot.ForwardingTransaction;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.trace.StatementTrace;
@@ -656,6 +659,12 @@ public final class Execution extends ForwardingContext implements CatalogContext
 
     @Override
     public @Nullable Object callSiteFunction(String name, Object[] arguments) {
+        if (searchPathOverride != null
+                && name.equals("current_setting")
+                && Ascii.equalsIgnoreCase((String) arguments[0], "search_path")
+                && !catalog.hasVersion5Semantics()) {
+            return String.join(", ", Lists.transform(searchPathOverride, Identifiers::quote));
+        }
         Object result = this.<@Nullable Object>runSiteAction(() -> context.callSiteFunction(name, arguments));
         reloadSettings();
         return result;
