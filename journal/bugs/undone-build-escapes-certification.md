@@ -8,10 +8,10 @@ Symptom: a transaction tries `ADD CHECK` under a savepoint, rolls it back and st
 
 Cause: a build judges the latest rows. Its inputs entered the read set only at COMMIT, for the snapshot of that time, and a transaction without a write was never checked.
 
-Fix: at the end of the next statement, or at COMMIT, the site computes such a build for the snapshot and pins that (`BuildVerdict`). Another error, success or row count gives 40001.
+Fix: at COMMIT, the site computes such a build for the final snapshot, also for a transaction that has only read (`BuildVerdict`). Another error, success or row count gives 40001.
 
 Rejected: comparing the inputs with the snapshot. A row can be inserted and deleted again meanwhile, and a reader would fail for changes that keep the result.
 
-Cost: a transaction that goes on after such a build computes it once more at its site, and its snapshot no longer advances.
+Cost: a transaction that commits after such a build computes it once more at its site.
 
 Test: `UndoneBuildTest`.

@@ -47,7 +47,6 @@ import dev.ordo.transaction.participant.Savepoint;
 import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.record.TransactionSpill;
-import dev.ordo.transaction.retry.StatementAbort;
 import dev.ordo.transaction.snapshot.ComparingReader;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.ArrayList;
@@ -383,25 +382,17 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
         return !verdicts.isEmpty();
     }
 
-    /** Throws 40001 unless the snapshot, which then stays, gives each failed or undone build the same result. The commit certifies their inputs. */
+    /** Throws 40001 unless the final snapshot gives each failed or undone build the same result. The commit certifies their inputs. */
     private void confirmVerdicts() {
-        while (!verdicts.isEmpty()) {
-            requireWorker(transaction.getReadMode());
-            transaction.pinSnapshot();
-            BuildVerdict verdict = verdicts.getLast();
+        for (BuildVerdict verdict : verdicts) {
             if (!verdict.isRepeatedBy(() -> computeOutput(verdict.build(), transaction.getSnapshot()))) {
-                throw new StatementAbort(new SqlException(
+                throw new SqlException(
                                 SqlState.SERIALIZATION_FAILURE,
                                 "could not serialize access: a concurrent update has changed the result of a build that has failed or was rolled back")
-                        .withHint("Retry the transaction."));
+                        .withHint("Retry the transaction.");
             }
-            verdicts.removeLast();
         }
-    }
-
-    @Override
-    public void completeAttempt() {
-        confirmVerdicts();
+        verdicts.clear();
     }
 
     private static void requireWorker(BlockingMode mode) {
