@@ -2,6 +2,7 @@ package dev.ordo.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.coordinator.admission.CostlyUpdateLimiter;
 import dev.ordo.coordinator.admission.WorkerWaits;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.PlannedExecution;
@@ -22,6 +23,7 @@ import dev.ordo.transaction.retry.RetryPolicy;
 import dev.ordo.transaction.retry.StatementRestart;
 import dev.ordo.transaction.retry.StatementSuspension;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * caller has moved to a worker ({@link WouldBlockException}) or has waited ({@link StatementSuspension}), and calls again.
  */
 final class StatementLoop {
+    /** The part of the bound on waits that a costly update keeps for its execution and its commit. */
+    private static final long EXECUTION_RESERVE_NANOS = TimeUnit.MILLISECONDS.toNanos(1100);
 
     private final TransactionState state;
 
@@ -44,7 +48,11 @@ final class StatementLoop {
     /** Runs call until an attempt completes, and makes that one a step. */
     QueryResult execute(StatementCall call, BlockingMode mode) {
         try {
-            QueryResult result = runAttempts(call, mode);
+            QueryResult result = mode == BlockingMode.BLOCKING
+                            && !call.statement().isReadOnly()
+                            && !call.statement().isDdl()
+                    ? runUpdateOnWorker(call)
+                    : runAttempts(call, mode);
             recordStep(call, result, mode);
             endStatement();
             return result;
@@ -69,13 +77,49 @@ final class StatementLoop {
 
     RecordingTransaction admitStatement(boolean isUpdate, BlockingMode mode) {
         RecordingTransaction current = state.enterStatement(isUpdate, mode);
-        if (isUpdate && !state.options.isReadOnly() && current.getWriteCount() == 0) {
-            RowLockParticipant rowLocks = state.findRowLocks();
-            if (!state.context.session.holdsLocks() && (rowLocks == null || !rowLocks.holdsLocks())) {
-                state.services.admission().checkFirstWrite();
-            }
+        if (isUpdate && isRefusable()) {
+            state.services.admission().checkFirstWrite();
         }
         return current;
+    }
+
+    /** Returns whether an overloaded site may refuse an update: the transaction has neither written nor locked. */
+    private boolean isRefusable() {
+        RowLockParticipant rowLocks = state.findRowLocks();
+        return !state.options.isReadOnly()
+                && (state.recording == null || state.recording.getWriteCount() == 0)
+                && !state.context.session.holdsLocks()
+                && (rowLocks == null || !rowLocks.holdsLocks());
+    }
+
+    private QueryResult runUpdateOnWorker(StatementCall call) {
+        CostlyUpdateLimiter limiter = state.services.admission().costlyUpdates;
+        int statementHash = System.identityHashCode(call.statement().getStatement());
+        CostlyUpdateLimiter.Permit permit =
+                restartCount == 0 && isRefusable() ? acquirePermit(limiter, statementHash) : null;
+        try {
+            long startCpuNanos = CostlyUpdateLimiter.getThreadCpuNanos();
+            QueryResult result = runAttempts(call, BlockingMode.BLOCKING);
+            limiter.recordCost(statementHash, CostlyUpdateLimiter.getThreadCpuNanos() - startCpuNanos);
+            return result;
+        } finally {
+            if (permit != null) {
+                limiter.releasePermit(permit);
+            }
+        }
+    }
+
+    private CostlyUpdateLimiter.Permit acquirePermit(CostlyUpdateLimiter limiter, int statementHash) {
+        long startNanos = state.services.getNanoTime();
+        CostlyUpdateLimiter.Permit permit = limiter.acquirePermit(
+                statementHash,
+                state.gate.getRemainingNanos() - EXECUTION_RESERVE_NANOS,
+                state.context.client::checkInterrupted);
+        if (permit == null) {
+            throw state.services.admission().createRefusal("its cores are busy with costly updates");
+        }
+        state.gate.countQueueWait(state.services.getNanoTime() - startNanos);
+        return permit;
     }
 
     private QueryResult runAttempts(StatementCall call, BlockingMode mode) {

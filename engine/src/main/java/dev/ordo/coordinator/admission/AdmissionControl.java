@@ -44,6 +44,9 @@ public final class AdmissionControl {
     /** With a longer wait for the apply thread throughout an interval, it has worked at its capacity. */
     private static final long MIN_APPLY_QUEUE_NANOS = TARGET_DELAY_NANOS / 4;
 
+    public final CostlyUpdateLimiter costlyUpdates =
+            new CostlyUpdateLimiter(Runtime.getRuntime().availableProcessors(), MIN_BACKLOG_COUNT, System::nanoTime);
+
     private final int siteId;
     private final Store store;
     private final PeerProgress progress;

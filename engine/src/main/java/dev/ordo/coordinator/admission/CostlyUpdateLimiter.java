@@ -1,0 +1,206 @@
+package dev.ordo.coordinator.admission;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the updates that run on workers at once, by the CPU time of their last executions. Hundreds that shared the cores would all
+ * be answered late, and no queue would show the overload. Thread-safe. See journal/bugs/costly-updates-all-answer-late.md.
+ */
+public final class CostlyUpdateLimiter {
+    /** The running updates may cost this much for each core. A costlier update counts as this, and so gets one core. */
+    private static final long NANOS_PER_CORE = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A cheaper update is on a worker for the disk, and must not wait behind costly ones. */
+    private static final long MIN_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** A costlier statement is a batch job, which no queue would bring within the bound on an answer. */
+    private static final long MAX_COST_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** An update that runs for this long beyond its cost is waiting, or is costlier than expected, and no longer counts. */
+    private static final long PERMIT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** In place of the cost of a statement that has no slot. */
+    private static final int NO_COST = -1;
+
+    /** In place of the cost of a statement whose first execution has not completed. Further ones get a core each. */
+    private static final int PENDING_COST = -2;
+
+    private static final int SLOT_COUNT = 1024;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    /** The right of one thread to run an update. */
+    public static final class Permit {
+        private final Thread thread = Thread.currentThread();
+        private final int statementHash;
+        private long weightNanos;
+        private long expiryNanos;
+        private volatile boolean isGranted;
+
+        private Permit(int statementHash) {
+            this.statementHash = statementHash;
+        }
+    }
+
+    /** That of an update to which the limit does not apply. */
+    private static final Permit FREE_PERMIT = new Permit(0);
+
+    private final long capacityNanos;
+    private final int minWaitingCount;
+    private final LongSupplier clock;
+
+    /** Direct-mapped by a statement's hash. A slot has that hash in its upper half, and the CPU time in nanoseconds in its lower half. */
+    private final AtomicLongArray costSlots = new AtomicLongArray(SLOT_COUNT);
+
+    private final SequencedSet<Permit> waitingPermits = new LinkedHashSet<>();
+    private final Set<Permit> grantedPermits = new HashSet<>();
+    private long grantedNanos;
+
+    /** Whether {@link #minWaitingCount} updates have waited at once since the queue was last empty. */
+    private boolean isOverloaded;
+
+    /** No update is refused until minWaitingCount wait at once. */
+    CostlyUpdateLimiter(int coreCount, int minWaitingCount, LongSupplier clock) {
+        this.capacityNanos = coreCount * NANOS_PER_CORE;
+        this.minWaitingCount = minWaitingCount;
+        this.clock = clock;
+    }
+
+    /** Returns the calling thread's CPU time, for {@link #recordCost}. */
+    public static long getThreadCpuNanos() {
+        return THREADS.getCurrentThreadCpuTime();
+    }
+
+    /** Records that the statement with statementHash has taken cpuNanos. */
+    public void recordCost(int statementHash, long cpuNanos) {
+        setCost(statementHash, Math.clamp(cpuNanos, 0, Integer.MAX_VALUE));
+    }
+
+    /**
+     * Blocks until the statement with statementHash may run, in the order of the calls, and for at most timeoutNanos.
+     *
+     * @param interruptCheck throws if the statement must end
+     * @return a permit for {@link #releasePermit}, or null if the statement must be refused
+     */
+    public @Nullable Permit acquirePermit(int statementHash, long timeoutNanos, Runnable interruptCheck) {
+        long costNanos = findCostNanos(statementHash);
+        if (costNanos == NO_COST) {
+            setCost(statementHash, PENDING_COST);
+        }
+        if (costNanos != PENDING_COST && !isLimited(costNanos)) {
+            return FREE_PERMIT;
+        }
+        long deadlineNanos = clock.getAsLong() + timeoutNanos;
+        Permit permit = new Permit(statementHash);
+        enqueuePermit(permit);
+        boolean isAcquired = false;
+        try {
+            if (!permit.isGranted) {
+                WorkerWaits.runWait(() -> awaitGrant(permit, deadlineNanos, interruptCheck));
+            }
+            isAcquired = permit.isGranted || tryGrantAfterTimeout(permit);
+            return isAcquired ? permit : null;
+        } finally {
+            if (!isAcquired) {
+                releasePermit(permit);
+            }
+        }
+    }
+
+    public void releasePermit(Permit permit) {
+        if (!permit.equals(FREE_PERMIT)) {
+            removePermit(permit);
+        }
+    }
+
+    private long findCostNanos(int statementHash) {
+        long slot = costSlots.get(statementHash & (SLOT_COUNT - 1));
+        return (int) (slot >> Integer.SIZE) == statementHash ? (int) slot : NO_COST;
+    }
+
+    private void setCost(int statementHash, int costNanos) {
+        costSlots.set(
+                statementHash & (SLOT_COUNT - 1),
+                ((long) statementHash << Integer.SIZE) | Integer.toUnsignedLong(costNanos));
+    }
+
+    private static boolean isLimited(long costNanos) {
+        return costNanos >= MIN_COST_NANOS && costNanos <= MAX_COST_NANOS;
+    }
+
+    private void awaitGrant(Permit permit, long deadlineNanos, Runnable interruptCheck) {
+        while (!permit.isGranted && clock.getAsLong() - deadlineNanos < 0) {
+            interruptCheck.run();
+            LockSupport.parkNanos(Math.min(POLL_INTERVAL_NANOS, deadlineNanos - clock.getAsLong()));
+            if (!permit.isGranted) {
+                expirePermits();
+            }
+        }
+    }
+
+    /** A statement of unknown cost may be a batch job, and a few clients, such as a parallel import, are slowed by the wait itself. */
+    private synchronized boolean tryGrantAfterTimeout(Permit permit) {
+        if (!permit.isGranted && (!isOverloaded || !isLimited(findCostNanos(permit.statementHash)))) {
+            grantPermit(permit);
+        }
+        return permit.isGranted;
+    }
+
+    private synchronized void enqueuePermit(Permit permit) {
+        isOverloaded = (isOverloaded && !waitingPermits.isEmpty()) || waitingPermits.size() + 1 >= minWaitingCount;
+        waitingPermits.add(permit);
+        grantPermits();
+    }
+
+    private synchronized void removePermit(Permit permit) {
+        waitingPermits.remove(permit);
+        if (grantedPermits.remove(permit)) {
+            grantedNanos -= permit.weightNanos;
+        }
+        grantPermits();
+    }
+
+    private synchronized void expirePermits() {
+        long nowNanos = clock.getAsLong();
+        for (Iterator<Permit> permits = grantedPermits.iterator(); permits.hasNext(); ) {
+            Permit permit = permits.next();
+            if (nowNanos - permit.expiryNanos >= 0) {
+                permits.remove();
+                grantedNanos -= permit.weightNanos;
+            }
+        }
+        grantPermits();
+    }
+
+    private void grantPermits() {
+        while (!waitingPermits.isEmpty() && grantedNanos < capacityNanos) {
+            Permit permit = waitingPermits.getFirst();
+            grantPermit(permit);
+            if (!permit.thread.equals(Thread.currentThread())) {
+                LockSupport.unpark(permit.thread);
+            }
+        }
+    }
+
+    private void grantPermit(Permit permit) {
+        long costNanos = findCostNanos(permit.statementHash);
+        permit.weightNanos = costNanos < 0 ? NANOS_PER_CORE : Math.min(costNanos, NANOS_PER_CORE);
+        permit.expiryNanos = clock.getAsLong() + PERMIT_LIFETIME_NANOS + Math.clamp(costNanos, 0, MAX_COST_NANOS);
+        waitingPermits.remove(permit);
+        grantedPermits.add(permit);
+        grantedNanos += permit.weightNanos;
+        permit.isGranted = true;
+    }
+}

@@ -1,0 +1,90 @@
+package dev.ordo.coordinator.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ordo.coordinator.admission.CostlyUpdateLimiter.Permit;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class CostlyUpdateLimiterTest {
+    private static final int COSTLY = 1;
+    private static final int OTHER = 2;
+    private static final long TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
+
+    private final AtomicLong nowNanos = new AtomicLong();
+    private final CostlyUpdateLimiter limiter = new CostlyUpdateLimiter(2, 1, nowNanos::get);
+
+    @Test
+    void runsUpdatesUpToTheirCostForEachCore() {
+        limiter.recordCost(COSTLY, Duration.ofMillis(50).toNanos());
+        Permit first = tryAcquire(COSTLY);
+        for (int count = 1; count < 4; count++) {
+            assertThat(tryAcquire(COSTLY)).isNotNull();
+        }
+        assertThat(tryAcquire(COSTLY)).isNull();
+
+        assertThat(limiter.acquirePermit(COSTLY, TIMEOUT_NANOS, () -> limiter.releasePermit(first)))
+                .isNotNull();
+        assertThat(tryAcquire(COSTLY)).isNull();
+    }
+
+    @Test
+    void refusesNeitherCheapNorVeryLongNorUnmeasuredStatements() {
+        occupyCores(limiter);
+
+        assertThat(tryAcquire(OTHER)).as("the first execution").isNotNull();
+        assertThat(tryAcquire(OTHER)).as("beside the first execution").isNotNull();
+        limiter.recordCost(OTHER, Duration.ofMillis(1).toNanos() / 2);
+        assertThat(tryAcquire(OTHER)).as("cheap").isNotNull();
+        limiter.recordCost(OTHER, Duration.ofHours(1).toNanos());
+        assertThat(tryAcquire(OTHER)).as("very long").isNotNull();
+        assertThat(tryAcquire(COSTLY)).isNull();
+    }
+
+    @Test
+    void refusesNothingOfAFewClients() {
+        CostlyUpdateLimiter tolerant = new CostlyUpdateLimiter(2, 2, nowNanos::get);
+        occupyCores(tolerant);
+
+        assertThat(tolerant.acquirePermit(COSTLY, 0, () -> {})).isNotNull();
+    }
+
+    @Test
+    void stopsCountingUpdatesThatBlock() {
+        occupyCores(limiter);
+
+        Permit permit = limiter.acquirePermit(
+                COSTLY,
+                TIMEOUT_NANOS,
+                () -> nowNanos.addAndGet(Duration.ofSeconds(2).toNanos()));
+
+        assertThat(permit).isNotNull();
+        assertThat(Duration.ofNanos(nowNanos.get())).isEqualTo(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void forgetsAnInterruptedWaiter() {
+        Permit running = occupyCores(limiter);
+
+        assertThatThrownBy(() -> limiter.acquirePermit(COSTLY, TIMEOUT_NANOS, () -> {
+                    throw new CancellationException();
+                }))
+                .isInstanceOf(CancellationException.class);
+
+        limiter.releasePermit(running);
+        assertThat(tryAcquire(COSTLY)).isNotNull();
+    }
+
+    private static Permit occupyCores(CostlyUpdateLimiter target) {
+        target.recordCost(COSTLY, Duration.ofMillis(300).toNanos());
+        assertThat(target.acquirePermit(COSTLY, 0, () -> {})).isNotNull();
+        return target.acquirePermit(COSTLY, 0, () -> {});
+    }
+
+    private Permit tryAcquire(int statementHash) {
+        return limiter.acquirePermit(statementHash, 0, () -> {});
+    }
+}

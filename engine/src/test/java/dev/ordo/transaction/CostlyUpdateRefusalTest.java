@@ -1,0 +1,73 @@
+package dev.ordo.transaction;
+
+import static dev.ordo.testkit.TestClient.catchError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.coordinator.admission.CostlyUpdateLimiter;
+import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class CostlyUpdateRefusalTest {
+    private static final String COSTLY_INSERT =
+            "INSERT INTO totals SELECT count(md5(n::text)) FROM generate_series(1, 20000) n";
+    private static final int OTHER_STATEMENT_HASH = 1;
+
+    private final VirtualCluster cluster = new VirtualCluster(1);
+    private final AtomicBoolean isLoadStopped = new AtomicBoolean();
+
+    @Test
+    void refusesACostlyUpdateOnBusyCoresOnlyBeforeTheFirstWrite() throws InterruptedException {
+        TestClient client = cluster.connect(1);
+        client.run("CREATE TABLE totals (total bigint)");
+        client.run(COSTLY_INSERT);
+        TestClient writer = cluster.connect(1);
+        writer.execute("INSERT INTO totals VALUES (1)");
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            try {
+                queueOtherUpdates(client.getTransaction().state.services.admission().costlyUpdates, threads);
+                client.getTransaction().countQueueWait(Duration.ofSeconds(2).toNanos());
+
+                assertThat(catchError(() -> client.execute(COSTLY_INSERT)).code())
+                        .isEqualTo("53000");
+                client.rollback();
+                writer.run(COSTLY_INSERT);
+            } finally {
+                isLoadStopped.set(true);
+            }
+        }
+        assertThat(client.run("SELECT count(*) FROM totals")).containsExactly("3");
+    }
+
+    /** Queues enough updates that the expiry of their permits leaves an overload for 10 s. */
+    private void queueOtherUpdates(CostlyUpdateLimiter limiter, ExecutorService threads) throws InterruptedException {
+        limiter.recordCost(OTHER_STATEMENT_HASH, Duration.ofSeconds(1).toNanos());
+        int updateCount = 32 + 6 * Runtime.getRuntime().availableProcessors();
+        Semaphore queued = new Semaphore(0);
+        for (int index = 0; index < updateCount; index++) {
+            threads.execute(() -> {
+                AtomicBoolean isCounted = new AtomicBoolean();
+                Runnable countOnce = () -> queued.release(isCounted.getAndSet(true) ? 0 : 1);
+                try {
+                    var _ = limiter.acquirePermit(
+                            OTHER_STATEMENT_HASH, Duration.ofMinutes(1).toNanos(), () -> {
+                                countOnce.run();
+                                if (isLoadStopped.get()) {
+                                    throw new CancellationException();
+                                }
+                            });
+                } catch (CancellationException _) {
+                    // The test has ended.
+                }
+                countOnce.run();
+            });
+        }
+        queued.acquire(updateCount);
+    }
+}
