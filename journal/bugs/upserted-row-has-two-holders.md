@@ -13,6 +13,6 @@ A routine whose key differs in each attempt reserves it without a further restar
 
 Failed attempts: none.
 
-Cost: locking an own new row takes a commit latency, unless its table has no such key. [Deferrable keys and exclusion constraints](deferrable-key-has-two-holders.md) are not reserved.
+Cost: locking an own new row takes a commit latency, unless its table has no such key. [Exclusion constraints](deferrable-key-has-two-holders.md) are not reserved.
 
 Test: `OwnRowLockTest`.

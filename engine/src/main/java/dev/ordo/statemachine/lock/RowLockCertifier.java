@@ -157,8 +157,16 @@ public final class RowLockCertifier {
                         .anyMatch(ancestorKey -> locks.isLockedByOther(createInsertionLock(ancestorKey), sessionId));
     }
 
+    private boolean addsLockedDeferrableKey(Write write, long sessionId) {
+        byte[] value = write.value();
+        byte[] valuePrefix = value == null ? null : RowChanges.findValuePrefix(write.key(), value);
+        return valuePrefix != null
+                && locks.isKeyLockedByOther(valuePrefix, sessionId)
+                && RowChanges.of(catalog.get()).isDeferrableKey(write.key());
+    }
+
     private boolean isForbidden(Write write, long sessionId) {
-        if (hasLockedAncestor(write.key(), sessionId)) {
+        if (hasLockedAncestor(write.key(), sessionId) || addsLockedDeferrableKey(write, sessionId)) {
             return true;
         }
         if (write.value() != null

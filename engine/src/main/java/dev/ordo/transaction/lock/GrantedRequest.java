@@ -1,6 +1,7 @@
 package dev.ordo.transaction.lock;
 
 import com.google.common.collect.Streams;
+import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.table.RowChanges;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.lock.RowLock;
@@ -81,6 +82,10 @@ record GrantedRequest(
         }
         VersionedValue oldRow = recording.getSnapshot().get(lock.key(), mode);
         VersionedValue newRow = latest.get(lock.key(), mode);
+        if (oldRow == null && RowChanges.of(recording.loadCommittedCatalog()).isDeferrableKey(lock.key())) {
+            Read entries = new Read(Read.Kind.RANGE, lock.key(), KeyCodec.getPrefixEnd(lock.key()), 0, 0, null, true);
+            return !entries.isUnchanged(latest, recording.getSnapshotSeqno(), mode);
+        }
         if (oldRow == null || newRow == null) {
             return oldRow != null || newRow != null;
         }

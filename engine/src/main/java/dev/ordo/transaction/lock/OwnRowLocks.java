@@ -130,11 +130,17 @@ final class OwnRowLocks implements TransactionParticipant {
             } else if (escalatedStorageIds.add(storageId)) {
                 deletedKeys.add(LockKeys.getTableKey(write.key()));
             }
-        } else if (storageId != table.storageId() && value != null && IndexLayout.isUniqueEntry(value)) {
+        } else if (storageId != table.storageId() && value != null) {
+            byte[] uniqueKey = IndexLayout.isUniqueEntry(value)
+                    ? write.key()
+                    : RowChanges.of(committed).findDeferrableKey(write.key(), value);
+            if (uniqueKey == null) {
+                return;
+            }
             if (uniqueKeysByRowKey.size() < RowLockSet.MAX_ROW_COUNT) {
                 byte[] rowKey =
                         IndexLayout.decodeRowKey(TableLayout.encodePrefix(table.storageId()), write.key(), value);
-                uniqueKeysByRowKey.put(ByteBuffer.wrap(rowKey), write.key());
+                uniqueKeysByRowKey.put(ByteBuffer.wrap(rowKey), uniqueKey);
             } else {
                 escalatedStorageIds.add(storageId);
             }

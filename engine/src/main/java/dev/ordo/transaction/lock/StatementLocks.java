@@ -35,6 +35,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -327,7 +328,8 @@ final class StatementLocks implements RowLocker {
             if (lock != null) {
                 addLock(lock, false);
             } else if (write.value() != null && write.getStorageId() >= 0) {
-                awaitInsertion(write.key());
+                awaitInsertion(
+                        Objects.requireNonNullElse(changes.findDeferrableKey(write.key(), write.value()), write.key()));
             }
         });
         lockedWriteCount = recording.getWriteCount();
@@ -361,7 +363,13 @@ final class StatementLocks implements RowLocker {
     }
 
     private boolean isNewKey(byte[] key) {
-        return attempt.getRecording().isWritten(key) && !LockKeys.isTableKey(key) && !isStored(key);
+        RecordingTransaction recording = attempt.getRecording();
+        return !LockKeys.isTableKey(key)
+                && (recording.isWritten(key)
+                        ? !isStored(key)
+                        : recording.getWriteCount() > 0
+                                && RowChanges.of(recording.loadCommittedCatalog())
+                                        .isDeferrableKey(key));
     }
 
     private boolean isStored(byte[] key) {

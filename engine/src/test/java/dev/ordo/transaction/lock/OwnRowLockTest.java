@@ -9,6 +9,7 @@ import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.transaction.client.RowLockPolicy;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,12 +170,53 @@ class OwnRowLockTest extends ClusterLockFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"UNIQUE (seat) DEFERRABLE", "EXCLUDE (seat WITH =)"})
-    void newDeferrableOrExclusionKeyHasTwoHolders(String constraint) {
+    @ValueSource(strings = {"UNIQUE DEFERRABLE", "PRIMARY KEY INITIALLY DEFERRED"})
+    void newDeferrableKeyHasOneHolder(String constraint) {
+        String insert = "INSERT INTO payments VALUES (7)";
+        runSchemaChange("CREATE TABLE payments (order_id int " + constraint + ")");
+        TestClient holder = connect(1, RowLockPolicy.FAIL);
+        TestClient competitor = connect(2, RowLockPolicy.FAIL);
+        holder.execute(insert);
+        competitor.execute(insert);
+        holder.execute(LOCK);
+
+        assertThat(catchError(() -> competitor.execute(LOCK))).hasMessageContaining("could not obtain lock");
+        competitor.rollback();
+        assertThat(catchError(() -> competitor.run(insert))).hasMessageContaining("row lock");
+        competitor.run("INSERT INTO payments VALUES (8)");
+
+        TestClient waiter = connect(3, RowLockPolicy.WAIT);
+        startLocking(waiter, insert);
+        assertThat(holder.commit()).isPositive();
+        assertThat(catchError(() -> waiter.run(insert)).code()).isEqualTo("23505");
+    }
+
+    @Test
+    void deferrableKeyThatAnotherTransactionHasCommittedIsNotGranted() {
+        runSchemaChange("CREATE TABLE payments (order_id int UNIQUE DEFERRABLE)");
+        TestClient latecomer = connect(1, RowLockPolicy.FAIL);
+        latecomer.execute("INSERT INTO payments VALUES (7)");
+        connect(2, RowLockPolicy.FAIL).run("INSERT INTO payments VALUES (7)");
+
+        assertThat(catchError(() -> latecomer.execute(LOCK)).code()).isEqualTo("40001");
+    }
+
+    @Test
+    void deferrableKeysWithANullDoNotConflict() {
+        runSchemaChange("CREATE TABLE payments (order_id int, attempt text, UNIQUE (order_id, attempt) DEFERRABLE)");
+        List<TestClient> clients = List.of(connect(1, RowLockPolicy.FAIL), connect(2, RowLockPolicy.FAIL));
+        for (TestClient client : clients) {
+            client.execute("INSERT INTO payments VALUES (7, NULL)");
+            assertThat(readRows(client.execute(LOCK))).containsExactly("7");
+        }
+    }
+
+    @Test
+    void newExclusionKeyHasTwoHolders() {
         String claim = "SELECT seat FROM claims FOR UPDATE";
         TestClient first = connect(1, RowLockPolicy.FAIL);
         TestClient second = connect(1, RowLockPolicy.FAIL);
-        first.run("CREATE TABLE claims (seat int, " + constraint + ")");
+        first.run("CREATE TABLE claims (seat int, EXCLUDE (seat WITH =))");
         first.execute("INSERT INTO claims VALUES (7)");
         second.execute("INSERT INTO claims VALUES (7)");
         first.execute(claim);

@@ -29,7 +29,7 @@ public final class DeferrableKey extends EntryConstraint {
         this.layout = layout;
     }
 
-    private static byte[] getValuePrefix(byte[] entryKey, byte[] entryValue) {
+    static byte[] getValuePrefix(byte[] entryKey, byte[] entryValue) {
         return Arrays.copyOf(entryKey, entryKey.length - new ByteReader(entryValue).readVarInt());
     }
 

@@ -7,9 +7,11 @@ import com.google.common.collect.ListMultimap;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.lock.RowLockMode;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -35,6 +37,7 @@ public final class RowChanges {
     private final Map<Integer, Columns> columnsByStorageId = new ConcurrentHashMap<>();
 
     private final ListMultimap<Integer, byte[]> ancestorKeysByStorageId = ArrayListMultimap.create();
+    private final Map<Integer, Index> deferrableKeysByStorageId = new HashMap<>();
     private final boolean hasVersion5Semantics;
 
     private RowChanges(Catalog catalog) {
@@ -45,7 +48,12 @@ public final class RowChanges {
                     .skip(1)
                     .forEach(ancestor -> ancestorKeysByStorageId.put(
                             table.storageId(), TableLayout.encodePrefix(ancestor.storageId())));
-            table.indexes().forEach(index -> tablesByStorageId.putIfAbsent(index.storageId(), table));
+            for (Index index : table.indexes()) {
+                tablesByStorageId.putIfAbsent(index.storageId(), table);
+                if (index.isDeferrable() && index.exclusion() == null && !hasVersion5Semantics) {
+                    deferrableKeysByStorageId.put(index.storageId(), index);
+                }
+            }
         }
     }
 
@@ -71,6 +79,35 @@ public final class RowChanges {
     /** Returns the key prefixes of the partitioned tables above the table of rowKey. */
     public List<byte[]> listAncestorKeys(byte[] rowKey) {
         return List.copyOf(ancestorKeysByStorageId.get(TableLayout.readStorageId(new ByteReader(rowKey))));
+    }
+
+    /** Returns whether key belongs to a deferrable PRIMARY KEY or UNIQUE constraint. The lock on such a key is that of its values, from cluster version 6. */
+    public boolean isDeferrableKey(byte[] key) {
+        return deferrableKeysByStorageId.containsKey(TableLayout.readStorageId(new ByteReader(key)));
+    }
+
+    /** Returns the key of an index entry without its row's locator, or null if entryValue cannot be that of an entry with one. It needs no catalog. */
+    public static byte @Nullable [] findValuePrefix(byte[] entryKey, byte[] entryValue) {
+        boolean isLength = (entryValue.length == 1 && entryValue[0] > 0)
+                || (entryValue.length == 2 && entryValue[0] < 0 && entryValue[1] > 0);
+        return isLength && new ByteReader(entryValue).readVarInt() < entryKey.length
+                ? DeferrableKey.getValuePrefix(entryKey, entryValue)
+                : null;
+    }
+
+    /** Returns the lock key of an entry of a deferrable key, or null for another entry, and for one with a null. */
+    public byte @Nullable [] findDeferrableKey(byte[] entryKey, byte[] entryValue) {
+        ByteReader in = new ByteReader(entryKey);
+        Index index = deferrableKeysByStorageId.get(TableLayout.readStorageId(in));
+        if (index == null) {
+            return null;
+        }
+        for (Index.Key key : index.keys()) {
+            if (KeyCodec.decode(in, key.type(), key.descending()) == null) {
+                return null;
+            }
+        }
+        return DeferrableKey.getValuePrefix(entryKey, entryValue);
     }
 
     private @Nullable Table findTable(byte[] key) {
