@@ -8,7 +8,9 @@ Symptom: `BEGIN; ALTER TABLE bookings ADD note text`, another session creates an
 
 Cause: any change of the catalog before a grant required the snapshot to move, which it cannot after DDL.
 
-Fix: if the transaction's used objects and the locked tables are unchanged, the snapshot stays, and later reads are compared with the state at the grant only outside the catalog. The commit certifies the
-definitions as it always does.
+Fix: if the transaction's used objects and the locked tables are unchanged, the snapshot stays, and later reads are compared with the state at the grant only outside the catalog. A later statement
+that uses a changed definition, or whose error may stem from one, gets 40001 (`DefinitionsAtGrant`).
 
-Test: `TableLockTest.lockOfAMigrationIgnoresUnrelatedDdl`, `lockOfAMigrationFailsAfterAChangeOfItsTable`.
+Failed attempts: the first fix left the definitions to the commit. The independent test of the fixes showed that a later statement then missed the previous holder's partition and its rows.
+
+Test: `TableLockTest.lockOfAMigrationIgnoresUnrelatedDdl`, `lockOfAMigrationFailsAfterAChangeOfItsTable`, `migrationUsesNoDefinitionThatThePreviousHolderHasChanged`.

@@ -41,7 +41,7 @@ record GrantedRequest(
             Snapshot latest = visibility.compareWithLatestState(recording);
             if (!Read.isCatalogUnchanged(latest, snapshotSeqno, mode)) {
                 if (isUnaffectedSchemaChange(latest, mode)) {
-                    recording.ignoreCatalogAtGrant();
+                    DefinitionsAtGrant.keepCatalog(recording);
                 } else {
                     isOutdated = true; // Every statement reads the catalog, and cannot restart while it is planned.
                 }

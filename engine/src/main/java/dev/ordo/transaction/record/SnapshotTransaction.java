@@ -121,7 +121,11 @@ public abstract class SnapshotTransaction extends BufferedTransaction {
         setStateView(stateView);
     }
 
-    /** Exempts the catalog from the comparison with the present {@link #getGrantSnapshot}. The commit still certifies what it has used of it. */
+    public boolean ignoresCatalogAtGrant() {
+        return ignoresCatalogAtGrant;
+    }
+
+    /** Exempts the catalog from the comparison with the present {@link #getGrantSnapshot}. The caller must check the definitions that later statements use. */
     public void ignoreCatalogAtGrant() {
         ignoresCatalogAtGrant = true;
         committedState = new ComparingReader(
@@ -164,7 +168,11 @@ public abstract class SnapshotTransaction extends BufferedTransaction {
         if (grantSnapshot == null || (ignoresCatalogAtGrant && ComparingReader.isDefinitionKey(key))) {
             return;
         }
-        Read.Kind storedKind = snapshot.get(key, getReadMode()) == null
+        boolean isStored = snapshot.get(key, getReadMode()) != null;
+        if (!isStored) {
+            var _ = getStoredRows().get(key, getReadMode()); // The output of a build compares its own rows.
+        }
+        Read.Kind storedKind = !isStored
                 ? Read.Kind.ABSENT
                 : kind == Read.Kind.PRESENT || kind == Read.Kind.OWN_PRESENT ? Read.Kind.PRESENT : Read.Kind.VALUE;
         if (!Read.ofKey(storedKind, key).isUnchanged(grantSnapshot, snapshotSeqno, getReadMode())) {

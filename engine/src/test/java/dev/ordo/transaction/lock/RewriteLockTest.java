@@ -102,6 +102,17 @@ class RewriteLockTest extends ClusterLockFixture {
         assertThat(catchError(() -> migration.execute(query)).code()).isEqualTo("40001");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {LOCK_FIRST_SEAT, "SELECT sold FROM seats WHERE id < 2 FOR UPDATE", LOCK_FREE_SEAT})
+    void lockAfterARewriteReturnsNoOutdatedOwnRow(String query) {
+        TestClient migration = connect(1, RowLockPolicy.FAIL);
+        migration.execute(REWRITE);
+        migration.execute("UPDATE seats SET sold = sold * 2 WHERE id = 1");
+        connect(2, RowLockPolicy.FAIL).run("UPDATE seats SET sold = 7 WHERE id = 1");
+
+        assertThat(catchError(() -> migration.execute(query)).code()).isEqualTo("40001");
+    }
+
     @Test
     void lockAfterARewriteIgnoresTheChangesOfOtherRows() {
         TestClient migration = connect(1, RowLockPolicy.FAIL);

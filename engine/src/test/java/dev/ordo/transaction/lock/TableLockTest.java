@@ -212,6 +212,32 @@ class TableLockTest extends ClusterLockFixture {
         assertThat(catchError(() -> migration.execute(lock)).code()).isEqualTo("40001");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM orders WHERE id = 11",
+                "SELECT * FROM notes",
+                "SELECT * FROM later",
+                "SELECT count(*) FROM information_schema.columns"
+            })
+    void migrationUsesNoDefinitionThatThePreviousHolderHasChanged(String query) {
+        TestClient migration = connect(1, RowLockPolicy.FAIL);
+        TestClient previousHolder = connect(2, RowLockPolicy.FAIL);
+        migration.run("CREATE TABLE orders (id int) PARTITION BY RANGE (id)");
+        migration.run("CREATE TABLE notes (id int)");
+        cluster.settle();
+        previousHolder.run("CREATE TABLE unrelated (id int)");
+        migration.execute("ALTER TABLE seats ADD note text");
+        previousHolder.execute(LOCK_FIRST_SEAT);
+        previousHolder.execute("CREATE TABLE all_orders PARTITION OF orders DEFAULT");
+        previousHolder.execute("ALTER TABLE notes ADD body text");
+        previousHolder.execute("CREATE TABLE later (id int)");
+        previousHolder.run("INSERT INTO orders VALUES (11)");
+        migration.execute(LOCK_FIRST_SEAT);
+
+        assertThat(catchError(() -> migration.execute(query)).code()).isEqualTo("40001");
+    }
+
     @Test
     void viewLocksNoTableThatItsOwnerCannotLock() {
         TestClient client = connect(1, RowLockPolicy.FAIL);
