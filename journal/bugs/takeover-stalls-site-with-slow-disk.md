@@ -12,7 +12,8 @@ counted towards no bound, so the statement then waited 2.6 s more for the lease.
 Fix: `MembershipRecorder` writes those files on its own thread, and the apply thread waits at most 100 ms for it. A session's first lock request gets only the time that its statement's
 earlier waits have left. If it takes over 0.6 s, that counts towards the later waits.
 
-Failed attempts: none. Later lock requests keep a timeout each, since a routine may send any number of them.
+Failed attempts: adding up the latencies of all requests of a session without locks. The independent test of this fix showed that four short stalls then ended a routine that polls a lock.
+Only the latest request counts now, and the requests of a holder keep a timeout each.
 
 Cost: on a slow disk, the records lag the applied configuration by some seconds. A start writes them again.
 

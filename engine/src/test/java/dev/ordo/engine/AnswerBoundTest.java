@@ -110,6 +110,18 @@ class AnswerBoundTest {
         assertThat(getTimeSince(startNanos)).isLessThan(Duration.ofMillis(1400));
     }
 
+    @Test
+    void givesEachLockRequestOfALoopItsOwnTimeout() throws Exception {
+        cluster.connect(1).run("SELECT pg_advisory_lock(1)");
+        TestClient client = cluster.connect(3);
+        client.run("SELECT 1");
+        site.applyDelayNanos = Duration.ofMillis(700).toNanos();
+
+        assertThat(client.queryOnWorker("SELECT pg_try_advisory_lock(1)::int FROM generate_series(1, 6)"))
+                .hasSize(6)
+                .containsOnly("0");
+    }
+
     private Duration getTimeSince(long startNanos) {
         return Duration.ofNanos(cluster.getNanoTime() - startNanos);
     }

@@ -100,6 +100,9 @@ public final class LockManager {
     /** As {@link #submitRequest}, for a session's first lock. This is where an overloaded site refuses it, with 53000. It shares the bound of gate with the statement's other waits. */
     LockWait submitFirstRequest(LockWait wait, Message request, @Nullable ReadGate gate) {
         admission.admitFirstLockRequest();
+        if (gate != null) {
+            gate.forgetLatency();
+        }
         long startNanos = scheduler.getNanoTime();
         CompletableFuture<Submitter.Delivery> delivery = submitter
                 .submitNewUpdate(request, gate == null ? timeouts.submissionNanos() : gate.getRemainingNanos())

@@ -26,6 +26,9 @@ public final class ReadGate {
     /** How long the transaction has waited here since its client's last answer. */
     private volatile long waitedNanos;
 
+    /** The part of {@link #waitedNanos} that {@link #countLatency} has added. */
+    private volatile long countedLatencyNanos;
+
     /** The client as of the transaction's first statement, and its identity as of the last. Null before the first. */
     private Attachments.@Nullable LocalClient firstClient;
 
@@ -166,10 +169,17 @@ public final class ReadGate {
         return authority.timeouts.submissionNanos() - waitedNanos;
     }
 
-    /** Counts a message's latencyNanos towards that bound if the order has stalled. A statement may send any number of prompt ones. */
+    /** Stops counting the previous message's latency, because a statement may send any number of messages. */
+    public void forgetLatency() {
+        waitedNanos = Math.max(0, waitedNanos - countedLatencyNanos);
+        countedLatencyNanos = 0;
+    }
+
+    /** Counts a message's latencyNanos towards that bound if the order has stalled. */
     public void countLatency(long latencyNanos) {
         if (latencyNanos > authority.timeouts.getReserveNanos()) {
             waitedNanos = Math.addExact(waitedNanos, latencyNanos);
+            countedLatencyNanos = latencyNanos;
         }
     }
 
@@ -199,6 +209,7 @@ public final class ReadGate {
     public void resetWait() {
         if (waitedNanos != 0) {
             waitedNanos = 0;
+            countedLatencyNanos = 0;
         }
     }
 
