@@ -85,7 +85,7 @@ Before the power loss, the sites were stopped and killed, and the generators the
 - More read connections and a raised priority for reads showed no gain. The steal changed more between those runs than either could have gained.
 - Timestamp order was no faster, in one run in which the central machine lost 3.1 cores. The slowest site then delays all.
 - In the first 20 s of checkouts, the working heap grew from 2.1 to 4.8 GB, and touching its pages took 0.3 to 0.5 cores.
-- After the cut-off and after each kill under a burst, one or two sites refused updates as overload, although a majority was healthy. We did not find the cause.
+- After the cut-off and after each kill under a burst, one or two sites refused updates as overload, although a majority was healthy. [A simulation](../bugs/few-sites-refuse-a-burst.md) later showed a probable cause.
 - With the documented URL, regions 1, 3, 6, 7 and 8 had a p99 of 265 to 424 ms before any fault, and regions 2, 4 and 5 had 137 to 150. We suspect that `sslResponseTimeout=300` sent
   some of a starting generator's connections to the next site. In those three regions, the slowest commit took 416 to 565 ms at the kill, and 420 to 428 at the pause.
 - The empty site needed 114 s for its copy and start, and 77 s more to catch up beside the live stream and three changes of the sequencer.

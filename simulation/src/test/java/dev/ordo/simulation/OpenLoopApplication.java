@@ -73,6 +73,19 @@ final class OpenLoopApplication implements Application {
         }
     }
 
+    /** Adds updateCount updates at each site, evenly spaced over durationNanos. */
+    void addBurst(int updateCount, int valueBytes, long durationNanos) {
+        for (SiteProcess process : cluster.getProcesses()) {
+            ConnectionPool pool = new ConnectionPool(process, valueBytes, updateCount);
+            for (int index = 0; index < updateCount; index++) {
+                process.schedule(index * durationNanos / updateCount, () -> {
+                    pool.arrivalNanos.add(loop.getNowNanos());
+                    pool.startNextUpdate();
+                });
+            }
+        }
+    }
+
     /** Runs text once at siteId, and passes its answer to listener. */
     void startStatement(int siteId, String text, Consumer<Answer> listener) {
         SiteProcess process = cluster.findProcess(siteId);
