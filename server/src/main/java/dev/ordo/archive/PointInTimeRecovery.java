@@ -1,17 +1,24 @@
 package dev.ordo.archive;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.recovery.backup.Backup;
 import dev.ordo.recovery.files.StoredOrderState;
 import dev.ordo.recovery.files.VerifiedReplay;
 import dev.ordo.statemachine.message.DecodedEntry;
+import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.StoreOptions;
 import dev.ordo.storage.persistent.RocksStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -43,13 +50,14 @@ public final class PointInTimeRecovery {
             throw new IOException("the target precedes %s; use an earlier backup"
                     .formatted(base.getSummary().format()));
         }
-        if (target instanceof RecoveryTarget.AtTime(Instant time) && time.isBefore(base.readMajorityTime())) {
-            throw new IOException(
-                    "the target precedes %s. Its site's clock was slow, and it has the state at %s; use an earlier backup"
-                            .formatted(base.getSummary().format(), base.readMajorityTime()));
-        }
         UUID clusterId = ArchiveReader.findClusterId(directories, base.readOrderState());
         List<Path> archiveDirectories = ArchiveReader.selectHistory(directories, clusterId, base.readOrderState());
+        if (target instanceof RecoveryTarget.AtTime(Instant time)) {
+            checkBackupTime(
+                    base,
+                    time,
+                    listRunningSites(archiveDirectories, base.getSummary().seqno() + 1, clusterId));
+        }
         long lastSeqno = switch (target) {
             case RecoveryTarget.AtSeqno(long seqno) -> seqno;
             case RecoveryTarget.AtTime(Instant time) ->
@@ -64,6 +72,39 @@ public final class PointInTimeRecovery {
                 OrderState state = recovery.verifyStore(storeDirectory);
                 new HistoryCheck(archiveDirectories, clusterId, state).checkHistory(allowsUnconfirmed);
             });
+        }
+    }
+
+    /** Throws if the clocks of most voters, or of most running ones, had passed targetTime in base. A stopped voter's clock seems slow. */
+    private static void checkBackupTime(Backup base, Instant targetTime, Set<Integer> runningSiteIds)
+            throws IOException {
+        Map<Integer, Long> clocks = base.readVoterClockMillis();
+        for (Map<Integer, Long> voters : List.of(clocks, Maps.filterKeys(clocks, runningSiteIds::contains))) {
+            long laterCount = voters.values().stream()
+                    .filter(millis -> millis > targetTime.toEpochMilli())
+                    .count();
+            if (2 * laterCount > voters.size()) {
+                throw new IOException(
+                        "the target precedes %s. Its site's clock was slow, and the others had reached %s; use an earlier backup"
+                                .formatted(
+                                        base.getSummary().format(),
+                                        Instant.ofEpochMilli(Collections.max(voters.values()))));
+            }
+        }
+    }
+
+    /** Returns the origins of the first leases from firstSeqno on. */
+    private static Set<Integer> listRunningSites(
+            List<Path> archiveDirectories, long firstSeqno, @Nullable UUID clusterId) throws IOException {
+        Multiset<Integer> originIds = HashMultiset.create();
+        try (ArchiveReader archive = new ArchiveReader(archiveDirectories, firstSeqno, clusterId)) {
+            for (long seqno = firstSeqno; ; seqno++) {
+                DecodedEntry entry = new DecodedEntry(archive.readEntry(seqno));
+                if (entry.getMessages().stream().anyMatch(Message.Lease.class::isInstance)
+                        && originIds.add(entry.getOriginId(), 1) + 1 >= TimeSearch.SAMPLED_LEASE_COUNT) {
+                    return originIds.elementSet();
+                }
+            }
         }
     }
 

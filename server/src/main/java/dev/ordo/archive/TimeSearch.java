@@ -34,7 +34,7 @@ final class TimeSearch {
     private static final Duration MAX_LINK_DELAY = Duration.ofMillis(150);
 
     /** By the time that one site has sent this many leases, every other running site has sent one. */
-    private static final int SAMPLED_LEASE_COUNT = 3;
+    static final int SAMPLED_LEASE_COUNT = 3;
 
     /** Two measurements of one clock's lead can differ by this much. */
     private static final Duration MAX_LEAD_ERROR = Duration.ofMillis(400);

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first sites of three send leases in turn, one every 50 ms. The target is the true time of seqno 100. */
 class PointInTimeRecoveryTest {
@@ -93,12 +94,13 @@ class PointInTimeRecoveryTest {
     }
 
     /** The later backup is stamped with the present, an hour behind the sites' clocks. */
-    @Test
-    void refusesBackupThatASlowClockHasStampedBeforeTheTarget() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 1})
+    void refusesBackupThatASlowClockHasStampedBeforeTheTarget(int runningSiteCount) throws IOException {
         startMillis += 3_600_000;
-        writeArchive(3, 0);
+        writeArchive(runningSiteCount, 0);
         base = PointInTimeRecovery.recoverBackup(
-                base, listArchives(), new RecoveryTarget.AtSeqno(300), directory.resolve("later"));
+                base, listArchives(), new RecoveryTarget.AtSeqno(300), true, directory.resolve("later"));
 
         assertThatThrownBy(this::recoverBackup).hasMessageContainingAll("clock was slow", "use an earlier backup");
     }

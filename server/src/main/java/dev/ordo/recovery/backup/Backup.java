@@ -30,6 +30,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -170,17 +171,12 @@ public final class Backup {
         return StoredOrderState.readState(directory.resolve(STORE_DIRECTORY));
     }
 
-    /** Returns the time that a majority's clocks had reached in this state. {@link Summary#createdAt} is that of one clock. */
-    public Instant readMajorityTime() {
-        return StoreFiles.readStore(directory.resolve(STORE_DIRECTORY), state -> {
-            List<Long> clocks = ClusterRecord.read(state, BlockingMode.BLOCKING)
-                    .getVoterClocks(StoredOrderState.readState(state).getConfiguration())
-                    .values()
-                    .stream()
-                    .sorted()
-                    .toList();
-            return Instant.ofEpochMilli(clocks.get((clocks.size() - 1) / 2));
-        });
+    /** Returns the time of each voter's last lease in this state, by its id. {@link Summary#createdAt} is that of one clock. */
+    public Map<Integer, Long> readVoterClockMillis() {
+        return StoreFiles.readStore(
+                directory.resolve(STORE_DIRECTORY),
+                state -> ClusterRecord.read(state, BlockingMode.BLOCKING)
+                        .getVoterClocks(StoredOrderState.readState(state).getConfiguration()));
     }
 
     public Summary getSummary() {

@@ -138,6 +138,7 @@ class ContinuousVerificationTest {
         sites.startSite(siteId);
     }
 
+    /** It swaps two bytes, which the parity of a cached row does not detect. */
     private static BulkLoader.Row createWrongRow(StoreReader store) {
         try (Cursor rows = store.scan(new byte[] {2}, null, false, BlockingMode.BLOCKING)) {
             while (rows.next()) {
@@ -145,7 +146,7 @@ class ContinuousVerificationTest {
                 if (value.contains("passenger 1500")) {
                     return new BulkLoader.Row(
                             rows.getKey(),
-                            value.replace("passenger", "messenger").getBytes(StandardCharsets.ISO_8859_1));
+                            value.replace("passenger", "apssenger").getBytes(StandardCharsets.ISO_8859_1));
                 }
             }
             throw new AssertionError("the store lacks the inserted row");
