@@ -4,6 +4,7 @@ import dev.ordo.changestream.log.StreamLog;
 import dev.ordo.changestream.log.StreamRecord;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.certification.Write;
+import dev.ordo.storage.HeapPadding;
 import dev.ordo.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,10 +50,14 @@ public final class StagedCapture {
                 parts.add(new ByteWriter());
             }
             ByteWriter part = parts.getLast();
-            heapBytes -= part.array().length;
+            heapBytes -= estimateHeapBytes(part);
             change.encode(part);
-            heapBytes += part.array().length;
+            heapBytes += estimateHeapBytes(part);
         }
+    }
+
+    private static long estimateHeapBytes(ByteWriter part) {
+        return (long) part.array().length + HeapPadding.estimateBytes(part.array().length);
     }
 
     boolean hasTables(@Nullable CapturedTables currentTables) {

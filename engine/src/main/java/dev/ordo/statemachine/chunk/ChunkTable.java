@@ -35,9 +35,10 @@ public final class ChunkTable {
     private record GroupSize(long byteCount, long paddingBytes, long writeCount, long lastChunkMillis) {
         static GroupSize ofChunk(byte[] step, boolean isCaptured, long nowMillis) {
             int writeCount = Step.countChunkWrites(step);
+            long copyCount = isCaptured ? 2 : 1;
             return new GroupSize(
-                    writeCount == 0 ? 0 : step.length * (isCaptured ? 2L : 1L),
-                    HeapPadding.estimateBytes(step.length),
+                    writeCount == 0 ? 0 : step.length * copyCount,
+                    HeapPadding.estimateBytes(step.length) * copyCount,
                     writeCount,
                     nowMillis);
         }

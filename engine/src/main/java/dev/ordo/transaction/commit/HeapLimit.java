@@ -14,10 +14,13 @@ import dev.ordo.statemachine.cluster.HeapSizeTable;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.HeapPadding;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.snapshot.LocalDatabase;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,6 +41,17 @@ public final class HeapLimit {
     private static final long MIN_SPARE_BYTES = 80 << 20;
 
     private static final long MAX_UNCHECKED_STREAM_BYTES = 32 << 10;
+
+    /** What a transaction adds to the change stream. Each of largeRecordBytes is the size of a record that may be padded. */
+    private record StreamSize(long byteCount, List<Integer> largeRecordBytes) {
+        static final StreamSize EMPTY = new StreamSize(0, List.of());
+
+        long estimatePaddingBytes(long heapBytes) {
+            return largeRecordBytes.stream()
+                    .mapToLong(recordBytes -> HeapPadding.estimateBytes(recordBytes, heapBytes))
+                    .sum();
+        }
+    }
 
     /** Counts a commit as in flight until its outcome is published. */
     private final class InFlightCommit implements TransactionParticipant {
@@ -86,10 +100,10 @@ public final class HeapLimit {
     void checkTransactionSize(RecordingTransaction transaction, String roleName) {
         Catalog oldCatalog = transaction.loadCommittedCatalog();
         Catalog newCatalog = transaction.hasStructuralWrites() ? database.loadCatalog(transaction) : oldCatalog;
-        long streamByteCount = estimateStreamBytes(transaction, oldCatalog, newCatalog);
+        StreamSize streamSize = estimateStreamSize(transaction, oldCatalog, newCatalog);
         if (!transaction.isLarge()
                 && !transaction.hasStructuralWrites()
-                && streamByteCount <= MAX_UNCHECKED_STREAM_BYTES) {
+                && streamSize.byteCount() <= MAX_UNCHECKED_STREAM_BYTES) {
             return;
         }
         HeapSizeTable.Heap heap;
@@ -111,10 +125,10 @@ public final class HeapLimit {
             throw refusal;
         }
         if (refusal == null) {
-            refusal = tryAdmitCommit(transaction, streamByteCount, heap);
+            refusal = tryAdmitCommit(transaction, streamSize, heap);
         }
         if (refusal != null && requireNoSlot(transaction)) {
-            refusal = tryAdmitCommit(transaction, 0, heap);
+            refusal = tryAdmitCommit(transaction, StreamSize.EMPTY, heap);
         }
         throwIfPresent(refusal);
     }
@@ -144,14 +158,16 @@ public final class HeapLimit {
 
     /** Counts transaction as in flight and returns null, or returns why it does not fit into heap. */
     private @Nullable SqlException tryAdmitCommit(
-            RecordingTransaction transaction, long streamByteCount, HeapSizeTable.Heap heap) {
-        long byteCount = streamByteCount
+            RecordingTransaction transaction, StreamSize streamSize, HeapSizeTable.Heap heap) {
+        long byteCount = streamSize.byteCount()
                 + transaction.getWriteByteCount()
                 + transaction.getResidentWriteCount() * HeapSizeTable.KEY_OVERHEAD_BYTES;
         SqlException refusal = heap.findRefusal("writeSetBytes", byteCount, HEAP_DIVISOR, "Split the transaction");
         if (refusal == null) {
             refusal = findPeakRefusal(
-                    byteCount + transaction.footprint.estimatePaddingBytes(heap.byteCount()),
+                    byteCount
+                            + transaction.footprint.estimatePaddingBytes(heap.byteCount())
+                            + streamSize.estimatePaddingBytes(heap.byteCount()),
                     transaction.getResidentWriteCount(),
                     heap);
         }
@@ -189,19 +205,24 @@ public final class HeapLimit {
     }
 
     /** Returns what transaction adds to the change stream, if a slot exists at its position in the order. */
-    private long estimateStreamBytes(RecordingTransaction transaction, Catalog oldCatalog, Catalog newCatalog) {
+    private StreamSize estimateStreamSize(RecordingTransaction transaction, Catalog oldCatalog, Catalog newCatalog) {
         CapturedTables oldTables = getTables(oldCatalog);
         CapturedTables newTables = getTables(newCatalog);
         long byteCount = transaction.hasStructuralWrites() ? newTables.estimateRedefinitionBytes(oldTables) : 0;
+        List<Integer> largeRecordBytes = new ArrayList<>();
         // The writes of a recorded commit include its records.
         if (!newTables.isEmpty()
                 && !(transaction.hasStructuralWrites()
                         && ChangeRecorder.of(transaction).isRecorded())) {
             for (Write write : transaction.getResidentWrites()) {
-                byteCount += newTables.estimateBytes(write, transaction.getSnapshot());
+                long recordBytes = newTables.estimateBytes(write, transaction.getSnapshot());
+                byteCount += recordBytes;
+                if (recordBytes > MAX_UNCHECKED_STREAM_BYTES) {
+                    largeRecordBytes.add(Math.toIntExact(recordBytes));
+                }
             }
         }
-        return byteCount;
+        return new StreamSize(byteCount, largeRecordBytes);
     }
 
     private CapturedTables getTables(Catalog catalog) {

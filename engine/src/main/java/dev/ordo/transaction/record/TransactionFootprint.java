@@ -27,6 +27,10 @@ public final class TransactionFootprint {
     private final BufferedTransaction transaction;
     private @Nullable MemoryAccount account;
     private int largestValueBytes;
+
+    /** The copies of a row that is being written are padded as it is. */
+    private int largestPaddingBytes;
+
     private long readSetBytes;
     private long retainedBytes;
     private long paddingBytes;
@@ -71,6 +75,10 @@ public final class TransactionFootprint {
 
     void reserveWrite(Write write) {
         int addedPaddingBytes = HeapPadding.estimateBytes(write.getByteCount());
+        if (addedPaddingBytes > largestPaddingBytes) {
+            reserveBytes(VALUE_COPY_COUNT * (addedPaddingBytes - largestPaddingBytes));
+            largestPaddingBytes = addedPaddingBytes;
+        }
         reserveBytes(write.getByteCount() + addedPaddingBytes);
         paddingBytes += addedPaddingBytes;
     }
@@ -102,7 +110,7 @@ public final class TransactionFootprint {
     private long estimateBytes() {
         return retainedBytes
                 + paddingBytes
-                + (long) VALUE_COPY_COUNT * largestValueBytes
+                + VALUE_COPY_COUNT * ((long) largestValueBytes + largestPaddingBytes)
                 + readSetBytes
                 + transaction.getWriteByteCount()
                 + (long) transaction.getResidentWriteCount() * WRITE_OVERHEAD_BYTES;

@@ -218,4 +218,16 @@ class HeapLimitTest {
         assertThat(TestClient.catchError(client::commit).code()).isEqualTo("54000");
         client.run("UPDATE notes SET body = repeat('x', 200000) WHERE id <= 9");
     }
+
+    @Test
+    void countsThePagesOfLargeStreamRecords() {
+        String update = "UPDATE notes SET body = repeat('x', 200000)";
+        cluster.apply(new Message.DeclareHeap(10 << 20));
+        publishOldRows();
+        client.run(update + " WHERE id BETWEEN 11 AND 12");
+        cluster.apply(CREATE_SLOT);
+        client.execute(update + " WHERE id <= 3");
+        assertThat(TestClient.catchError(client::commit).code()).isEqualTo("54000");
+        client.run(update + " WHERE id = 1");
+    }
 }
