@@ -73,6 +73,19 @@ class SpillDiskFailureTest {
         }
     }
 
+    @Test
+    void migrationAbortsIfOneSiteCannotWriteIt(@TempDir Path directory) throws Exception {
+        try (TestSites sites = new TestSites(directory, 3, Map.of("engine.replay_oracle", "false"))) {
+            sites.startAll();
+            sites.execute(1, "CREATE TABLE sales AS SELECT generate_series(1, 100000) AS seat");
+            assertThat(sites.execute(3, "SELECT count(*) FROM sales")).isEqualTo("100000");
+            failBulkLoads(sites);
+
+            assertThatThrownBy(() -> sites.execute(1, "BEGIN; CREATE INDEX ON sales (seat); COMMIT"))
+                    .hasMessageContaining("has failed at site 3");
+        }
+    }
+
     /** Until it restarts, site 3 cannot create the directory of a bulk load. Its flushes overwrite these files. */
     private static void failBulkLoads(TestSites sites) throws IOException {
         Path store = new StoreDirectories(sites.getConfiguration(3).getDataDirectory()).getStore();

@@ -9,6 +9,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.build.BuildSeal;
 import dev.ordo.statemachine.build.BuildTable;
 import dev.ordo.statemachine.build.LocalBuild;
+import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.statemachine.message.BuildPhase;
 import dev.ordo.statemachine.message.Message;
 import java.util.ArrayDeque;
@@ -229,10 +230,15 @@ public final class OwnBuild {
         return isReady(siteId) || hasDiskFailure(siteId);
     }
 
-    /** A build commits without such a site or replica, as a small transaction does. It applies the commit once its disk works. */
+    /**
+     * A large transaction commits without such a site, as a small one does. The site applies it once its disk works. A migration
+     * passes over a replica only: a site on which its output does not fit could apply nothing further, not even a DROP.
+     */
     private boolean hasDiskFailure(int siteId) {
         Message.ReportBuild report = reportsBySiteId.get(siteId);
-        return report != null && report.failure().endsWith(SqlState.IO_ERROR.code());
+        return report != null
+                && report.failure().endsWith(SqlState.IO_ERROR.code())
+                && (ReplicaTable.isReplicaId(siteId) || getLocalBuild().header.isUpload());
     }
 
     private boolean isReady(int siteId) {
