@@ -1,6 +1,7 @@
 package dev.ordo.statemachine;
 
 import com.google.common.primitives.Longs;
+import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.KeyCodec;
@@ -13,6 +14,7 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.StoreWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -40,7 +42,7 @@ public final class DeferredSkipTable {
     public static SqlException createSkippedError() {
         return new SqlException(
                         SqlState.SERIALIZATION_FAILURE,
-                        "transaction aborted: its site was out of contact after it had called setval and nextval")
+                        "transaction aborted: after its calls of setval and nextval, its site was out of contact or the sequence was changed")
                 .withHint("Retry the transaction.");
     }
 
@@ -72,10 +74,37 @@ public final class DeferredSkipTable {
         for (Row row : listRows(SystemKeys.begin(SystemKeys.DEFERRED_SKIP), Integer.MAX_VALUE)) {
             if (isLostSite.test(row.siteId())) {
                 writer.delete(row.key());
-                counters.skipValues(row.skip());
-                skipListener.accept(row.skip());
+                applySkip(row.skip());
             }
         }
+    }
+
+    private void applySkip(Message.SkipSequenceValues skip) {
+        counters.skipValues(skip);
+        skipListener.accept(skip);
+    }
+
+    /** Ends the skips of the sequences that commit has changed, since their transactions cannot commit. They take effect unless it has set the counter. */
+    void handleSchemaChange(Message.Commit commit) {
+        for (Row row : listRows(SystemKeys.begin(SystemKeys.DEFERRED_SKIP), Integer.MAX_VALUE)) {
+            int oid = row.skip().sequenceOid();
+            Integer generation =
+                    mayWriteKey(commit, CatalogKeys.encodeObjectKey(oid)) ? counters.findGeneration(oid) : null;
+            if (generation != null && generation != row.skip().generation()) {
+                writer.delete(row.key());
+                if (!mayWriteKey(commit, CatalogKeys.encodeCounterKey(oid))) {
+                    applySkip(new Message.SkipSequenceValues(
+                            oid, generation, row.skip().lastValue()));
+                }
+            }
+        }
+    }
+
+    private static boolean mayWriteKey(Message.Commit commit, byte[] key) {
+        return commit.chunkCount() > 0
+                || commit.steps().stream()
+                        .flatMap(step -> step.writes().stream())
+                        .anyMatch(write -> Arrays.equals(write.key(), key));
     }
 
     /** Returns the error for a commit whose skips have taken effect, or null. */

@@ -1,5 +1,7 @@
 package dev.ordo.transaction.sequence;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -120,6 +122,15 @@ final class PrivateSequences implements TransactionParticipant {
     boolean needsSkip(Sequence sequence) {
         Position position = positionsByTag.get(CapturedValues.getSequenceTag(sequence));
         return position != null && needsSkip(position);
+    }
+
+    /** Treats the valueCount values after the last draw from sequence as drawn, and returns the last of them. It must {@link #needsSkip}. */
+    long extendPosition(Sequence sequence, int valueCount) {
+        long tag = CapturedValues.getSequenceTag(sequence);
+        Position position = requireNonNull(positionsByTag.get(tag));
+        long lastValue = position.lastValue() + valueCount * sequence.increment();
+        positionsByTag.put(tag, new Position(sequence, position.committed(), position.firstCounter(), lastValue));
+        return lastValue;
     }
 
     private boolean needsSkip(Position position) {

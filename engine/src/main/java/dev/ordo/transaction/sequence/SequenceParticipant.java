@@ -143,12 +143,17 @@ public final class SequenceParticipant implements TransactionParticipant {
         long value = own != null && sequence.isInRange(own) ? own : privateSequences.nextValue(sequence, committed);
         if (committed == null) {
             privateSequences.recordCreation(sequence.oid());
-        } else if (privateSequences.needsSkip(sequence)
-                && database.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS) {
+        } else if (privateSequences.needsSkip(sequence)) {
+            deferSkip(committed, value);
+        }
+        return value;
+    }
+
+    private void deferSkip(Sequence committed, long value) {
+        if (database.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS) {
             deferredSkips = deferredSkips != null ? deferredSkips : new DeferredSkips(session, random.nextLong());
             deferredSkips.coverValue(committed, value);
         }
-        return value;
     }
 
     /** Draws from the latest version of sequence, also if a setval is ordered just before this site's reservation. */
@@ -250,6 +255,13 @@ public final class SequenceParticipant implements TransactionParticipant {
         }
         attempt.requireWorker();
         Sequence committed = findInSnapshot(sequence, recording);
+        if (committed != null
+                && valueCount > 0
+                && getPrivateSequences(recording).needsSkip(sequence)) {
+            // The counter is the transaction's own, so setval writes it.
+            deferSkip(committed, getPrivateSequences(recording).extendPosition(sequence, valueCount));
+            return false;
+        }
         if (committed == null
                 || !getPrivateSequences(recording).continuesCounter(sequence, committed)
                 || !committed.isInRange(counter.lastValue())) {

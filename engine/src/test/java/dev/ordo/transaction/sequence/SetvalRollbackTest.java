@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SetvalRollbackTest {
@@ -77,6 +78,36 @@ class SetvalRollbackTest {
         assertThat(catchError(() -> drawingClient.execute(NEXTVAL_QUERY + " FROM generate_series(1, 40)"))
                         .state())
                 .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rangeThatFollowsASetvalIsSkipped(boolean isCrash) {
+        client.run("CREATE SEQUENCE tickets");
+        client.execute("SELECT setval('tickets', 50)");
+        assertThat(readRows(client.execute("SELECT setval('tickets', nextval('tickets') + 100)")))
+                .containsExactly("151");
+        if (isCrash) {
+            excludeFirstSite();
+        } else {
+            client.rollback();
+            cluster.settle();
+        }
+
+        assertThat(Long.parseLong(remoteClient.run(NEXTVAL_QUERY).getFirst())).isGreaterThan(151);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CACHE 5, 134", "RESTART 7, 7"})
+    void concurrentAlterationSkipsTheDrawnValuesUnlessItSetsTheCounter(String option, String expectedValue) {
+        client.run("CREATE SEQUENCE tickets");
+        client.execute("SELECT setval('tickets', 100), nextval('tickets')");
+        remoteClient.run("ALTER SEQUENCE tickets " + option);
+        remoteClient.run("COMMENT ON SEQUENCE tickets IS 'altered'");
+        assertThat(catchError(client::commit).state()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+        cluster.settle();
+
+        assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly(expectedValue);
     }
 
     @Test
