@@ -2,35 +2,34 @@
 
 ## Open
 
-- [A backup after a second forced recovery is not rolled forward from a shared archive](backup-after-second-forced-recovery.md)
 - [A bridge that has just restarted stalls the sites behind it](restarted-bridge.md)
-- [A CHECK with a pattern in an array never commits beside many updates](pattern-in-array-exceeds-commit-work.md)
-- [A clock that leads by under 0.4 s makes a restore omit commits](slightly-fast-clock-shortens-restore.md)
+- [A change of an enum or a role aborts transactions that do not use it](enum-or-role-change-aborts-unrelated-transactions.md)
+- [A client with many sessions can use up the advisory locks](many-sessions-use-up-advisory-locks.md)
+- [A constant that a routine turns into a password is stored](constant-for-a-password-is-stored.md)
 - [A contended `setval` gets its answer after a minute](contended-setval-answers-late.md)
-- [A filtered DELETE on partitions, or under a policy with a setting, conflicts with the rows that it rejects](filtered-scan-conflicts-with-rejected-rows.md)
 - [A former owner's grants and a captured call survive an upgrade from 0.2.0](damage-of-release-0-2-0-survives-upgrade.md)
-- [A large statement runs out of memory if a STABLE function in a constraint reads its table](statement-snapshot-cannot-spill.md)
+- [A new deferrable or exclusion key has two holders](deferrable-key-has-two-holders.md)
 - [A new job aborts a worker whose SKIP LOCKED batch is short](new-job-aborts-short-batch.md)
-- [A procedure's notices are dropped if its site repeats a transaction](repeated-procedure-drops-notices.md)
+- [A relative update aborts if it calls a function outside the replayable subset](relative-update-outside-replay-aborts.md)
 - [A restart beside an absent voter stops commits for 10 s](restart-beside-absent-voter-stalls-commits.md)
 - [A restarted site answers late after it reports ready](restarted-site-loses-lease.md)
-- [A restore from only the lost sites' archives follows the discarded history](lost-sites-archives-restore-discarded-history.md)
 - [A restored memory snapshot of a stopped site skips the wait for absent voters](memory-snapshot-skips-the-wait.md)
-- [A scan reads the rows of a dropped table once a compaction has run](compacted-range-deletion-is-scanned.md)
+- [A sale that yields to a short batch aborts its competitors, or fails itself](yielding-sale-aborts-competitors.md)
 - [A site that has missed a build serves nobody until it has computed it](absent-site-computes-build-before-serving.md)
 - [A tenant whose role is read from a table gets OD001 for another's commit](late-role-gets-other-tenants-outcome.md)
-- [A value that was drawn after `setval` repeats after a crash](sequence-value-repeats-after-crash.md)
+- [A text request id commits again after its retention](expired-request-id-commits-again.md)
+- [A trigger from a dump or an earlier release has no author](restored-trigger-has-no-author.md)
 - [A view of 0.3.0 has lost the table of a star](earlier-view-loses-star-qualifier.md)
-- [An offline backup is refused just after keep-store](kept-store-refuses-offline-backup.md)
+- [After a burst, one or two sites refuse all of its excess](few-sites-refuse-a-burst.md)
+- [After a failover, a client's first commit waits for the full lease of its dead site](failover-waits-for-full-lease.md)
 - [An outdated unique index stalls the writers of a large table](outdated-unique-index-stalls-writers.md)
 - [An unstaged large commit delays others](unstaged-large-commit-delays-others.md)
 - [Debezium's incremental snapshot fails on a hot row](debezium-incremental-snapshot-is-empty.md)
 - [One large message on slow links ends leases](large-message-on-slow-links-ends-leases.md)
 - [The finalization from 0.3.0 stops all commits on a large schema](finalization-stalls-large-schema.md)
 - [The first queue after a deep fall of the bandwidth outlasts the deadline](deep-link-cap-outlasts-the-deadline.md)
-- [The key of a removed site stays valid](removed-sites-key-stays-valid.md)
+- [The key of a current site or replica is trusted fully](members-key-is-trusted-fully.md)
 - [The routes of a long chain form slowly](long-chain-forms-slowly.md)
-- [With `wait`, a waiting rewrite blocks the updates of other partitions](waiting-rewrite-blocks-other-partitions.md)
 
 ## Stated limits
 
@@ -78,6 +77,8 @@
 - [A `jsonb` index made its table unwritable at sites of 0.1.0](upgrade-jsonb-key-blocks-old-sites.md)
 - [A `RETURN` or `BEGIN ATOMIC` body kept a schema's former name](schema-rename-breaks-return-body.md)
 - [A backfill beside another new column and a row lock ended every site](backfill-of-locked-row-halts-all-sites.md)
+- [A backup after a second forced recovery was not rolled forward from a shared archive](backup-after-second-forced-recovery.md)
+- [A backup of a site with a slow clock was accepted for an earlier target](slow-clock-backup-hides-earlier-target.md)
 - [A backup of a site without rows verified](backup-of-empty-site-verifies.md)
 - [A backward clock step stops the cluster](backward-clock-step-stops-cluster.md)
 - [A batch of updates with long IN lists never committed](filtered-updates-never-commit.md)
@@ -86,6 +87,7 @@
 - [A block committed with an outdated enum label or row type](catalog-use-escapes-certification.md)
 - [A block committed with an outdated row type of a function's signature](signature-row-type-escapes-certification.md)
 - [A block committed with the outdated definition of a table that it had not read](unread-table-escapes-certification.md)
+- [A blocked log dropped the lines of the audit log](blocked-log-drops-audit-lines.md)
 - [A bound FOR UPDATE portal returned deleted rows](bound-portal-locks-deleted-rows.md)
 - [A bound locking portal with LIMIT returned too few rows](bound-portal-with-limit-returns-too-few-rows.md)
 - [A bound portal made an update of a hot row abort](bound-portal-aborts-hot-update.md)
@@ -100,13 +102,16 @@
 - [A cascade ran without a search path](error-cascade-runs-without-search-path.md)
 - [A cast to regclass found the index of an unfinished schema change](regclass-cast-finds-unfinished-index.md)
 - [A chained replica drops open requests](chained-replica-drops-requests.md)
+- [A change of partitions passes LOCK TABLE](partition-ddl-passes-table-lock.md)
 - [A change of the idle timeout after a lock was ignored](raised-idle-timeout-is-ignored.md)
 - [A change of to_char outdated indexes of 0.2.0](upgrade-outdates-to-char-index.md)
 - [A changed generated column did not stop the stream](generated-column-change-does-not-stop.md)
 - [A CHECK on a whole row made pg_dump fail](whole-row-check-breaks-pg-dump.md)
 - [A check that calls an earlier RETURN body left its restored table empty](earlier-return-body-loses-restored-rows.md)
+- [A CHECK with a pattern in an array never committed beside many updates](pattern-in-array-exceeds-commit-work.md)
 - [A clean shutdown stalled a pipelining client](shutdown-stalls-pipelined-client.md)
 - [A client that disconnected during a lock wait kept its other locks](disconnected-waiter-keeps-locks.md)
+- [A clock that leads by under 0.4 s made a restore omit commits](slightly-fast-clock-shortens-restore.md)
 - [A column merged by USING lost its scale](using-column-loses-scale.md)
 - [A COMMIT in a called procedure ended its caller's loop](nested-commit-ends-outer-loop.md)
 - [A COMMIT that was refused for lack of workers left its block open](refused-commit-leaves-transaction-open.md)
@@ -124,6 +129,7 @@
 - [A correlated subquery repeated its random choice](correlated-random-choice-repeats.md)
 - [A count after SKIP LOCKED on the same range ignored deletions](skip-locked-drops-equal-range-read.md)
 - [A crash after the discard of a fork's log skipped the quarantine](fork-crash-skips-quarantine.md)
+- [A crashed replica's backup lacked commits after one more start](restarted-replica-backup-lacks-commits.md)
 - [A cursor lost rows under a locking WITH query](locked-with-query-loses-cursor-rows.md)
 - [A cursor omitted rows after a failed FETCH](cursor-skips-rows-after-failed-fetch.md)
 - [A cursor on a locking view returned rows that its transaction had deleted](cursor-on-locking-view-returns-changed-rows.md)
@@ -150,8 +156,11 @@
 - [A failed first statement under a savepoint was not certified](failed-first-statement-escapes-certification.md)
 - [A failed fsync damaged the archive](failed-fsync-damages-archive.md)
 - [A fast clock stops a stamper](fast-clock-stops-stamper.md)
+- [A filtered DELETE on partitions, or under a policy with a setting, conflicted with the rows that it rejects](filtered-scan-conflicts-with-rejected-rows.md)
+- [A flipped bit in a cache, a Bloom filter or a memtable gave wrong rows](flipped-bit-in-cache-is-served.md)
 - [A flush on a slow disk could fail the store](flush-during-write-stop-fails-store.md)
 - [A Flyway instance that has waited for its lock applies a migration twice](flyway-applies-migration-twice.md)
+- [A forced recovery at a standby left two voters in its region](forced-recovery-at-standby-adds-voter.md)
 - [A forced view at the start of an archive file blocked every restore](forced-view-at-segment-start.md)
 - [A foreign key to a partitioned table committed with an orphan](foreign-key-to-changed-partitions-commits-orphan.md)
 - [A foreign key to a unique key of the same migration committed with orphans](foreign-key-to-new-key-commits-orphan.md)
@@ -173,18 +182,22 @@
 - [A large COPY is not staged if Sync arrives late](late-sync-prevents-staged-copy.md)
 - [A large deferred check never committed](deferred-foreign-key-never-commits.md)
 - [A large DELETE was refused on a nearly full disk](large-delete-fails-on-nearly-full-disk.md)
+- [A large statement ran out of memory if a STABLE function in a constraint read its table](statement-snapshot-cannot-spill.md)
 - [A large transaction delayed others while a change stream was captured](large-transaction-delays-others.md)
 - [A later checkpoint destroyed the untrimmed log of a damaged store](later-checkpoint-drops-untrimmed-log.md)
 - [A later routine took the call of a body that an index used](later-routine-outdates-index.md)
 - [A literal before BETWEEN lost its time of day](rows-string-literal-compared-with-two-types.md)
 - [A lock before the first read got 40001 after a migration](lock-taken-first-gets-40001.md)
 - [A lock during a scan missed the previous holder's writes](advisory-lock-in-scan-reads-old-row.md)
+- [A lock in a transaction with DDL gets 40001 after unrelated DDL](lock-of-migration-fails-beside-unrelated-ddl.md)
 - [A lock moved the snapshot past DDL on a joined table](lock-moves-snapshot-past-joined-table.md)
 - [A lock moved the snapshot under a candidate of SKIP LOCKED](skip-locked-with-advisory-lock-loses-update.md)
 - [A lock moved the snapshot without a check](advisory-lock-moves-snapshot-unchecked.md)
 - [A lock on all rows of a table refused a spilled INSERT](table-lock-refuses-spilled-insert.md)
 - [A lock without a wait missed the previous holder's writes](lock-holder-misses-predecessor.md)
+- [A locking clause after a rewrite returns the row as it was before its previous holder](lock-after-rewrite-returns-outdated-row.md)
 - [A locking cursor on an ordered view returned deleted rows](locking-cursor-on-ordered-view.md)
+- [A locking cursor silently ends after its transaction has rewritten the table](locking-cursor-ends-after-rewrite.md)
 - [A locking cursor's hidden column captured ORDER BY](hidden-column-captures-order-by.md)
 - [A locking portal with side effects returns changed rows](locking-portal-with-side-effects-returns-changed-rows.md)
 - [A locking query with more rows than its fetch size was not replayed](fetchval-with-inner-lock-is-not-replayed.md)
@@ -202,6 +215,7 @@
 - [A migration that dropped or replaced a unique index stopped a subscriber](replaced-index-stops-subscriber.md)
 - [A migration that rewrote and indexed a small table never committed beside a writer](small-table-migration-aborts-beside-writer.md)
 - [A migration was sent with a mixture of schemas that stopped every subscriber](former-name-mixes-stream-schemas.md)
+- [A migration whose site pauses gets an error about an advisory lock](lost-table-lock-names-advisory-lock.md)
 - [A migration with a new owner or schema failed internally](migration-with-new-owner-fails.md)
 - [A migration's unreplayable expression conflicts with every writer](migration-check-aborts-beside-writer.md)
 - [A name in a parameter escapes certification before the first write](name-parameter-escapes-certification.md)
@@ -223,8 +237,10 @@
 - [A power loss that tears a log's header and its tail at a majority stops the cluster](torn-header-and-tail-halt-cluster.md)
 - [A prepared statement returned values under the wrong names](prepared-statement-swaps-columns.md)
 - [A procedure that changed search_path failed after its first COMMIT](procedure-is-resolved-again-after-commit.md)
+- [A procedure that commits reported the machine's uptime as its latency](procedure-reports-uptime-as-latency.md)
 - [A procedure's COMMIT dropped the role that its caller had set](procedure-drops-callers-settings.md)
 - [A procedure's last transaction was not repeated](last-transaction-of-procedure-is-not-repeated.md)
+- [A procedure's notices are dropped if its site repeats a transaction](repeated-procedure-drops-notices.md)
 - [A procedure's ROLLBACK was committed after a conflict](repeated-procedure-commits-rollback.md)
 - [A procedure's variables kept an enum's former labels](procedure-keeps-enum-labels.md)
 - [A published table took an unpublished one's name without a stop](unpublished-name-reuse-does-not-stop.md)
@@ -276,10 +292,12 @@
 - [A replica's backup lacked commits after a stop on a full disk](replica-backup-after-failed-flush-lacks-commits.md)
 - [A reset of an unseen escrow row became a difference](escrow-reset-becomes-difference.md)
 - [A restart erases the evidence of a reverted volume](restart-erases-rollback-evidence.md)
+- [A restarted sequencer ordered a payload of its previous run out of turn](new-epoch-orders-payload-of-previous-run.md)
 - [A restarted statement could deadlock on an inherited lock](inherited-lock-deadlocks.md)
 - [A restore followed the history that a second forced recovery had abandoned](restore-after-second-forced-recovery.md)
 - [A restore followed the history that recover-majority had discarded](archive-restores-discarded-history.md)
 - [A restore from a mount point failed on lost+found](restore-fails-on-lost-and-found.md)
+- [A restore from only the lost sites' archives followed the discarded history](lost-sites-archives-restore-discarded-history.md)
 - [A restore left the tables of an ordinary owner empty](dump-restore-loses-rows-of-ordinary-owner.md)
 - [A restore refused a trigger on a table with a generated column](upgraded-trigger-is-not-restored.md)
 - [A restore refused an overload that followed its caller](restore-refuses-overload-after-body.md)
@@ -313,9 +331,11 @@
 - [A rolled-back site skips the wait for absent voters](rolled-back-site-skips-the-wait.md)
 - [A routine caused the side effects of rows that it never fetched](routine-computes-unfetched-rows.md)
 - [A routine took its advisory lock before an earlier row lock](routine-inverts-lock-order.md)
+- [A routine with its own search path reported that of its caller](routine-reports-callers-search-path.md)
 - [A row that had moved to another key had two holders](moved-row-has-two-holders.md)
 - [A row with a long text form killed each site that streamed it](wide-text-row-crashes-stream-sites.md)
 - [A scan of a transaction's spilled wide rows ended its site](scan-of-spilled-wide-rows-crashes-site.md)
+- [A scan read the rows of a dropped table once a compaction had run](compacted-range-deletion-is-scanned.md)
 - [A schema change waited without a bound beside other schema changes](ddl-starves-beside-other-ddl.md)
 - [A second power loss tears the records that a start writes again](second-power-loss-tears-recovered-records.md)
 - [A second publication hid a table swap](second-publication-hides-name-reuse.md)
@@ -340,6 +360,7 @@
 - [A slow clock delayed a slot's failover](slow-clock-blocks-slot-failover.md)
 - [A slow disk put the apply thread into an endless loop of fsyncs](slow-disk-loops-in-fsyncs.md)
 - [A slow origin lengthened the timeout for its own payloads](slow-origin-lengthens-its-own-timeout.md)
+- [A small table with a new CHECK and a new parent gets XX000 beside a writer](attach-after-check-fails-internally.md)
 - [A snapshot moved past the position that it had returned](snapshot-moves-past-returned-wal-lsn.md)
 - [A STABLE default saw the rows of its own INSERT or COPY](stable-default-sees-rows-of-its-insert.md)
 - [A STABLE function in a CHECK or a trigger's condition saw its statement's rows](stable-condition-sees-own-rows.md)
@@ -351,6 +372,8 @@
 - [A standby that failed at its takeover halted the two remaining voters of three](standby-failure-in-takeover-halts-majority.md)
 - [A start before the archive's volume was mounted left a silent gap](archive-silent-gap-after-restart.md)
 - [A starting site ended the quarantine of its unreadable store](starting-site-ends-quarantine.md)
+- [A statement lost the rest of its scan if its function truncated the table](scan-ends-at-nested-truncate.md)
+- [A statement that added a column and changed its default did not stop the stream](default-changed-by-adding-statement-does-not-stop.md)
 - [A statement that its site ran again ignored `statement_timeout`](repeated-statement-ignores-timeout.md)
 - [A stop's hint made the operator convert values twice](stop-during-initial-copy-converts-twice.md)
 - [A strict read after Parse and Flush was outdated](strict-read-after-prepare-is-outdated.md)
@@ -372,6 +395,7 @@
 - [A table that returned to a publication left its subscriber wrong](reattached-partition-diverges-subscriber.md)
 - [A table was truncated without the dropped table that referred to it](dropped-child-splits-truncation.md)
 - [A table's expressions ignored the search path](rows-definition-ignores-search-path.md)
+- [A takeover stalled a site with a slow disk, whose lock requests answered late](takeover-stalls-site-with-slow-disk.md)
 - [A terminated pipeline got a 40003 without a request id](pipelined-unknown-outcome-lacks-request-id.md)
 - [A text literal made a restore lose a generated column or a view](text-literal-breaks-restore.md)
 - [A torn sector loses a commit](damaged-sector-loses-commit.md)
@@ -384,6 +408,7 @@
 - [A type change never committed beside checkouts, whatever ordo.row_locks was](row-locks-starve-table-rewrite.md)
 - [A type change on 730 small partitions exhausted the heap](type-change-on-many-partitions-exhausts-heap.md)
 - [A unique index of 0.1.0 on AT TIME ZONE 'MSK' accepted a duplicate](unique-msk-index-accepts-duplicate.md)
+- [A value that was drawn after `setval` repeats after a crash](sequence-value-repeats-after-crash.md)
 - [A view of 0.1.0 failed after the upgrade](upgrade-breaks-star-view.md)
 - [A view of 0.1.0 that groups by a primary key was not restored](upgraded-grouping-view-is-not-restored.md)
 - [A view of a whole row depended on every column](rows-whole-row-view-after-column-change.md)
@@ -391,6 +416,7 @@
 - [A view with * over a USING join was refused](error-view-star-with-using.md)
 - [A view with a regtype literal was not restored](dump-leaves-type-literal-unqualified.md)
 - [A view's volatile function ran for unselected rows](rows-volatile-view-column-runs-for-all-rows.md)
+- [A volatile condition kept only some of a row's join partners](volatile-condition-splits-joined-rows.md)
 - [A volatile function in FROM ran twice](rows-volatile-function-in-from-runs-twice.md)
 - [A volatile key was evaluated twice](rows-volatile-key-evaluated-twice.md)
 - [A volatile set-returning call ran for rows beyond the limit](set-returning-call-runs-before-limit.md)
@@ -413,7 +439,9 @@
 - [After an import, a partitioned table's identity repeated ids](import-repeats-identity-of-partitioned-table.md)
 - [After an import, the sequence of a `numeric` column started at 1 again](import-restarts-sequence-of-numeric-column.md)
 - [After ENOSPC from a directory's fsync, a site stayed failed and ignored SIGTERM](failed-directory-fsync-blocks-site.md)
+- [After one failed fsync of its quarantine marker, an outvoted site kept serving](failed-quarantine-keeps-wrong-rows.md)
 - [After one failed fsync, a joiner copied the rows forever](failed-fsync-repeats-state-transfer.md)
+- [After one failure, scheduled backups needed the space of a full copy](failed-scheduled-backup-needs-full-space.md)
 - [After one NOWAIT failure, a routine never got that row](routine-never-gets-refused-lock.md)
 - [After RENAME COLUMN, a BEGIN ATOMIC body deleted every row](renamed-column-makes-body-delete-all-rows.md)
 - [After the upgrade, queries ignored an index whose time zone is a column](upgrade-disables-index-on-zone-column.md)
@@ -444,6 +472,7 @@
 - [An escrow update of several rows aborted](escrow-multi-row-update-aborts.md)
 - [An escrow write after a computed key change overwrote sales](escrow-sale-lost-after-computed-key-change.md)
 - [An exclusion constraint on addresses got XX000](exclusion-on-addresses-fails.md)
+- [An existing index on text::interval still missed rows](index-on-interval-cast-misses-rows.md)
 - [An import checked a foreign key before the referenced partitions were loaded](import-checks-key-before-partitions.md)
 - [An import left the sequences of a quoted dump at 1](import-quoted-dump-leaves-sequence.md)
 - [An import refused a partitioned table](import-refuses-partitioned-table.md)
@@ -456,7 +485,9 @@
 - [An intermediate NULL in a new column stopped a subscriber](migration-order-stops-subscriber.md)
 - [An interrupted restore stops the majority](interrupted-restore-stops-majority.md)
 - [An offline backup lacked acknowledged commits, or had an aborted transaction](offline-backup-is-unproven.md)
+- [An offline backup refused a torn segment header](offline-backup-refuses-torn-header.md)
 - [An offline backup to a full disk lacked commits](offline-backup-on-full-disk-lacks-commits.md)
+- [An offline backup was refused just after keep-store](kept-store-refuses-offline-backup.md)
 - [An operator ran before the condition that guards it](operator-precedes-its-guard.md)
 - [An outdated clean stop file loses a commit](outdated-clean-stop-file-loses-commit.md)
 - [An overloaded site refused the holder of an advisory lock](overload-refuses-advisory-holder.md)
@@ -468,6 +499,7 @@
 - [An UPDATE of no row in WITH left the request id set](request-id-survives-update-in-with.md)
 - [An upgraded site aborted a replay that passed NULL to `set_config`](upgrade-aborts-replay-with-null-set-config.md)
 - [AND CHAIN lost the access mode after an error](rows-and-chain-after-error.md)
+- [Any new function or schema aborts a build that calls a user's function](unrelated-routine-aborts-build.md)
 - [asyncpg's `fetchval()` aborted on a hot row](fetchval-aborts-on-hot-row.md)
 - [ATTACH PARTITION committed beside a new partition for its rows, and a restarted site diverged](attach-ignores-new-partition-of-ancestor.md)
 - [Behind HAProxy, cancel requests were lost after a site had returned](cancel-is-lost-after-failback.md)
@@ -496,6 +528,7 @@
 - [date() of a literal with an offset depends on the time zone in a function](date-of-literal-in-function.md)
 - [date(ts) was another expression than ts::date](date-call-differs-from-cast.md)
 - [DDL at an upgraded site crashed the sites of 0.1.0](upgrade-ddl-crashes-old-sites.md)
+- [DDL in a function that ALTER TABLE calls was missing from the cached catalogs](nested-ddl-splits-catalog.md)
 - [Debezium delivered NULL as 'NULL' or false](debezium-replaces-null-values.md)
 - [Debezium missed the deletions of a migration that rewrote the table](debezium-misses-deletions-before-rewrite.md)
 - [Debezium misses commits if it takes its snapshot with an existing slot](debezium-snapshot-leaves-gap.md)
@@ -503,6 +536,7 @@
 - [Deferred checks exhausted the heap](deferred-checks-exhaust-heap.md)
 - [Definitions of 0.2.0 were missing after a dump and restore](upgraded-definitions-are-not-restored.md)
 - [Deleting duplicates and adding a primary key deleted a subscriber's live row](migration-delete-uses-new-key.md)
+- [DETACH PARTITION beside the deletion of a referenced row commits an orphan](detach-beside-parent-deletion-commits-orphan.md)
 - [DISTINCT over a deleting WITH query lost a row](rows-distinct-over-deleting-with-query.md)
 - [Django's widening migrations rewrote their table](django-widening-rewrites-table.md)
 - [Draws after ALTER SEQUENCE exhausted a small range](altered-sequence-is-exhausted-early.md)
@@ -548,6 +582,7 @@
 - [Many large rows on slow links end leases](large-rows-on-slow-links-end-leases.md)
 - [Many old snapshots beside large commits exhausted a small heap](old-snapshots-exhaust-heap.md)
 - [Many TRUNCATEs in one transaction stalled all sites](many-truncates-stall-all-sites.md)
+- [MERGE skips a partition's UPDATE OF trigger that it fires on a plain table](merge-skips-trigger-of-partition.md)
 - [Mixed releases decided one replay differently](mixed-releases-replay-diverges.md)
 - [Moved data directories stop the cluster](moved-directories-stop-the-cluster.md)
 - [Net changes stopped a subscriber with a partial or expression index](altered-table-order-stops-subscriber.md)
@@ -568,6 +603,8 @@
 - [One failed fsync of the MANIFEST left a store that could not be opened](failed-manifest-fsync-destroys-store.md)
 - [One fast clock ended a point-in-time restore early](fast-clock-ends-restore-early.md)
 - [One large row stops a replica behind a slow link](large-row-stops-replica.md)
+- [One read error of the log left a gap in the archive](log-read-error-leaves-archive-gap.md)
+- [One replica's full disk aborted every migration](full-replica-aborts-migrations.md)
 - [One session's search path changed the column names of others](shared-plan-mislabels-columns.md)
 - [One site with capped links delays the others](one-capped-site-slows-others.md)
 - [One site's full disk aborted the large transactions of all others](full-disk-aborts-large-transactions.md)
@@ -602,6 +639,7 @@
 - [RELEASE kept a savepoint's read-only mode](release-savepoint-ends-read-only.md)
 - [RENAME COLUMN changed the rows of a view](rows-view-rebinds-after-rename.md)
 - [RENAME VALUE left an index stale](rows-enum-text-index-after-rename.md)
+- [RENAME VALUE left rows in the wrong partition](enum-rename-misplaces-partition-rows.md)
 - [Renaming a publication dropped the unsent changes](publication-rename-skips-changes.md)
 - [Renaming a table or constraint broke a body that names it](table-rename-breaks-body-with-qualified-target.md)
 - [Renaming or dropping a role orphaned its request ids](request-id-after-role-rename.md)
@@ -646,6 +684,7 @@
 - [The first site of a grown cluster exits on a damaged store](grown-cluster-first-site-exits.md)
 - [The first slot copied a large enum for each published table](slot-creation-with-large-enum-halts-all-sites.md)
 - [The idle timeout ended a client that was reading](idle-timeout-ends-reading-client.md)
+- [The key of a removed site or replica stayed valid](removed-sites-key-stays-valid.md)
 - [The last site quarantines the only copy](last-site-quarantines-only-copy.md)
 - [The LIMIT of a locking cursor counts skipped rows](locking-cursor-limit-counts-changed-rows.md)
 - [The outcome of a build depended on each site's cache of plans](build-commit-depends-on-plan-cache.md)
@@ -654,11 +693,14 @@
 - [The packaged PgBouncer configuration needed a driver setting that only its test had](pgbouncer-needs-undocumented-setting.md)
 - [The plan cache exhausted the heap](plan-cache-exhausts-heap.md)
 - [The previous definitions of a transaction exhausted a sender's heap](previous-definitions-exhaust-heap.md)
+- [The result of a failed or rolled-back build is not certified](undone-build-escapes-certification.md)
 - [The stream omitted the changes of a table that their transaction drops](dropped-table-omits-earlier-changes.md)
 - [The upgrade from 0.1.0 forgot request ids and locks](upgrade-forgets-ids-and-locks.md)
+- [The upgrade kept an index whose quoted body calls a corrected function](upgrade-misses-corrected-call.md)
 - [The upload timer retains a closed session](upload-timer-retains-closed-session.md)
 - [The wait for absent voters ends beside a connected holder](wait-ends-beside-connected-holder.md)
 - [Three invalid statements gave a misleading result](invalid-statements-accepted.md)
+- [to_char of a float had other digits than in PostgreSQL](to-char-of-float-has-other-digits.md)
 - [to_char printed a wrong year for Y,YYY](to-char-year-with-comma.md)
 - [Transactions of 240 MB ended the leases](concurrent-large-transactions-stall-sales.md)
 - [Transient read errors quarantine all stores](transient-read-errors-quarantine-all-sites.md)
@@ -668,14 +710,17 @@
 - [Two kinds of read under a lock were not compared](lock-holder-reads-outdated-row.md)
 - [Two volatile keys of equal text got one value](equal-volatile-group-keys-are-merged.md)
 - [Under an empty `search_path`, an owner stored any value in a generated column](empty-search-path-stores-generated-value.md)
+- [Under an overload of costly updates, all were answered late and none was refused](costly-updates-all-answer-late.md)
 - [Undoing ALTER SEQUENCE ... CACHE took values back](sequence-repeats-after-undone-alter.md)
 - [Undone escrow writes made a commit exceed the payload limit](escrow-capture-exceeds-payload-limit.md)
 - [Unique arrays with similar texts stopped a subscriber](similar-arrays-stop-subscriber.md)
 - [Unrelated DDL aborted a catalog reader after a locking portal](locking-portal-prevents-reexecution.md)
 - [Unrelated DDL aborted the commit of Flyway's history row](schema-change-overtakes-history-row.md)
+- [Updates of wide published rows ended a site with a small heap](published-wide-rows-exhaust-small-heap.md)
 - [USING could not read a column that its statement drops](error-alter-table-subcommand-order.md)
 - [While a rewrite waited for one partition, it aborted the writes of the others](waiting-rewrite-aborts-holder.md)
 - [Widening a column left an expression index stale](rows-expression-index-after-widening.md)
 - [Widening a numeric primary key made every key NULL](rows-numeric-primary-key-widened.md)
 - [With `wait`, a claim that wrote its row waited for another worker's job](skip-locked-claim-waits-for-holder.md)
 - [With `wait`, a spilled UPDATE did not lock its rows](spilled-update-takes-no-locks.md)
+- [With `wait`, a waiting rewrite blocks the updates of other partitions](waiting-rewrite-blocks-other-partitions.md)
