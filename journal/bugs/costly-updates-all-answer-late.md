@@ -10,7 +10,7 @@ Cause: the pool of workers adds a thread for each task that has run for 50 ms, s
 All updates then ran at once, so the pool's queue and its timeout stayed unused. The order was idle, so the congestion controller saw nothing either.
 
 Fix: `CostlyUpdateLimiter` keeps the CPU time of each statement's last execution on a worker, and lets 100 ms of it run for each core. Other updates wait in order, and get 53000 after
-1.5 s once 32 have waited at once. It applies where an overloaded site refuses anyway: before a transaction's first write or lock.
+1.5 s once 32 have waited at once, if their statement has completed meanwhile. It applies where an overloaded site refuses anyway: before a transaction's first write or lock.
 
 | CPU time of an update; clients at each site; steal under 1% | Before | After |
 | --- | --- | --- |
@@ -25,8 +25,11 @@ Failed attempts:
 | No limit for a statement that has not completed yet | Its first 300 executions ran at once, for 14 s |
 | Eight such executions at once, and the others after the timeout | At 200 ms each, none had completed by then |
 | Refuse only while 32 wait | The last 31 of an overload ran at once, and took over 3 s |
+| Hold the permit through the whole statement | The independent test of this fix got refusals at an idle site, behind calls that waited for an advisory lock. A wait now returns the permit |
+| Limit each transaction of a procedure | The same test got partly committed calls. Only the first is limited now |
+| Keep the cost by syntax tree | The same test escaped the limit with varying literals and comments. The normalized text is the key now |
 
 Cost: from 32 waiting clients, a batch job of statements under 1 s gets 53000 where each statement took seconds before. Many first executions of one statement start up to 1.5 s later.
-A statement whose cost rises abruptly, as with other parameters, is limited only from its next completion.
+A statement whose cost rises abruptly, as with other parameters, is limited only from its next completion. Nothing limits the work after a wait for a lock.
 
-Test: `CostlyUpdateLimiterTest` and `CostlyUpdateRefusalTest`.
+Test: `CostlyUpdateLimiterTest`, `CostlyRoutineTest` and `CostlyUpdateRefusalTest`.

@@ -2,15 +2,19 @@ package dev.ordo.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import dev.ordo.coordinator.admission.CostlyUpdateLimiter;
 import dev.ordo.coordinator.admission.WorkerWaits;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.PlannedExecution;
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ProcedureProgress;
+import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.activity.StatementTexts;
 import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.commit.DiskFullGuard;
 import dev.ordo.transaction.lock.LockParticipant;
@@ -93,20 +97,33 @@ final class StatementLoop {
     }
 
     private QueryResult runUpdateOnWorker(StatementCall call) {
+        ProcedureProgress progress = state.context.findProcedureProgress();
+        if (progress != null && progress.start != null) {
+            return runAttempts(call, BlockingMode.BLOCKING); // A refusal would leave the call partly committed.
+        }
         CostlyUpdateLimiter limiter = state.services.admission().costlyUpdates;
-        int statementHash = System.identityHashCode(call.statement().getStatement());
+        int statementHash = computeCostHash(call.statement());
         CostlyUpdateLimiter.Permit permit =
                 restartCount == 0 && isRefusable() ? acquirePermit(limiter, statementHash) : null;
+        Runnable release = permit == null ? () -> {} : () -> limiter.releasePermit(permit);
         try {
             long startCpuNanos = CostlyUpdateLimiter.getThreadCpuNanos();
-            QueryResult result = runAttempts(call, BlockingMode.BLOCKING);
+            // A statement that waits for a lock or sleeps uses no core.
+            QueryResult result =
+                    WorkerWaits.callWithWaitAction(release, () -> runAttempts(call, BlockingMode.BLOCKING));
             limiter.recordCost(statementHash, CostlyUpdateLimiter.getThreadCpuNanos() - startCpuNanos);
             return result;
         } finally {
-            if (permit != null) {
-                limiter.releasePermit(permit);
-            }
+            release.run();
         }
+    }
+
+    /** Statements that differ only in constants or comments share a hash. The body of DO is one constant, so only its numbers are left out. */
+    private static int computeCostHash(PreparedSql statement) {
+        String text = statement.getStatement() instanceof Statement.Do
+                ? CharMatcher.inRange('0', '9').removeFrom(statement.getText())
+                : StatementTexts.getNormalizedText(statement);
+        return text.hashCode();
     }
 
     private CostlyUpdateLimiter.Permit acquirePermit(CostlyUpdateLimiter limiter, int statementHash) {

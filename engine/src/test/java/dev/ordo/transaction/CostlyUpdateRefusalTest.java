@@ -33,11 +33,13 @@ class CostlyUpdateRefusalTest {
             try {
                 queueOtherUpdates(client.getTransaction().state.services.admission().costlyUpdates, threads);
                 client.getTransaction().countQueueWait(Duration.ofSeconds(2).toNanos());
+                writer.execute(COSTLY_INSERT);
 
-                assertThat(catchError(() -> client.execute(COSTLY_INSERT)).code())
+                assertThat(catchError(() -> client.execute(COSTLY_INSERT.replace("20000", "20001") + " /* trace */"))
+                                .code())
                         .isEqualTo("53000");
                 client.rollback();
-                writer.run(COSTLY_INSERT);
+                writer.commit();
             } finally {
                 isLoadStopped.set(true);
             }

@@ -30,6 +30,9 @@ public final class CostlyUpdateLimiter {
     /** An update that runs for this long beyond its cost is waiting, or is costlier than expected, and no longer counts. */
     private static final long PERMIT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** An older cost does not justify a refusal: the statement's running executions may be far longer ones. */
+    private static final long COST_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** In place of the cost of a statement that has no slot. */
@@ -64,6 +67,9 @@ public final class CostlyUpdateLimiter {
     /** Direct-mapped by a statement's hash. A slot has that hash in its upper half, and the CPU time in nanoseconds in its lower half. */
     private final AtomicLongArray costSlots = new AtomicLongArray(SLOT_COUNT);
 
+    /** By slot: when its cost was recorded. */
+    private final AtomicLongArray completionNanos = new AtomicLongArray(SLOT_COUNT);
+
     private final SequencedSet<Permit> waitingPermits = new LinkedHashSet<>();
     private final Set<Permit> grantedPermits = new HashSet<>();
     private long grantedNanos;
@@ -85,6 +91,7 @@ public final class CostlyUpdateLimiter {
 
     /** Records that the statement with statementHash has taken cpuNanos. */
     public void recordCost(int statementHash, long cpuNanos) {
+        completionNanos.set(statementHash & (SLOT_COUNT - 1), clock.getAsLong());
         setCost(statementHash, Math.clamp(cpuNanos, 0, Integer.MAX_VALUE));
     }
 
@@ -136,6 +143,11 @@ public final class CostlyUpdateLimiter {
                 ((long) statementHash << Integer.SIZE) | Integer.toUnsignedLong(costNanos));
     }
 
+    private boolean hasRecentLimitedCost(int statementHash) {
+        return isLimited(findCostNanos(statementHash))
+                && clock.getAsLong() - completionNanos.get(statementHash & (SLOT_COUNT - 1)) < COST_LIFETIME_NANOS;
+    }
+
     private static boolean isLimited(long costNanos) {
         return costNanos >= MIN_COST_NANOS && costNanos <= MAX_COST_NANOS;
     }
@@ -150,9 +162,9 @@ public final class CostlyUpdateLimiter {
         }
     }
 
-    /** A statement of unknown cost may be a batch job, and a few clients, such as a parallel import, are slowed by the wait itself. */
+    /** A statement without a recent cost may be a batch job, and a few clients, such as a parallel import, are slowed by the wait itself. */
     private synchronized boolean tryGrantAfterTimeout(Permit permit) {
-        if (!permit.isGranted && (!isOverloaded || !isLimited(findCostNanos(permit.statementHash)))) {
+        if (!permit.isGranted && (!isOverloaded || !hasRecentLimitedCost(permit.statementHash))) {
             grantPermit(permit);
         }
         return permit.isGranted;

@@ -1,9 +1,6 @@
 package dev.ordo.transaction.activity;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.ordo.sql.PreparedSql;
-import dev.ordo.sql.ast.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,16 +36,8 @@ public final class StatementStatistics {
 
     private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
 
-    /** Statements that share a plan share the syntax tree too, so a repeated text is not scanned again. */
-    private final Cache<Statement, String> queriesByTree = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .weakKeys()
-            .maximumSize(MAX_ENTRY_COUNT)
-            .build();
-
     public Entry getEntry(int userOid, PreparedSql sql) {
-        return getEntry(
-                new Key(userOid, queriesByTree.get(sql.getStatement(), _ -> StatementTexts.normalize(sql.getText()))));
+        return getEntry(new Key(userOid, StatementTexts.getNormalizedText(sql)));
     }
 
     /** Returns entry, or its successor if it has been reset or evicted. */

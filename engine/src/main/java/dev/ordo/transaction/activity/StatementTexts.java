@@ -1,5 +1,7 @@
 package dev.ordo.transaction.activity;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.parser.Lexer;
@@ -10,8 +12,21 @@ import java.util.Locale;
 /** Prepares a client's SQL for monitoring. */
 public final class StatementTexts {
     private static final int MAX_LENGTH = 2048;
+    private static final int MAX_CACHED_COUNT = 5000;
+
+    /** Statements that share a plan share the syntax tree too, so a repeated text is not scanned again. */
+    private static final Cache<Statement, String> TEXTS_BY_TREE = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .weakKeys()
+            .maximumSize(MAX_CACHED_COUNT)
+            .build();
 
     private StatementTexts() {}
+
+    /** As {@link #normalize}, for the text of sql. */
+    public static String getNormalizedText(PreparedSql sql) {
+        return TEXTS_BY_TREE.get(sql.getStatement(), _ -> normalize(sql.getText()));
+    }
 
     public static String truncate(String text) {
         return text.length() <= MAX_LENGTH

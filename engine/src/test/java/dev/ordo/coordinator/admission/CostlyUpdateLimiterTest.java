@@ -45,6 +45,16 @@ class CostlyUpdateLimiterTest {
     }
 
     @Test
+    void refusesNoStatementThatHasNotCompletedLately() {
+        limiter.recordCost(OTHER, Duration.ofMillis(50).toNanos());
+        nowNanos.addAndGet(Duration.ofSeconds(2).toNanos());
+        occupyCores(limiter);
+
+        assertThat(tryAcquire(OTHER)).isNotNull();
+        assertThat(tryAcquire(COSTLY)).isNull();
+    }
+
+    @Test
     void refusesNothingOfAFewClients() {
         CostlyUpdateLimiter tolerant = new CostlyUpdateLimiter(2, 2, nowNanos::get);
         occupyCores(tolerant);
