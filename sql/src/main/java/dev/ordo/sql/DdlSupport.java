@@ -13,6 +13,7 @@ import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.type.SqlType;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -137,6 +138,9 @@ public interface DdlSupport {
     /** Passes the rows of query, which is stored in view, to consumer. It runs as the owner of view. */
     void runQueryAsOwner(Catalog catalog, Table view, BoundQuery query, Consumer<@Nullable Object[]> consumer);
 
-    /** Returns whether a function or trigger that the statement has called has begun DDL or setval. */
-    boolean hasNestedCatalogChange();
+    /**
+     * Returns the oids of the sequences on which the statement's functions and triggers have begun setval, and {@link
+     * dev.ordo.sql.catalog.CatalogEditor#ANY_OID} if they have begun DDL.
+     */
+    Set<Integer> listNestedCatalogChanges();
 }

@@ -8,10 +8,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Changes the catalog within one statement. Each change is written to the transaction at once. */
 public final class CatalogEditor {
+    /** Stands for a change of any objects. */
+    public static final int ANY_OID = -1;
+
     private static final byte[] DELETED = {};
     private static final int MAX_LISTED_CHANGE_COUNT = 64;
 
@@ -23,7 +26,7 @@ public final class CatalogEditor {
 
     private final KeyValueTransaction transaction;
     private final IdAllocator ids;
-    private final BooleanSupplier hasNestedChange;
+    private final Supplier<Set<Integer>> nestedChanges;
     private final CatalogVersion parentVersion;
     private final CatalogSizes parentSizes;
     private final Set<Integer> changedOids = new TreeSet<>();
@@ -39,13 +42,13 @@ public final class CatalogEditor {
     }
 
     public CatalogEditor(KeyValueTransaction transaction, Catalog catalog, IdAllocator ids) {
-        this(transaction, catalog, ids, () -> false);
+        this(transaction, catalog, ids, Set::of);
     }
 
-    /** @param hasNestedChange whether a function that the statement has called may have changed the catalog through another editor */
+    /** @param nestedChanges returns the oids of the sequences that the statement's functions may have changed through another editor, or ANY_OID */
     public CatalogEditor(
-            KeyValueTransaction transaction, Catalog catalog, IdAllocator ids, BooleanSupplier hasNestedChange) {
-        this.hasNestedChange = hasNestedChange;
+            KeyValueTransaction transaction, Catalog catalog, IdAllocator ids, Supplier<Set<Integer>> nestedChanges) {
+        this.nestedChanges = nestedChanges;
         this.ids = ids;
         this.transaction = transaction;
         this.parentVersion = catalog.getVersion();
@@ -89,7 +92,7 @@ public final class CatalogEditor {
 
     /** Adds {@code object}, or replaces the object with its oid. */
     public void put(CatalogObject object) {
-        checkVersionIsCurrent();
+        adoptNestedChanges(object.oid());
         byte[] value = CatalogCodec.encode(object);
         checkGrowth(object.oid(), value.length);
         transaction.put(CatalogKeys.encodeObjectKey(object.oid()), value);
@@ -110,27 +113,44 @@ public final class CatalogEditor {
 
     /** Removes the object with {@code oid}. */
     public void remove(int oid) {
-        checkVersionIsCurrent();
+        adoptNestedChanges(oid);
         transaction.delete(CatalogKeys.encodeObjectKey(oid));
         recordChange(oid, DELETED, catalog.objects.withoutObject(oid));
     }
 
-    /** The next version would omit the changes of another editor, and so would the catalogs that the sites derive from it. */
-    private void checkVersionIsCurrent() {
-        if (hasNestedChange.getAsBoolean()
-                && !VersionEntry.decode(Objects.requireNonNull(transaction.getUnrecorded(CatalogKeys.VERSION)))
-                        .version()
-                        .digest()
-                        .equals(version.digest())) {
+    /**
+     * Takes over the sequences that setval has changed through another editor, before a change of the object with oid. The next version
+     * would otherwise omit them, and so would the catalogs that the sites derive from it. Raises 0A000 if the statement may hold an
+     * outdated object: after nested DDL, or if oid is one of those sequences.
+     */
+    private void adoptNestedChanges(int oid) {
+        Set<Integer> nestedOids = nestedChanges.get();
+        if (nestedOids.isEmpty()) {
+            return;
+        }
+        CatalogVersion stored = VersionEntry.decode(
+                        Objects.requireNonNull(transaction.getUnrecorded(CatalogKeys.VERSION)))
+                .version();
+        boolean isCurrent = stored.digest().equals(version.digest());
+        if (nestedOids.contains(oid) || (!isCurrent && nestedOids.contains(ANY_OID))) {
             throw SqlException.unsupported(
-                            "DDL, TRUNCATE or setval in a function that this statement calls before its last change")
+                            "DDL or TRUNCATE, or setval of a sequence that it alters, in a function that this statement calls before its last change")
                     .withHint("Split the statement, or add the column first and fill it with UPDATE.");
+        }
+        if (!isCurrent) {
+            version = stored.withNextIds(version.nextOid(), version.nextStorageId());
+            for (int sequenceOid : nestedOids) {
+                byte[] value =
+                        Objects.requireNonNull(transaction.getUnrecorded(CatalogKeys.encodeObjectKey(sequenceOid)));
+                catalog = new Catalog(version, catalog.objects.withObject(CatalogCodec.decode(value, catalog)));
+            }
+            changedOids.addAll(nestedOids);
         }
     }
 
     /** Raises 55006 if another editor has changed a table that this one has changed. */
     public void checkTablesUnchanged() {
-        for (int oid : hasNestedChange.getAsBoolean() ? changedOids : Set.<Integer>of()) {
+        for (int oid : nestedChanges.get().contains(ANY_OID) ? changedOids : Set.<Integer>of()) {
             if (catalog.findObject(oid) instanceof Table table
                     && !Arrays.equals(
                             CatalogCodec.encode(table), transaction.getUnrecorded(CatalogKeys.encodeObjectKey(oid)))) {

@@ -56,7 +56,7 @@ final class DdlContext {
         this.execution = execution;
         this.support = support;
         this.editor =
-                new CatalogEditor(transaction, catalog, execution.getIdAllocator(), support::hasNestedCatalogChange);
+                new CatalogEditor(transaction, catalog, execution.getIdAllocator(), support::listNestedCatalogChanges);
         this.access = new AccessControl(catalog, catalog.getRole(execution.getRoleName()));
         this.searchPath = Catalog.expandSearchPath(execution.getSearchPath(), execution.getRoleName()).stream()
                 .filter(access::maySearchSchema)

@@ -72,8 +72,8 @@ final class DdlServices implements DdlSupport {
     }
 
     @Override
-    public boolean hasNestedCatalogChange() {
-        return execution.getCatalogChangeCount() != initialChangeCount;
+    public Set<Integer> listNestedCatalogChanges() {
+        return execution.listCatalogChanges(initialChangeCount);
     }
 
     /** Returns the environment of catalog, and makes the execution see the statement's changes so far. */

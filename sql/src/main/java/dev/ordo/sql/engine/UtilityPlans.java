@@ -5,6 +5,7 @@ import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.SessionStatement;
+import dev.ordo.sql.catalog.CatalogEditor;
 import dev.ordo.sql.ddl.DdlExecutor;
 import dev.ordo.sql.executor.CompletedResult;
 import dev.ordo.sql.executor.Execution;
@@ -63,7 +64,8 @@ final class UtilityPlans {
                 execution.reportRoutineDdl(text);
             }
             execution.checkWriteAllowed("DDL");
-            execution.beginCatalogChange();
+            execution.prepareCatalogChange();
+            execution.beginCatalogChange(CatalogEditor.ANY_OID);
             String tag = DdlExecutor.execute(
                     statement,
                     text,

@@ -3,11 +3,13 @@ package dev.ordo.sql.executor;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogContext;
+import dev.ordo.sql.catalog.CatalogEditor;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.CodeAuthors;
 import dev.ordo.sql.catalog.ExportView;
@@ -92,6 +94,10 @@ public final class Execution extends ForwardingContext implements CatalogContext
     private boolean isWorkMetered;
     private int depth;
     private int catalogChangeCount;
+
+    /** The value of catalogChangeCount at the last {@link #beginCatalogChange} of each oid. */
+    private @Nullable Map<Integer, Integer> lastChangeByOid;
+
     private long memoryBytes;
     private long reservedBytes;
     private long reservedValueBytes;
@@ -207,11 +213,25 @@ public final class Execution extends ForwardingContext implements CatalogContext
         reloadSettings();
     }
 
-    /** Call it before DDL or setval. The DDL that has called their function may have changed the catalog. */
-    public void beginCatalogChange() {
-        if (catalogChangeCount++ > 0 && !isReplay) {
+    /** Call it before DDL or setval reads the catalog. The DDL that has called their function may have changed that. */
+    public void prepareCatalogChange() {
+        if (catalogChangeCount > 0 && !isReplay) {
             reloadCatalog();
         }
+    }
+
+    /** Announces setval on the sequence with oid, or DDL if oid is {@link CatalogEditor#ANY_OID}. */
+    public void beginCatalogChange(int oid) {
+        lastChangeByOid = lastChangeByOid != null ? lastChangeByOid : new HashMap<>();
+        lastChangeByOid.put(oid, ++catalogChangeCount);
+    }
+
+    /** Returns the arguments of the calls of {@link #beginCatalogChange} after the first skippedCount. */
+    public Set<Integer> listCatalogChanges(int skippedCount) {
+        return lastChangeByOid == null || skippedCount == catalogChangeCount
+                ? Set.of()
+                : Set.copyOf(Maps.filterValues(lastChangeByOid, count -> count > skippedCount)
+                        .keySet());
     }
 
     /** Returns the number of calls of {@link #beginCatalogChange}. */

@@ -189,8 +189,9 @@ public final class StatefulFunctions {
 
     private static Object setSequenceValue(Execution execution, @Nullable Object[] arguments, boolean reservesRange) {
         execution.checkWriteAllowed("setval");
-        execution.beginCatalogChange();
+        execution.prepareCatalogChange();
         Sequence sequence = getSequence(execution, arguments[0], Privilege.UPDATE);
+        execution.beginCatalogChange(sequence.oid());
         execution.getAccessControl().checkPrivilege(sequence, Privilege.UPDATE);
         Long value = (Long) requireNonNull(arguments[1]);
         boolean isCalled = arguments.length < 3 || (Boolean) requireNonNull(arguments[2]);
