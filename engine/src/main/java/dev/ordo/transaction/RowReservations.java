@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.executor.expression.RowVersions;
+import dev.ordo.sql.executor.table.RowChanges;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.lock.RowClaims;
@@ -74,6 +75,10 @@ public final class RowReservations {
                 || state.executor.runAttempt(
                         current,
                         BlockingMode.BLOCKING,
-                        () -> RowVersions.areCurrent(versions, current, current::loadCurrentCatalog));
+                        () -> RowVersions.areCurrent(
+                                versions,
+                                current,
+                                key -> RowChanges.of(current.loadCurrentCatalog())
+                                        .isRowKey(key)));
     }
 }

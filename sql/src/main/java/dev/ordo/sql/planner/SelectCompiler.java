@@ -10,6 +10,7 @@ import dev.ordo.sql.executor.expression.RowsUnchanged;
 import dev.ordo.sql.executor.operator.LockRows;
 import dev.ordo.sql.executor.operator.ProjectSet;
 import dev.ordo.sql.executor.sort.Ordering;
+import dev.ordo.sql.executor.table.RowChanges;
 import dev.ordo.sql.planner.optimizer.EvaluationOrder;
 import dev.ordo.sql.planner.optimizer.LogicalPlan;
 import dev.ordo.sql.planner.optimizer.NamedValue;
@@ -132,7 +133,10 @@ final class SelectCompiler {
         if (position.isOutermost() && !query.locking().isEmpty()) {
             targets.add(new NamedValue("", versions));
         }
-        return keys.isEmpty() ? null : new RowsUnchanged(versions);
+        return keys.isEmpty()
+                ? null
+                : new RowsUnchanged(
+                        versions, (catalog, key) -> RowChanges.of(catalog).isRowKey(key));
     }
 
     /** Keeps IN as a comparison, since its left side may be a grouping key that a subquery could not refer to. */

@@ -2,15 +2,21 @@ package dev.ordo.sql.executor.expression;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.type.Types;
 import java.util.List;
+import java.util.function.BiPredicate;
 
 /** Whether the transaction has left the rows of a {@link RowVersions} as they were when its cursor was opened. */
 public final class RowsUnchanged extends Scalar {
-    public RowsUnchanged(RowVersions versions) {
+    private final BiPredicate<Catalog, byte[]> isRowKey;
+
+    /** isRowKey returns whether a key belongs to a table of a catalog. */
+    public RowsUnchanged(RowVersions versions, BiPredicate<Catalog, byte[]> isRowKey) {
         super(Types.BOOL, "ROWS UNCHANGED", false, List.of(versions));
+        this.isRowKey = isRowKey;
     }
 
     @Override
@@ -19,7 +25,7 @@ public final class RowsUnchanged extends Scalar {
                 || RowVersions.areCurrent(
                         requireNonNull(operands[0].evaluate(frame)),
                         frame.execution.getTransaction(),
-                        frame.execution::getCatalog);
+                        key -> isRowKey.test(frame.execution.getCatalog(), key));
     }
 
     @Override
