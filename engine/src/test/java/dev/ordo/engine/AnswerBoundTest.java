@@ -25,9 +25,9 @@ class AnswerBoundTest {
 
     @Test
     void leavesTimeForColdCodeWhenRefusingBeforeFirstLease() {
-        site.isOutboundBlocked = true;
         site.isWithoutSequencer = true;
         site.restartAt(site.engine.getAppliedSeqno());
+        cluster.runFor(Duration.ofSeconds(5));
         TestClient client = cluster.connect(3);
         long startNanos = cluster.getNanoTime();
 

@@ -35,22 +35,24 @@ class CostlyRoutineTest {
         WireClient holder = connect();
         holder.queryRows("CREATE TABLE totals (total bigint)");
         holder.queryRows("""
-                CREATE PROCEDURE add_total(row_count int) LANGUAGE plpgsql AS $$ BEGIN
-                    IF row_count = 0 THEN PERFORM pg_advisory_xact_lock_shared(1); END IF;
-                    INSERT INTO totals SELECT count(md5(n::text)) FROM generate_series(1, row_count) n;
+                CREATE PROCEDURE add_total() LANGUAGE plpgsql AS $$ BEGIN
+                    PERFORM pg_advisory_xact_lock_shared(1);
+                    INSERT INTO totals SELECT count(md5(n::text))
+                    FROM generate_series(1, current_setting('shop.row_count', true)::int) n;
                 END $$""");
-        holder.queryRows("CALL add_total(100000)");
+        holder.queryRows("SET shop.row_count = 300000");
+        holder.queryRows("CALL add_total()");
         holder.queryRows("SELECT pg_advisory_lock(1)");
         List<WireClient> callers = new ArrayList<>();
         for (int index = 0; index < CLIENT_COUNT; index++) {
             callers.add(connect());
         }
         for (WireClient caller : callers) {
-            caller.add('Q', "CALL add_total(0)").send();
+            caller.add('Q', "CALL add_total()").send();
         }
         long endNanos = System.nanoTime() + Duration.ofSeconds(2).toNanos();
         while (System.nanoTime() - endNanos < 0) {
-            holder.queryRows("CALL add_total(100000)");
+            holder.queryRows("CALL add_total()");
         }
 
         holder.queryRows("SELECT pg_advisory_unlock(1)");
