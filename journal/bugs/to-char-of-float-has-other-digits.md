@@ -1,18 +1,17 @@
-# to_char of a float had other digits than in PostgreSQL
+# to_char of a float has other digits than in PostgreSQL
 
-Status: fixed
+Status: open
 
 Found by PostgreSQL's regression suite at 784a217.
 
-Symptom: `to_char(0.1::real, '0.999999999')` gave 0.100000001 instead of 0.10000, and -0.01 lost its sign with the template `0.9`.
+Symptom: `to_char(0.1::real, '0.999999999')` gives 0.100000001 instead of 0.10000, and -0.01 loses its sign with the template `0.9`.
 
-Cause: the exact binary value was formatted like a `numeric`.
+Cause: the exact binary value is formatted like a `numeric`.
 
-Fix: from cluster version 6 on, the fraction ends at the type's precision, and a rounded zero keeps its sign. The finalization rebuilds each index whose routines may make such a call.
+Failed attempts: the first correction [outdated indexes](upgrade-outdates-to-char-index.md). The second took effect at cluster version 6, whose finalization rebuilt them.
+The independent test of the fixes at 60fc5a97 then lost rows through a partition key with an immutable wrapper, and through a quoted body whose float came from another routine.
+A finalization cannot move rows between partitions, or correct generated values and checks, so that attempt is undone too.
 
-Failed attempts: the same change without a rebuild [outdated indexes](upgrade-outdates-to-char-index.md).
+Workaround: for PostgreSQL's number of digits, shorten the template to 15 digits, or 6 for `real`.
 
-Cost: a quoted body has no types, so its index is also rebuilt for a `numeric` with a fraction in the template, for a template that is no literal, and for `EXECUTE`.
-Stored generated values keep their digits, and a view from before the finalization formats a `real` as a `float8`.
-
-Test: `CorrectedIndexTest`, and `PostgresComparisonTest`, which no longer excepts these calls.
+Test: `EarlierDefinitionsTest.toCharOfAFloatHasTheDigitsOfPostgres` is expected to fail. `CorrectedIndexTest` has the partition key.

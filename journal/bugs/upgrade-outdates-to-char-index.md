@@ -10,6 +10,6 @@ Cause: `to_char` had been given PostgreSQL's limit of digits, and its sign of a 
 
 Fix: that change is undone.
 
-Cost: the difference from PostgreSQL stayed until [cluster version 6](to-char-of-float-has-other-digits.md).
+Cost: the documented difference from PostgreSQL stays.
 
 Test: `EarlierDefinitionsTest`.

@@ -35,7 +35,7 @@ visible `tableoid`.
 | Functions that return `EXPLAIN` output | 12 |
 | Ties that the query leaves unordered | 12 |
 | A table's file number (5), the database's name, the temporary schema, a sequence's reserved block | 8 |
-| `to_char` of a float beyond 15 digits. A fix was [undone](../bugs/upgrade-outdates-to-char-index.md), and [returned](../bugs/to-char-of-float-has-other-digits.md) with cluster version 6 | 2 |
+| `to_char` of a float beyond 15 digits. A fix was [undone](../bugs/upgrade-outdates-to-char-index.md) | 2 |
 | The tag of `CREATE TABLE AS EXECUTE ... WITH NO DATA`, which in PostgreSQL differs from that without `EXECUTE` | 2 |
 
 | The 116 that only Ordo accepts | Count |
@@ -63,7 +63,7 @@ The suite hardly counts the calls of volatile functions. 184 statements that do 
 | Difference | Reason |
 | --- | --- |
 | `right` at the lowest integer; `age` in a repeated hour | PostgreSQL overflows, and gives `-1 mons +30 days 23:20:00` for 20 minutes |
-| `hashtext`; the last digit of transcendental functions | Stored indexes depend on the values |
+| `hashtext`; `to_char` of a float; the last digit of transcendental functions | Stored indexes depend on the values |
 | `N'...'` keeps trailing spaces; a client's row limit does not stop a query with side effects | A change would silently drop data or writes of existing programs |
 | TRUNCATE under a cursor; `FOR UPDATE` in a read-only transaction; untyped parameters; arguments beside an infinite date | PostgreSQL only raises an error, and Ordo's result is consistent |
 | Volatile calls in the select list of `EXISTS`, and in a set-returning SQL function under a limit | The counts follow from PostgreSQL's plans. Not attempted |

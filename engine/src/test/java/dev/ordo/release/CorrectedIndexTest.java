@@ -40,8 +40,8 @@ class CorrectedIndexTest {
             make_timestamptz(2013, 1, 1, 0, 0, 0, code)::text;             true
             (t - '2013-06-01 10:00 MSK'::timestamptz)::text;               true
             substring(code FROM code);                                     true
-            to_char(length(code) / 3.0::float8, 'FM990');                  true
-            to_char(sqrt(length(code)), '990.00');                         true
+            to_char(length(code) / 3.0::float8, 'FM990');                  false
+            to_char(sqrt(length(code)), '990.00');                         false
             to_char(length(code), 'FM0000');                               false
             to_char(t AT TIME ZONE 'UTC', 'YYYY-MM-DD HH24:MI:SS.MS');     false
             date_trunc('day', t, 'Europe/Zurich')::text;                   false
@@ -63,21 +63,14 @@ class CorrectedIndexTest {
     }
 
     @Test
-    void indexOnToCharOfAFloatGetsTheDigitsOfPostgres() {
-        client.run("CREATE FUNCTION format_delay(delay float8) RETURNS text IMMUTABLE RETURN to_char(delay, '0.9')");
-        client.run("CREATE TABLE trips (delay float8)");
-        client.run("CREATE UNIQUE INDEX ON trips (format_delay(delay))");
-        client.run("INSERT INTO trips VALUES (-0.01)");
-        String query = "SELECT format_delay(-0.01), to_char(0.1::real, '0.999999999')";
-        assertThat(client.run(query)).containsExactly(" 0.0, 0.100000001");
-
-        finalizeAndRebuild();
-        assertThat(client.run(query)).containsExactly("-0.0, 0.10000");
-        assertThat(client.run("SELECT count(*) FROM trips WHERE format_delay(delay) = '-0.0'"))
+    void partitionKeyWithToCharOfAFloatKeepsItsValues() {
+        client.run("CREATE FUNCTION get_band(delay float8) RETURNS text IMMUTABLE RETURN to_char(delay, 'FM990')");
+        client.run("CREATE TABLE trips (delay float8) PARTITION BY LIST (get_band(delay))");
+        client.run("CREATE TABLE punctual_trips PARTITION OF trips FOR VALUES IN ('0')");
+        client.run("INSERT INTO trips VALUES (-0.2)");
+        cluster.finalizeUpgrade();
+        assertThat(client.run("SELECT count(*) FROM trips WHERE get_band(delay) = get_band(-0.2)"))
                 .containsExactly("1");
-        assertThat(catchError(() -> client.run("INSERT INTO trips VALUES (-0.02)"))
-                        .code())
-                .isEqualTo("23505");
     }
 
     @Test

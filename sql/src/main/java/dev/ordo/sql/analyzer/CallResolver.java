@@ -64,12 +64,9 @@ final class CallResolver {
     CallResolver(ExpressionAnalyzer expressions, Expression.FunctionCall call) {
         this.expressions = expressions;
         this.analyzer = expressions.analyzer;
+        this.functions = analyzer.context.functions();
         this.call = call;
         this.name = call.name().name();
-        // Release 0.4.0 lacks to_char(real, text).
-        this.functions = name.equals("to_char") && analyzer.catalog.hasVersion5Semantics()
-                ? analyzer.context.functions().withoutOverloads(name, Types.FLOAT4)
-                : analyzer.context.functions();
         List<Routine> visibleRoutines = analyzer.catalog.getRoutines(call.name(), analyzer.context.searchPath());
         this.routines =
                 visibleRoutines.isEmpty() && call.name().schema() == null && ExtensionFunctions.NAMES.contains(name)

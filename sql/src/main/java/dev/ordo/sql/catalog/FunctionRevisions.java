@@ -7,7 +7,6 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.parser.Lexer;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.type.Casts;
-import dev.ordo.sql.type.TypeKind;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -66,11 +65,7 @@ public final class FunctionRevisions {
                     "\\bnullif\\b(?!" + FIRST_ARGUMENT
                             + "'[^']*+'\\s*+\\))|\\bexecute\\b|\\bdate\"?\\s*+\\([\\s(]*+(\\w?&?'|\\$\\D)"));
 
-    // Templates of numbers, without and with a fraction. No element of a date template has the digit 0 or 9.
-    private static final Pattern NUMBER_TEMPLATE = Pattern.compile("[09]");
-    private static final Pattern FRACTION_TEMPLATE = Pattern.compile("[.Dd][09]");
     private static final Pattern MSK_NAME = Pattern.compile("(?i)(?<![a-z])msk\\b");
-    private static final Pattern FLOAT_TYPE_NAME = Pattern.compile("(?i)\\b(real|float[48]?|double)\\b");
 
     /** A correction, the calls in a bound tree that it can affect, and the same for the text of a quoted body. */
     private record Change(int revision, Predicate<BoundExpression.Call> affectsCall, Pattern affectedText) {
@@ -108,13 +103,13 @@ public final class FunctionRevisions {
         if (index.getExpressions().isEmpty()) {
             return false;
         }
-        // The migration to cluster version 5 has rebuilt the indexes that it has found.
-        boolean mayBeMissed = CHANGES.stream().noneMatch(change -> change.affectsIndex(index, catalog));
+        // The migration to cluster version 5 has rebuilt the indexes that CHANGES find.
         return parsesInterval(index, catalog)
                 || mayCallHiddenRoutine(index, catalog)
-                || ReachableRoutines.listForIndex(index, catalog).stream()
-                        .anyMatch(routine -> routine.listTrees().stream().anyMatch(tree -> formatsFloat(tree, catalog))
-                                || (routine.findStandardBody(catalog) == null && hasChangedCall(routine, mayBeMissed)));
+                || (ReachableRoutines.listForIndex(index, catalog).stream()
+                                .anyMatch(
+                                        routine -> routine.findStandardBody(catalog) == null && hasChangedCall(routine))
+                        && CHANGES.stream().noneMatch(change -> change.affectsIndex(index, catalog)));
     }
 
     /** Returns whether index casts a text of its row to an interval. Its keys may then differ from the values of a session with another IntervalStyle. */
@@ -126,35 +121,18 @@ public final class FunctionRevisions {
                                 .isEmpty());
     }
 
-    private static boolean formatsFloat(StoredTree tree, Catalog catalog) {
-        return BoundTrees.findAll(tree.decode(catalog), BoundExpression.Call.class).stream()
-                .anyMatch(call -> call.function().name().equals("to_char")
-                        && call.arguments().getFirst().type().kind() == TypeKind.FLOAT);
-    }
-
-    /** Searches the quoted body of routine for {@code to_char} of a float and, if includesEarlierChanges, for the calls of all CHANGES. */
-    private static boolean hasChangedCall(Routine routine, boolean includesEarlierChanges) {
+    /** Searches the tokens of the quoted body of routine for the calls that CHANGES affect. */
+    private static boolean hasChangedCall(Routine routine) {
         List<Token> tokens;
         try {
             tokens = Lexer.tokenize(routine.body());
         } catch (SqlException _) {
             return false; // It has never computed a key.
         }
-        Pattern floatTemplate = FLOAT_TYPE_NAME.matcher(routine.body()).find()
-                        || routine.parameters().stream()
-                                .anyMatch(parameter ->
-                                        parameter.type().scalarType().kind() == TypeKind.FLOAT)
-                ? NUMBER_TEMPLATE
-                : FRACTION_TEMPLATE;
         return tokens.stream()
-                        .anyMatch(token -> token.is("execute")
-                                || (includesEarlierChanges
-                                        && token.kind() == Token.Kind.STRING
-                                        && MSK_NAME.matcher(token.text()).find()))
-                || QuotedCall.listCalls(tokens).stream()
-                        .anyMatch(
-                                call -> (call.name().equals("to_char") && call.mayMatch(1, floatTemplate.asPredicate()))
-                                        || (includesEarlierChanges && mayBeCorrected(call)));
+                        .anyMatch(token -> token.kind() == Token.Kind.STRING
+                                && MSK_NAME.matcher(token.text()).find())
+                || QuotedCall.listCalls(tokens).stream().anyMatch(FunctionRevisions::mayBeCorrected);
     }
 
     private static boolean mayBeCorrected(QuotedCall call) {

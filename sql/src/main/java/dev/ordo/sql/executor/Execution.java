@@ -621,11 +621,6 @@ public final class Execution extends ForwardingContext implements CatalogContext
         return overridingZone != null ? overridingZone : context.getTimeZone();
     }
 
-    @Override
-    public boolean hasVersion5Semantics() {
-        return catalog.hasVersion5Semantics();
-    }
-
     /** Returns whether the keys of an index are being computed, which must not depend on the session's IntervalStyle. */
     public boolean usesDefaultIntervalStyle() {
         return isMaintainingIndex && !catalog.hasVersion5Semantics();

@@ -14,11 +14,6 @@ public interface FunctionContext extends ValueContext {
     /** Returns 64 random bits, for {@code random()} and {@code gen_random_uuid()}. */
     long nextRandomLong();
 
-    /** Returns whether a function must give the result of release 0.4.0. */
-    default boolean hasVersion5Semantics() {
-        return false;
-    }
-
     /** Returns an object that only the running statement has, and that refers to nothing; or null outside one. */
     default @Nullable Object getStatementToken() {
         return null;

@@ -35,18 +35,6 @@ public final class FunctionRegistry {
         return new FunctionRegistry(extended);
     }
 
-    /** Returns a registry that lacks the overloads of name whose first parameter has firstType. */
-    public FunctionRegistry withoutOverloads(String name, SqlType firstType) {
-        Map<String, List<FunctionDefinition>> reduced = new HashMap<>(overloadsByName);
-        reduced.put(
-                name,
-                getOverloads(name).stream()
-                        .filter(overload ->
-                                !overload.parameterTypes().getFirst().isSameAs(firstType))
-                        .toList());
-        return new FunctionRegistry(reduced);
-    }
-
     /** Returns the overloads of {@code name}, possibly none. */
     public List<FunctionDefinition> getOverloads(String name) {
         return overloadsByName.getOrDefault(name, List.of());

@@ -1,6 +1,5 @@
 package dev.ordo.sql.function;
 
-import static dev.ordo.sql.type.Types.FLOAT4;
 import static dev.ordo.sql.type.Types.FLOAT8;
 import static dev.ordo.sql.type.Types.INT4;
 import static dev.ordo.sql.type.Types.INT8;
@@ -11,7 +10,6 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
-import dev.ordo.sql.type.Numerics;
 import dev.ordo.sql.type.SqlType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -33,36 +31,20 @@ final class NumberTemplates {
     private NumberTemplates() {}
 
     static void register(Definitions all) {
-        for (SqlType type : List.of(INT4, INT8, NUMERIC, FLOAT4, FLOAT8)) {
+        for (SqlType type : List.of(INT4, INT8, NUMERIC, FLOAT8)) {
             Cast toNumeric = Casts.resolve(type, NUMERIC, CastContext.EXPLICIT);
             all.define("to_char", TEXT, type, TEXT)
                     .stable()
                     .scalar(call -> call.get(0) instanceof Double real && Double.isFinite(real)
-                            ? formatFloat(real, type, call.getText(1), call.context())
+                            ? formatNumber(new BigDecimal(real), call.getText(1), RoundingMode.HALF_EVEN)
                             : formatNumber(
                                     (BigDecimal) toNumeric.apply(call.get(0), call.context()),
                                     call.getText(1),
-                                    RoundingMode.HALF_UP,
-                                    Integer.MAX_VALUE,
-                                    false));
+                                    RoundingMode.HALF_UP));
         }
     }
 
-    /** Omits the fraction beyond the precision of type, and keeps the sign of a value that is rounded to zero. */
-    private static String formatFloat(double value, SqlType type, String templateText, FunctionContext context) {
-        BigDecimal exact = new BigDecimal(value);
-        if (context.hasVersion5Semantics()) {
-            return formatNumber(exact, templateText, RoundingMode.HALF_EVEN, Integer.MAX_VALUE, false);
-        }
-        int maxScale = Math.max(
-                0,
-                Numerics.getFloatDigitCount(type)
-                        - exact.setScale(0, RoundingMode.HALF_EVEN).precision());
-        return formatNumber(exact, templateText, RoundingMode.HALF_EVEN, maxScale, Math.copySign(1, value) < 0);
-    }
-
-    private static String formatNumber(
-            BigDecimal value, String templateText, RoundingMode roundingMode, int maxScale, boolean forcesMinusSign) {
+    private static String formatNumber(BigDecimal value, String templateText, RoundingMode roundingMode) {
         Matcher template = TEMPLATE.matcher(templateText);
         if (!template.matches() || (template.group("integer").isEmpty() && template.group("fraction") == null)) {
             throw SqlException.unsupported("the number template \"" + templateText + "\"");
@@ -70,8 +52,6 @@ final class NumberTemplates {
         boolean isFillMode = template.group("fill") != null;
         String integerTemplate = template.group("integer").replace('G', ',').replace('g', ',');
         String fractionTemplate = Objects.requireNonNullElse(template.group("fraction"), "");
-        boolean hasDecimalPoint = !fractionTemplate.isEmpty();
-        fractionTemplate = fractionTemplate.substring(0, Math.min(maxScale, fractionTemplate.length()));
         BigDecimal rounded = value.setScale(fractionTemplate.length(), roundingMode);
         BigInteger integerPart = rounded.abs().toBigInteger();
         boolean hasFraction = !fractionTemplate.isEmpty();
@@ -93,13 +73,10 @@ final class NumberTemplates {
             out.append(integerTemplate.charAt(i) == ',' ? ',' : digits.charAt(--remainingCount));
         }
         int paddingLength = integerTemplate.length() - out.length();
-        out.append(
-                        rounded.signum() < 0 || forcesMinusSign
-                                ? "-"
-                                : template.group("sign") != null ? "+" : isFillMode ? "" : " ")
+        out.append(rounded.signum() < 0 ? "-" : template.group("sign") != null ? "+" : isFillMode ? "" : " ")
                 .append(" ".repeat(isFillMode ? 0 : paddingLength))
                 .reverse();
-        if (hasFraction || (isOverflow && hasDecimalPoint)) {
+        if (hasFraction) {
             String plain = rounded.toPlainString();
             out.append('.')
                     .append(

@@ -177,7 +177,7 @@ public final class Numerics {
     }
 
     /** Returns the number of decimal digits that every value of the float type preserves. */
-    public static int getFloatDigitCount(SqlType type) {
+    private static int getFloatDigitCount(SqlType type) {
         return type.length() == 4 ? 6 : 15;
     }
 

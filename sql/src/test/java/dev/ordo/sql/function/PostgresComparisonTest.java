@@ -75,7 +75,9 @@ class PostgresComparisonTest {
             "^.extract.*infinity'::.date",
             // Both refuse the input, with different SQLSTATEs.
             "^'(\\^a\\.|%s-%L %%)'::.text.::.time",
-            "^.make_timestamptz.*'[1a]'::.text"));
+            "^.make_timestamptz.*'[1a]'::.text",
+            // PostgreSQL keeps the sign of a float's negative zero, and omits the fraction beyond 15 digits.
+            "^.to_char.*'(-0|1e15|1e308)'::.float8"));
     /** StrictMath and the C library can differ in the last bit. */
     private static final Pattern TRANSCENDENTAL_CALL = Pattern.compile("^.(pow|power|atan2|cbrt|cos|sin)\"|\\^");
 

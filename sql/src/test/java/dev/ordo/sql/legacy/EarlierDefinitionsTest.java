@@ -500,12 +500,19 @@ class EarlierDefinitionsTest {
         assertThat(database.query("SELECT mask('a')")).containsExactly(expectedResult);
     }
 
-    /** An index can contain these values through an immutable function, until the finalization rebuilds it. */
+    /** An index can contain these values through an immutable function. */
     @Test
-    void toCharOfAFloatKeepsTheResultsOfEarlierReleases() throws IOException {
-        loadKeyspace("0.3.0");
+    void toCharOfAFloatKeepsTheResultsOfEarlierReleases() {
         assertThat(database.query("SELECT to_char(52.5::real, '90.00000') || to_char(-0.01::float8, '0.9')"))
                 .containsExactly(" 52.50000 0.0");
+    }
+
+    @Test
+    void toCharOfAFloatHasTheDigitsOfPostgres() {
+        ExpectedFailure.assertStillFails(
+                " 0.100000001",
+                () -> assertThat(database.query("SELECT to_char(0.1::real, '0.999999999')"))
+                        .containsExactly(" 0.10000"));
     }
 
     @Test

@@ -65,7 +65,7 @@ public record PartitionScan(
     @SuppressWarnings("ReferenceEquality")
     private void offerFilteredScans(List<PartitionTree.Leaf> leaves, Execution execution) {
         if (execution.isOutermostScanTaken
-                || execution.hasVersion5Semantics()
+                || execution.getCatalog().hasVersion5Semantics()
                 || leaves.size() > MAX_FILTERED_LEAF_COUNT) {
             return;
         }
