@@ -11,10 +11,10 @@ Cause: the statement reads the output of the build, which belongs to the pinned 
 Fix: if the source has changed before the grant, the site computes the output for that state too, and compares each row that is read. A difference gives 40001 at the statement. A statement that
 cannot run again gets 40001 for any change of the source.
 
-Failed attempts: the first fix missed a row that the transaction had updated, which is read from its own writes.
+Failed attempts: the first fix missed a row that the transaction had updated, which is read from its own writes, and the entries of a new index. All outputs are compared now.
 
 Rejected: 40001 for any change in all cases. It would refuse the locks on unchanged rows, which worked.
 
 Cost: such a statement scans the source, and may compute the rewrite once more while it holds the table's lock.
 
-Test: `RewriteLockTest.lockAfterARewriteReturnsNoOutdatedRow`, `lockAfterARewriteReturnsNoOutdatedOwnRow`.
+Test: `RewriteLockTest.lockAfterARewriteReturnsNoOutdatedRow`, `lockAfterARewriteReturnsNoOutdatedOwnRow`, `readOfANewIndexAfterALockMissesNoRow`.

@@ -304,10 +304,10 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
         }
     }
 
-    /** Returns the rewritten rows as the previous holders of the transaction's locks have left them, or null if those have changed none. */
+    /** Returns the output for the source as the previous holders of the transaction's locks have left it, or null if that is unchanged. */
     private @Nullable BulkLoad findGrantOutput(TransactionBuild build) {
         Snapshot grantState = transaction.getGrantSnapshot();
-        if (grantState == null || !build.isRewrite) {
+        if (grantState == null) {
             return null;
         }
         if (build.grantSeqno != grantState.getSeqno()) {

@@ -34,7 +34,7 @@ final class TransactionBuild {
     @Nullable
     BulkLoad snapshotOutput;
 
-    /** The seqno of the last grant of a lock at which a rewrite's source was examined, or 0. */
+    /** The seqno of the last grant of a lock at which its source was examined, or 0. */
     long grantSeqno;
 
     /** The source at that grant, or null. */

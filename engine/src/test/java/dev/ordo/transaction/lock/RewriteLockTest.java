@@ -114,6 +114,22 @@ class RewriteLockTest extends ClusterLockFixture {
     }
 
     @Test
+    void readOfANewIndexAfterALockMissesNoRow() {
+        TestClient migration = connect(1, RowLockPolicy.FAIL);
+        migration.run("INSERT INTO seats SELECT generate_series(61, 1100), 0");
+        migration.execute("CREATE INDEX ON seats (sold)");
+        migration.execute("SELECT FROM seats WHERE sold = 5");
+        connect(2, RowLockPolicy.FAIL).run("UPDATE seats SET sold = 7 WHERE id = 1");
+        migration.execute("LOCK seats");
+
+        assertThat(TestClient.readRows(migration.execute("SELECT id FROM seats WHERE sold = 3")))
+                .isEmpty();
+        assertThat(catchError(() -> migration.execute("SELECT id FROM seats WHERE sold = 7"))
+                        .code())
+                .isEqualTo("40001");
+    }
+
+    @Test
     void lockAfterARewriteIgnoresTheChangesOfOtherRows() {
         TestClient migration = connect(1, RowLockPolicy.FAIL);
         migration.execute(REWRITE);
