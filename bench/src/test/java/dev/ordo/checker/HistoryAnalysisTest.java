@@ -286,7 +286,9 @@ class HistoryAnalysisTest {
 
     @Test
     void countsStandbyTowardsMajorityAfterTakeover() {
-        excusesAllSitesWithoutMajority();
+        addAttempt(0);
+        setError(addAttempt(100), "57P03");
+        addFault(Effect.UNAVAILABLE, 0, 1000, 2, 3);
         addFault(Effect.REPLACED, 500, 1000, 2);
         assertFailures();
         faults.removeLast();
