@@ -11,8 +11,8 @@ Cause: `setval` is a write of its transaction, and only [a rollback](rollback-of
 Fix: before such a draw returns, the site orders a deferred skip (`DeferredSkipTable`). It takes effect when the site leaves the view, rejoins or is removed, when a replica's
 run ends, and in a restore. The end of the transaction cancels it. If it has taken effect, the commit gets 40001, because it would set the counter back below later draws.
 
-The independent test of this fix found two more cases, also with a rollback. The range of `setval(s, nextval(s) + n)` after an earlier `setval` now counts as drawn. A concurrent
-`ALTER SEQUENCE` made the skip obsolete; the skip now takes effect at that commit, unless it sets the counter or is sent in chunks.
+The independent test of this fix found two more cases, also with a rollback. The range of `setval(s, nextval(s) + n)` after an earlier `setval` now counts as drawn.
+[A concurrent ALTER SEQUENCE](altered-sequence-repeats-undone-value.md) still makes the skip obsolete. The site does not repeat a statement whose skip has taken effect.
 
 A block that a failed range reservation had left to its connection ignored all skips, and so repeated values too. It is dropped now.
 

@@ -1,7 +1,6 @@
 package dev.ordo.statemachine;
 
 import com.google.common.primitives.Longs;
-import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.KeyCodec;
@@ -14,7 +13,6 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.StoreWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -28,6 +26,9 @@ public final class DeferredSkipTable {
     /** The section of a commit that holds the ticket of its deferred skips. */
     public static final int SECTION_TAG = 14;
 
+    private static final String SKIPPED_MESSAGE =
+            "transaction aborted: its site was out of contact after it had called setval and nextval";
+
     private record Row(byte[] key, int siteId, Message.SkipSequenceValues skip) {}
 
     private final StoreWriter writer;
@@ -40,10 +41,14 @@ public final class DeferredSkipTable {
     }
 
     public static SqlException createSkippedError() {
-        return new SqlException(
-                        SqlState.SERIALIZATION_FAILURE,
-                        "transaction aborted: after its calls of setval and nextval, its site was out of contact or the sequence was changed")
-                .withHint("Retry the transaction.");
+        return new SqlException(SqlState.SERIALIZATION_FAILURE, SKIPPED_MESSAGE)
+                .withHint(
+                        "The sequence now continues after the drawn values, so do not set it back below later draws when you retry.");
+    }
+
+    /** Returns whether error is that of {@link #createSkippedError}. A repetition of its transaction would set the counter back too. */
+    public static boolean isSkippedError(SqlException error) {
+        return error.state() == SqlState.SERIALIZATION_FAILURE && SKIPPED_MESSAGE.equals(error.getMessage());
     }
 
     /** listener gets each skip that takes effect, on the apply thread. Thread-safe. */
@@ -74,37 +79,10 @@ public final class DeferredSkipTable {
         for (Row row : listRows(SystemKeys.begin(SystemKeys.DEFERRED_SKIP), Integer.MAX_VALUE)) {
             if (isLostSite.test(row.siteId())) {
                 writer.delete(row.key());
-                applySkip(row.skip());
+                counters.skipValues(row.skip());
+                skipListener.accept(row.skip());
             }
         }
-    }
-
-    private void applySkip(Message.SkipSequenceValues skip) {
-        counters.skipValues(skip);
-        skipListener.accept(skip);
-    }
-
-    /** Ends the skips of the sequences that commit has changed, since their transactions cannot commit. They take effect unless it has set the counter. */
-    void handleSchemaChange(Message.Commit commit) {
-        for (Row row : listRows(SystemKeys.begin(SystemKeys.DEFERRED_SKIP), Integer.MAX_VALUE)) {
-            int oid = row.skip().sequenceOid();
-            Integer generation =
-                    mayWriteKey(commit, CatalogKeys.encodeObjectKey(oid)) ? counters.findGeneration(oid) : null;
-            if (generation != null && generation != row.skip().generation()) {
-                writer.delete(row.key());
-                if (!mayWriteKey(commit, CatalogKeys.encodeCounterKey(oid))) {
-                    applySkip(new Message.SkipSequenceValues(
-                            oid, generation, row.skip().lastValue()));
-                }
-            }
-        }
-    }
-
-    private static boolean mayWriteKey(Message.Commit commit, byte[] key) {
-        return commit.chunkCount() > 0
-                || commit.steps().stream()
-                        .flatMap(step -> step.writes().stream())
-                        .anyMatch(write -> Arrays.equals(write.key(), key));
     }
 
     /** Returns the error for a commit whose skips have taken effect, or null. */

@@ -68,17 +68,6 @@ final class SequenceCounters {
         }
     }
 
-    /** Returns the generation of the sequence with oid, or null if it does not exist. */
-    @Nullable
-    Integer findGeneration(int oid) {
-        return catalogStore
-                                .load(new BufferedTransaction(writer, BlockingMode.BLOCKING))
-                                .findObject(oid)
-                        instanceof Sequence sequence
-                ? Integer.valueOf(sequence.generation())
-                : null;
-    }
-
     private @Nullable Sequence findSequence(BufferedTransaction transaction, int oid, int generation) {
         return catalogStore.load(transaction).findObject(oid) instanceof Sequence sequence
                         && sequence.generation() == generation

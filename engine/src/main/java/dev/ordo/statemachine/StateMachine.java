@@ -409,11 +409,6 @@ public final class StateMachine {
         SqlException earlierRefusal = refusal == null && link != null ? link.findRefusal(writer) : refusal;
         Outcome outcome = transactions.process(
                 originSiteId, commit, earlierRefusal != null ? earlierRefusal : deferredSkips.findRefusal(commit));
-        if (outcome.isCommitted()
-                && catalog.getLog().getLastSeqno() == getOrderState().getSeqno()
-                && record.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS) {
-            deferredSkips.handleSchemaChange(commit);
-        }
         if (link != null && outcome.isCommitted()) {
             link.recordCommit(writer);
         }

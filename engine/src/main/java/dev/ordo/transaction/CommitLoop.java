@@ -7,6 +7,7 @@ import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.DeferredSkipTable;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.lock.RowLockParticipant;
@@ -58,6 +59,7 @@ public final class CommitLoop {
             }
             if (work == null
                     || !getResult().isConflict()
+                    || DeferredSkipTable.isSkippedError(((CommitResult.Failure) getResult()).error())
                     || !work.allowsRetry(attempt, attemptCount)
                     || !allowsRetryAfterRowLock()) {
                 break;

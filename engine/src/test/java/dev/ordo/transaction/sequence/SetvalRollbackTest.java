@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SetvalRollbackTest {
@@ -97,17 +96,37 @@ class SetvalRollbackTest {
         assertThat(Long.parseLong(remoteClient.run(NEXTVAL_QUERY).getFirst())).isGreaterThan(151);
     }
 
-    @ParameterizedTest
-    @CsvSource({"CACHE 5, 134", "RESTART 7, 7"})
-    void concurrentAlterationSkipsTheDrawnValuesUnlessItSetsTheCounter(String option, String expectedValue) {
+    @Test
+    void concurrentAlterationRepeatsAValueThatWasDrawnAfterSetval() {
         client.run("CREATE SEQUENCE tickets");
-        client.execute("SELECT setval('tickets', 100), nextval('tickets')");
-        remoteClient.run("ALTER SEQUENCE tickets " + option);
-        remoteClient.run("COMMENT ON SEQUENCE tickets IS 'altered'");
-        assertThat(catchError(client::commit).state()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+        client.execute("SELECT setval('tickets', 10), nextval('tickets')");
+        remoteClient.run("ALTER SEQUENCE tickets CACHE 5");
+        client.rollback();
         cluster.settle();
 
-        assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly(expectedValue);
+        ExpectedFailure.assertStillFails(
+                "repeated value",
+                () -> assertThat(remoteClient.run(NEXTVAL_QUERY + " FROM generate_series(1, 20)"))
+                        .as("repeated value")
+                        .doesNotContain("11"));
+    }
+
+    @Test
+    void alterationLeavesOthersBelowAnOpenSetval() {
+        client.run("CREATE SEQUENCE tickets");
+        client.execute("SELECT setval('tickets', 100), nextval('tickets')");
+        remoteClient.run("ALTER SEQUENCE tickets CACHE 5");
+
+        assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly("1");
+    }
+
+    @Test
+    void statementWhoseSkipHasTakenEffectIsNotRepeated() throws Exception {
+        client.run("CREATE SEQUENCE tickets");
+        client.executeHeld("SELECT setval('tickets', 10), nextval('tickets')");
+        excludeFirstSite();
+
+        assertThat(client.commitWithRetries(true).isConflict()).isTrue();
     }
 
     @Test
