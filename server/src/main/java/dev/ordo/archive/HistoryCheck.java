@@ -74,7 +74,7 @@ final class HistoryCheck {
         }
     }
 
-    /** Returns the sites whose leases do not show that they have applied the state. */
+    /** Returns the sites whose leases do not show that their logs hold the state. A site applies entries also while its disk is stalled. */
     Set<Integer> listUnconfirmedSites() throws IOException {
         Set<Integer> siteIds =
                 new TreeSet<>(SiteSet.toList(state.getConfiguration().getSiteSet()));
@@ -150,8 +150,9 @@ final class HistoryCheck {
         }
     }
 
-    private static boolean hasLease(DecodedEntry entry, long minDigestSeqno) {
+    private static boolean hasLease(DecodedEntry entry, long minLoggedSeqno) {
         return entry.getMessages().stream()
-                .anyMatch(message -> message instanceof Message.Lease lease && lease.digestSeqno() >= minDigestSeqno);
+                .anyMatch(message -> message instanceof Message.Lease lease
+                        && lease.digestSeqno() - lease.unloggedCount() >= minLoggedSeqno);
     }
 }

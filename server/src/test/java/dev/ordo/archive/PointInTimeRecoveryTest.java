@@ -48,6 +48,9 @@ class PointInTimeRecoveryTest {
     private Backup base;
     private long startMillis;
 
+    /** The last seqno that the log of site 3 holds durably. */
+    private long stalledSeqno = Long.MAX_VALUE;
+
     @BeforeEach
     void createBackup() throws IOException {
         base = Backup.create(directory.resolve("base"), 1, path -> {
@@ -124,6 +127,17 @@ class PointInTimeRecoveryTest {
     }
 
     @Test
+    void refusesHistoryThatASiteWithAStalledDiskHasOnlyApplied() throws IOException {
+        stalledSeqno = 99;
+        writeArchive(3, 0);
+        assertThatThrownBy(this::recoverBackup).hasMessageContaining("sites [3]");
+
+        stalledSeqno = 100;
+        writeArchive(3, 0);
+        assertThat(recoverBackup().getSummary().seqno()).isEqualTo(100);
+    }
+
+    @Test
     void acceptsASiteThatWasDownIfItHasArchivedUntilItStopped() throws IOException {
         List<Entry> entries = createEntries(seqno -> 1 + seqno % (seqno < 80 ? 3 : 2), 0);
         writeSegment(1, entries);
@@ -183,7 +197,14 @@ class PointInTimeRecoveryTest {
         for (int seqno = 2; seqno < 400; seqno++) {
             int siteId = siteIdBySeqno.applyAsInt(seqno);
             Message lease = new Message.Lease(
-                    startMillis + seqno * 50L - (siteId == 2 ? lagMillis : 0), 3, seqno - 1, digest, false, false, 0);
+                    startMillis + seqno * 50L - (siteId == 2 ? lagMillis : 0),
+                    3,
+                    seqno - 1,
+                    digest,
+                    false,
+                    false,
+                    0,
+                    siteId == 3 ? Math.max(0, seqno - 1 - stalledSeqno) : 0);
             byte[] data = MessageCodec.encodeBatch(seqno, MessageCodec.encodeMessage(lease));
             DecodedEntry entry =
                     new DecodedEntry(new Entry(seqno, 0, seqno - 1, new Payload(siteId, 0, seqno, true, data)));

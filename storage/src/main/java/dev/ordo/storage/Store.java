@@ -33,6 +33,11 @@ public interface Store extends AutoCloseable {
      */
     void advanceDurableLogSeqno(long seqno);
 
+    /** Returns the highest seqno that {@link #advanceDurableLogSeqno} has got, or {@link Long#MAX_VALUE} for a store without a disk. */
+    default long getDurableLogSeqno() {
+        return Long.MAX_VALUE;
+    }
+
     /** Permits compressed values from now on. A store that has one is of format version 2, which 0.1 cannot open. */
     default void enableValueCompression() {}
 

@@ -206,6 +206,9 @@ public final class LeaseKeeper {
                     !hasHeldLease,
                     stateMachine.getClusterVersion() >= ClusterVersion.LEASE_UPTIME
                             ? TimeUnit.NANOSECONDS.toMicros(nowNanos - startNanos)
+                            : 0,
+                    stateMachine.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS
+                            ? Math.max(0, digests.getLatestSeqno() - store.getDurableLogSeqno())
                             : 0);
             Futures.whenDone(
                     submitter.submit(message),

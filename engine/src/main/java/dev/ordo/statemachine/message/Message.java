@@ -110,6 +110,7 @@ public sealed interface Message {
      *     attachments of its earlier runs are removed
      * @param uptimeMicros when the origin sent it, on its monotonic clock and counted from its start. It is 0, for
      *     unknown, below cluster version 2
+     * @param unloggedCount how many entries up to digestSeqno the origin's log does not hold durably yet. It is 0 below cluster version 6
      */
     record Lease(
             long wallClockMillis,
@@ -118,8 +119,20 @@ public sealed interface Message {
             long digest,
             boolean needsRowIds,
             boolean isStarting,
-            long uptimeMicros)
-            implements Message {}
+            long uptimeMicros,
+            long unloggedCount)
+            implements Message {
+        public Lease(
+                long wallClockMillis,
+                int supportedVersion,
+                long digestSeqno,
+                long digest,
+                boolean needsRowIds,
+                boolean isStarting,
+                long uptimeMicros) {
+            this(wallClockMillis, supportedVersion, digestSeqno, digest, needsRowIds, isStarting, uptimeMicros, 0);
+        }
+    }
 
     /** Has no effect. Once applied, everything that was ordered before its submission is applied too. */
     record Barrier() implements Message {}

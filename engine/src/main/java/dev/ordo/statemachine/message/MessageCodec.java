@@ -80,6 +80,7 @@ public final class MessageCodec {
     private static final int NEEDS_ROW_IDS = 1;
     private static final int IS_STARTING = 2;
     private static final int HAS_UPTIME = 4;
+    private static final int HAS_UNLOGGED_COUNT = 8;
 
     private MessageCodec() {}
 
@@ -344,8 +345,12 @@ public final class MessageCodec {
         out.writeVarLong(lease.digestSeqno()).writeLong(lease.digest());
         out.writeByte((lease.needsRowIds() ? NEEDS_ROW_IDS : 0)
                 | (lease.isStarting() ? IS_STARTING : 0)
-                | (hasUptime ? HAS_UPTIME : 0));
-        return hasUptime ? out.writeVarLong(lease.uptimeMicros()) : out;
+                | (hasUptime ? HAS_UPTIME : 0)
+                | (lease.unloggedCount() != 0 ? HAS_UNLOGGED_COUNT : 0));
+        if (hasUptime) {
+            out.writeVarLong(lease.uptimeMicros());
+        }
+        return lease.unloggedCount() != 0 ? out.writeVarLong(lease.unloggedCount()) : out;
     }
 
     private static Message.Lease decodeLease(ByteReader in) {
@@ -361,7 +366,8 @@ public final class MessageCodec {
                 digest,
                 (flags & NEEDS_ROW_IDS) != 0,
                 (flags & IS_STARTING) != 0,
-                (flags & HAS_UPTIME) != 0 ? in.readVarLong() : 0);
+                (flags & HAS_UPTIME) != 0 ? in.readVarLong() : 0,
+                (flags & HAS_UNLOGGED_COUNT) != 0 ? in.readVarLong() : 0);
     }
 
     private static ByteWriter encodeCommit(Message.Commit commit, ByteWriter out) {

@@ -162,6 +162,11 @@ public final class RocksStore implements Store {
     }
 
     @Override
+    public long getDurableLogSeqno() {
+        return writeBehind.flushThread.getDurableLogSeqno();
+    }
+
+    @Override
     public void enableValueCompression() {
         context.database().rowWriter.enableValueCompression(trainingExecutor);
     }
