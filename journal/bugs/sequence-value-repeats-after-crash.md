@@ -12,7 +12,10 @@ Fix: before such a draw returns, the site orders a deferred skip (`DeferredSkipT
 run ends, and in a restore. The end of the transaction cancels it. If it has taken effect, the commit gets 40001, because it would set the counter back below later draws.
 
 The independent test of this fix found two more cases, also with a rollback. The range of `setval(s, nextval(s) + n)` after an earlier `setval` now counts as drawn.
-[A concurrent ALTER SEQUENCE](altered-sequence-repeats-undone-value.md) still makes the skip obsolete. The site does not repeat a statement whose skip has taken effect.
+[A concurrent ALTER SEQUENCE](altered-sequence-repeats-undone-value.md) still makes the skip obsolete.
+
+Failed attempts: at first the site repeated an autocommit statement after that 40001, which set the counter back below committed values. It now repeats none whose skip has taken effect, whatever
+its error. A client that retries `setval` with a constant still sets the counter back, as it would in PostgreSQL after a lost connection.
 
 A block that a failed range reservation had left to its connection ignored all skips, and so repeated values too. It is dropped now.
 

@@ -11,6 +11,7 @@ import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.MessageCodec;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
+import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,9 +27,6 @@ public final class DeferredSkipTable {
     /** The section of a commit that holds the ticket of its deferred skips. */
     public static final int SECTION_TAG = 14;
 
-    private static final String SKIPPED_MESSAGE =
-            "transaction aborted: its site was out of contact after it had called setval and nextval";
-
     private record Row(byte[] key, int siteId, Message.SkipSequenceValues skip) {}
 
     private final StoreWriter writer;
@@ -41,14 +39,11 @@ public final class DeferredSkipTable {
     }
 
     public static SqlException createSkippedError() {
-        return new SqlException(SqlState.SERIALIZATION_FAILURE, SKIPPED_MESSAGE)
+        return new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "transaction aborted: its site was out of contact after it had called setval and nextval")
                 .withHint(
                         "The sequence now continues after the drawn values, so do not set it back below later draws when you retry.");
-    }
-
-    /** Returns whether error is that of {@link #createSkippedError}. A repetition of its transaction would set the counter back too. */
-    public static boolean isSkippedError(SqlException error) {
-        return error.state() == SqlState.SERIALIZATION_FAILURE && SKIPPED_MESSAGE.equals(error.getMessage());
     }
 
     /** listener gets each skip that takes effect, on the apply thread. Thread-safe. */
@@ -58,7 +53,7 @@ public final class DeferredSkipTable {
 
     /** Returns false if the earlier skips of the same ticket have taken effect. */
     boolean deferSkip(int siteId, Message.DeferSequenceSkip deferred) {
-        if (!deferred.isFirst() && !hasTicket(deferred.ticket())) {
+        if (!deferred.isFirst() && !hasTicket(writer, deferred.ticket())) {
             return false;
         }
         writer.put(
@@ -71,12 +66,12 @@ public final class DeferredSkipTable {
     }
 
     void cancelSkips(long ticket) {
-        listRows(beginKey(ticket), Integer.MAX_VALUE).forEach(row -> writer.delete(row.key()));
+        listRows(writer, beginKey(ticket), Integer.MAX_VALUE).forEach(row -> writer.delete(row.key()));
     }
 
     /** Applies the skips of the sites that isLostSite accepts. */
     void applySkips(IntPredicate isLostSite) {
-        for (Row row : listRows(SystemKeys.begin(SystemKeys.DEFERRED_SKIP), Integer.MAX_VALUE)) {
+        for (Row row : listRows(writer, SystemKeys.begin(SystemKeys.DEFERRED_SKIP), Integer.MAX_VALUE)) {
             if (isLostSite.test(row.siteId())) {
                 writer.delete(row.key());
                 counters.skipValues(row.skip());
@@ -89,17 +84,18 @@ public final class DeferredSkipTable {
     @Nullable
     SqlException findRefusal(Message.Commit commit) {
         byte[] ticket = commit.sections().findSection(SECTION_TAG);
-        return ticket == null || hasTicket(Longs.fromByteArray(ticket)) ? null : createSkippedError();
+        return ticket == null || hasTicket(writer, Longs.fromByteArray(ticket)) ? null : createSkippedError();
     }
 
-    private boolean hasTicket(long ticket) {
-        return !listRows(beginKey(ticket), 1).isEmpty();
+    /** Returns whether state has deferred skips with ticket. It may read the disk. */
+    public static boolean hasTicket(StoreReader state, long ticket) {
+        return !listRows(state, beginKey(ticket), 1).isEmpty();
     }
 
-    private List<Row> listRows(ByteWriter prefix, int maxRowCount) {
+    private static List<Row> listRows(StoreReader state, ByteWriter prefix, int maxRowCount) {
         byte[] start = prefix.toByteArray();
         List<Row> rows = new ArrayList<>();
-        try (Cursor cursor = writer.scan(start, KeyCodec.getPrefixEnd(start), false, BlockingMode.BLOCKING)) {
+        try (Cursor cursor = state.scan(start, KeyCodec.getPrefixEnd(start), false, BlockingMode.BLOCKING)) {
             while (rows.size() < maxRowCount && cursor.next()) {
                 ByteReader in = new ByteReader(cursor.getValue());
                 rows.add(new Row(cursor.getKey(), in.readVarInt(), MessageCodec.decodeSkip(in)));

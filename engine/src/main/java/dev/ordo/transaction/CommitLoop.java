@@ -7,12 +7,12 @@ import dev.ordo.coordinator.commit.RequestReceipt;
 import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.DeferredSkipTable;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.retry.RetryPolicy;
+import dev.ordo.transaction.sequence.SequenceParticipant;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -59,13 +59,16 @@ public final class CommitLoop {
             }
             if (work == null
                     || !getResult().isConflict()
-                    || DeferredSkipTable.isSkippedError(((CommitResult.Failure) getResult()).error())
                     || !work.allowsRetry(attempt, attemptCount)
                     || !allowsRetryAfterRowLock()) {
                 break;
             }
             if (mode == BlockingMode.NON_BLOCKING) {
                 throw WouldBlockException.INSTANCE;
+            }
+            SequenceParticipant sequences = attempt.state.context.participants.find(SequenceParticipant.class);
+            if (sequences != null && sequences.hasSkippedValues()) {
+                break;
             }
             try {
                 CompletableFuture<?> turn = awaitTurn(work);

@@ -7,6 +7,7 @@ import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.statemachine.DeferredSkipTable;
 import dev.ordo.statemachine.message.CapturedValues;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.participant.CommitBuilder;
 import java.util.HashMap;
 import java.util.Map;
@@ -48,6 +49,13 @@ final class DeferredSkips {
                 boundsByTag.isEmpty(),
                 new Message.SkipSequenceValues(committed.oid(), committed.generation(), lastValue)));
         boundsByTag.put(tag, new Bound(lastValue, Math.min(aheadCount * GROWTH_FACTOR, MAX_AHEAD_COUNT)));
+    }
+
+    /** Returns whether they have taken effect in the site's latest state. It may read the disk. */
+    boolean areApplied() {
+        try (Snapshot latest = session.site.database.store.acquireSnapshot()) {
+            return !boundsByTag.isEmpty() && !DeferredSkipTable.hasTicket(latest, ticket);
+        }
     }
 
     void prepareCommit(CommitBuilder commit) {

@@ -105,6 +105,11 @@ public final class SequenceParticipant implements TransactionParticipant {
         }
     }
 
+    /** Returns whether the sequences continue after its values, because its site was lost. Its setval must then not run again. It may read the disk. */
+    public boolean hasSkippedValues() {
+        return deferredSkips != null && deferredSkips.areApplied();
+    }
+
     /** Returns whether the last statement has reserved a range of values. */
     public boolean hasClaimedRange() {
         return reservations.hasClaims();

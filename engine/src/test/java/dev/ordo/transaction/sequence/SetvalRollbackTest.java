@@ -120,10 +120,13 @@ class SetvalRollbackTest {
         assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly("1");
     }
 
-    @Test
-    void statementWhoseSkipHasTakenEffectIsNotRepeated() throws Exception {
+    /** With a table lock, its commit fails before it is submitted. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "LOCK notes IN SHARE UPDATE EXCLUSIVE MODE;"})
+    void statementWhoseSkipHasTakenEffectIsNotRepeated(String lock) throws Exception {
         client.run("CREATE SEQUENCE tickets");
-        client.executeHeld("SELECT setval('tickets', 10), nextval('tickets')");
+        client.run("CREATE TABLE notes (id int)");
+        client.executeHeld("DO $$ BEGIN " + lock + " PERFORM setval('tickets', 10), nextval('tickets'); END $$");
         excludeFirstSite();
 
         assertThat(client.commitWithRetries(true).isConflict()).isTrue();
