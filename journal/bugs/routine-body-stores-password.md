@@ -14,7 +14,7 @@ statement never left the origin, because DDL is not replayed.
 
 The same holds for a nested body, and for the strings that an EXECUTE concatenates or passes to `format` as its template.
 
-Failed attempts: none. `PASSWORD '%s'` in a template, and the argument of a function such as `replace`, stay as they are, since they can be placeholders. So does
+Failed attempts: at first an edited string lost its dollar quotes, so that a `%L` inside it ended it, as the independent test of the fixes found. `PASSWORD '%s'` in a template, and the argument of a function such as `replace`, stay as they are, since they can be placeholders. So does
 [any other constant](constant-for-a-password-is-stored.md).
 
 Cost: such a body differs from the text that was sent, and shows the verifier.

@@ -30,6 +30,7 @@ class StoredPasswordTest extends ServerFixture {
                 "CREATE PROCEDURE add_clerk() LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'CREATE USER clerk PASSWORD ''open-sesame'''; END $$ / CALL add_clerk()",
                 "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'CREATE USER ' || quote_ident(name) || ' PASSWORD ''open-sesame'''; END $$ / CALL add_clerk('clerk')",
                 "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format($s$CREATE USER %I PASSWORD 'open-sesame'$s$, name); END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('DO $d$ BEGIN CREATE USER %I PASSWORD ''open-sesame''; PERFORM %L; END $d$', name, name); END $$ / CALL add_clerk('clerk')",
                 "CREATE PROCEDURE install() LANGUAGE plpgsql AS $$ BEGIN CREATE PROCEDURE add_clerk() LANGUAGE sql AS $f$ CREATE USER clerk PASSWORD 'open-sesame' $f$; END $$ / CALL install() / CALL add_clerk()",
                 "CREATE PROCEDURE add_clerk(secret text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE USER clerk PASSWORD ''%s''', secret); END $$ / CALL add_clerk('open-sesame')",
                 "CREATE PROCEDURE add_clerk(secret text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE replace('CREATE USER clerk PASSWORD ''?''', '?', secret); END $$ / CALL add_clerk('open-sesame')",

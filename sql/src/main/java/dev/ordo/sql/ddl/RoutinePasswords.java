@@ -88,11 +88,20 @@ final class RoutinePasswords {
                     text = parenthesisDepth == 0 || isFormat ? command.replaceInCode(text) : text;
                 }
                 if (!text.equals(token.text())) {
-                    editor.replaceToken(token, Identifiers.quoteLiteral(text));
+                    editor.replaceToken(token, quoteLike(code, token, text));
                 }
             }
         }
         return editor.getText();
+    }
+
+    /** Keeps the dollar quotes of token, since format may insert other quotes between them. A verifier contains no such delimiter. */
+    private static String quoteLike(String code, Token token, String text) {
+        if (code.charAt(token.start()) != '$') {
+            return Identifiers.quoteLiteral(text);
+        }
+        String delimiter = code.substring(token.start(), code.indexOf('$', token.start() + 1) + 1);
+        return delimiter + text + delimiter;
     }
 
     private String replacePassword(String password) {
