@@ -106,13 +106,16 @@ final class StatementLoop {
         CostlyUpdateLimiter.Permit permit =
                 restartCount == 0 && isRefusable() ? acquirePermit(limiter, statementHash) : null;
         Runnable release = permit == null ? () -> {} : () -> limiter.releasePermit(permit);
+        long startCpuNanos = CostlyUpdateLimiter.getThreadCpuNanos();
         try {
-            long startCpuNanos = CostlyUpdateLimiter.getThreadCpuNanos();
             // A statement that waits for a lock or sleeps uses no core.
             QueryResult result =
                     WorkerWaits.callWithWaitAction(release, () -> runAttempts(call, BlockingMode.BLOCKING));
             limiter.recordCost(statementHash, CostlyUpdateLimiter.getThreadCpuNanos() - startCpuNanos);
             return result;
+        } catch (SqlException e) {
+            limiter.recordFailure(statementHash, CostlyUpdateLimiter.getThreadCpuNanos() - startCpuNanos);
+            throw e;
         } finally {
             release.run();
         }

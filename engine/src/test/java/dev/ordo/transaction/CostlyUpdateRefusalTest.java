@@ -47,6 +47,29 @@ class CostlyUpdateRefusalTest {
         assertThat(client.run("SELECT count(*) FROM totals")).containsExactly("3");
     }
 
+    @Test
+    void refusesACostlyUpdateThatAlwaysFails() throws InterruptedException {
+        String failingInsert =
+                "INSERT INTO totals SELECT 1 / (0 * count(md5(n::text))) FROM generate_series(1, 20000) n";
+        TestClient client = cluster.connect(1);
+        client.run("CREATE TABLE totals (total bigint)");
+        TestClient writer = cluster.connect(1);
+        writer.execute("INSERT INTO totals VALUES (1)");
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            try {
+                queueOtherUpdates(client.getTransaction().state.services.admission().costlyUpdates, threads);
+                client.getTransaction().countQueueWait(Duration.ofSeconds(2).toNanos());
+                assertThat(catchError(() -> writer.execute(failingInsert)).code())
+                        .isEqualTo("22012");
+
+                assertThat(catchError(() -> client.execute(failingInsert)).code())
+                        .isEqualTo("53000");
+            } finally {
+                isLoadStopped.set(true);
+            }
+        }
+    }
+
     /** Queues enough updates that the expiry of their permits leaves an overload for 10 s. */
     private void queueOtherUpdates(CostlyUpdateLimiter limiter, ExecutorService threads) throws InterruptedException {
         limiter.recordCost(OTHER_STATEMENT_HASH, Duration.ofSeconds(1).toNanos());

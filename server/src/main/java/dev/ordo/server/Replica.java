@@ -15,6 +15,7 @@ import dev.ordo.log.StateFile;
 import dev.ordo.pgwire.PgServer;
 import dev.ordo.recovery.PasswordReset;
 import dev.ordo.recovery.api.AdminFunction;
+import dev.ordo.recovery.evidence.MembershipRecorder;
 import dev.ordo.recovery.files.StoredOrderState;
 import dev.ordo.recovery.startup.StoreWithLog;
 import dev.ordo.recovery.transfer.ReplicaTransfer;
@@ -171,6 +172,8 @@ final class Replica implements Node, Follower.Listener {
         if (state == null) {
             transfer.start("the replica has no rows");
         } else {
+            MembershipRecorder recorder = closer.register(new MembershipRecorder(
+                    next -> MembersFile.recordMembers(configuration, next), threads.createFactory("members")));
             Follower follower = new Follower(
                     address.id(),
                     state,
@@ -178,7 +181,7 @@ final class Replica implements Node, Follower.Listener {
                     link,
                     router,
                     store,
-                    entries -> deliverEntries(configuration, entries),
+                    entries -> deliverEntries(recorder, entries),
                     this,
                     failureTimeout,
                     threads.createCommitPathFactory("follower"));
@@ -209,10 +212,10 @@ final class Replica implements Node, Follower.Listener {
         closer.register(PasswordReset.startPolling(configuration, engine, threads.createFactory("password-reset")));
     }
 
-    private void deliverEntries(SiteConfiguration configuration, List<Entry> entries) {
+    private void deliverEntries(MembershipRecorder recorder, List<Entry> entries) {
         for (Entry entry : entries) {
             if (entry.body() instanceof Configuration members) {
-                MembersFile.recordMembers(configuration, members);
+                recorder.recordMembership(members);
                 revocation.setMembers(members);
             }
             pipeline.deliverOptimistic(entry);

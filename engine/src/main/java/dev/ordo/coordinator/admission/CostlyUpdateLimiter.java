@@ -95,6 +95,13 @@ public final class CostlyUpdateLimiter {
         setCost(statementHash, Math.clamp(cpuNanos, 0, Integer.MAX_VALUE));
     }
 
+    /** As {@link #recordCost}, after an error. An early one, such as a refusal, says nothing about the statement's cost. */
+    public void recordFailure(int statementHash, long cpuNanos) {
+        if (cpuNanos >= MIN_COST_NANOS) {
+            recordCost(statementHash, cpuNanos);
+        }
+    }
+
     /**
      * Blocks until the statement with statementHash may run, in the order of the calls, and for at most timeoutNanos.
      *
