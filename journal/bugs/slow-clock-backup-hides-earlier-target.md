@@ -10,7 +10,7 @@ Cause: the target was compared only with the backup's time, which is that of one
 
 Fix: it is also compared with the time that a majority's leases had reached in the backup's state. That works for existing backups too.
 
-Failed attempts: the first version counted stopped voters as slow clocks, as an independent test of it showed. A majority of the voters whose leases follow the backup now suffices too.
+Failed attempts: the first version counted stopped voters as slow clocks, as an independent test of it showed. The second ignored standbys. A majority of all sites whose leases follow the backup now suffices too.
 
 Cost: none.
 

@@ -75,20 +75,20 @@ public final class PointInTimeRecovery {
         }
     }
 
-    /** Throws if the clocks of most voters, or of most running ones, had passed targetTime in base. A stopped voter's clock seems slow. */
+    /** Throws if the clocks of most sites, or of most running ones, had passed targetTime in base. A stopped site's clock seems slow. */
     private static void checkBackupTime(Backup base, Instant targetTime, Set<Integer> runningSiteIds)
             throws IOException {
-        Map<Integer, Long> clocks = base.readVoterClockMillis();
-        for (Map<Integer, Long> voters : List.of(clocks, Maps.filterKeys(clocks, runningSiteIds::contains))) {
-            long laterCount = voters.values().stream()
+        Map<Integer, Long> clocks = base.readSiteClockMillis();
+        for (Map<Integer, Long> sites : List.of(clocks, Maps.filterKeys(clocks, runningSiteIds::contains))) {
+            long laterCount = sites.values().stream()
                     .filter(millis -> millis > targetTime.toEpochMilli())
                     .count();
-            if (2 * laterCount > voters.size()) {
+            if (2 * laterCount > sites.size()) {
                 throw new IOException(
                         "the target precedes %s. Its site's clock was slow, and the others had reached %s; use an earlier backup"
                                 .formatted(
                                         base.getSummary().format(),
-                                        Instant.ofEpochMilli(Collections.max(voters.values()))));
+                                        Instant.ofEpochMilli(Collections.max(sites.values()))));
             }
         }
     }

@@ -10,6 +10,7 @@ import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.entry.Payload;
 import dev.ordo.engine.Engine;
 import dev.ordo.recovery.backup.Backup;
+import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
@@ -36,7 +37,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The first sites of three send leases in turn, one every 50 ms. The target is the true time of seqno 100. */
 class PointInTimeRecoveryTest {
     private static final UUID CLUSTER_ID = new UUID(1, 1);
-    private static final Configuration MEMBERSHIP = new Configuration(
+
+    private Configuration membership = new Configuration(
             1,
             IntStream.rangeClosed(1, 3)
                     .mapToObj(id -> new Configuration.Site(id, true, ""))
@@ -55,7 +57,7 @@ class PointInTimeRecoveryTest {
     void createBackup() throws IOException {
         base = Backup.create(directory.resolve("base"), 1, path -> {
             try (RocksStore store = RocksStore.open(path, StoreFiles.OFFLINE_OPTIONS)) {
-                Engine.createFoundingState(store, MEMBERSHIP, "");
+                Engine.createFoundingState(store, membership, "");
                 store.advanceDurableLogSeqno(1);
             }
         });
@@ -106,6 +108,24 @@ class PointInTimeRecoveryTest {
                 base, listArchives(), new RecoveryTarget.AtSeqno(300), true, directory.resolve("later"));
 
         assertThatThrownBy(this::recoverBackup).hasMessageContainingAll("clock was slow", "use an earlier backup");
+    }
+
+    /** Site 3 does not vote, and breaks the tie between site 1 and the slow site 2. */
+    @Test
+    void refusesBackupThatASlowVoterHasStampedBesideASiteWithoutAVote() throws IOException {
+        membership = new Configuration(
+                1,
+                membership.sites().stream()
+                        .map(site -> new Configuration.Site(site.id(), site.id() != 3, ""))
+                        .toList());
+        StoreDirectories.deleteRecursively(directory.resolve("base"));
+        createBackup();
+        startMillis += 3_600_000;
+        writeArchive(3, 3_600_000);
+        base = PointInTimeRecovery.recoverBackup(
+                base, listArchives(), new RecoveryTarget.AtSeqno(300), directory.resolve("later"));
+
+        assertThatThrownBy(this::recoverBackup).hasMessageContaining("clock was slow");
     }
 
     /** These are the archives that sites 1 and 2 leave if site 3 then forces a recovery. */
@@ -190,7 +210,7 @@ class PointInTimeRecoveryTest {
 
     private List<Entry> createEntries(IntUnaryOperator siteIdBySeqno, long lagMillis) {
         MemoryStore store = new MemoryStore();
-        Engine.createFoundingState(store, MEMBERSHIP, "");
+        Engine.createFoundingState(store, membership, "");
         StateMachine machine = Engine.createOfflineStateMachine(store, List.of());
         List<Entry> entries = new ArrayList<>();
         long digest = 0;

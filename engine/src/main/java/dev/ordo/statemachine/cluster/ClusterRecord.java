@@ -27,6 +27,11 @@ public final class ClusterRecord {
     /** Chained over every entry's seqno and payload, each transaction's outcome, and the writes of each replay. */
     public long digest;
 
+    /** Returns the wall clock in the last lease of the site with siteId, or 0. */
+    public long getClockMillis(int siteId) {
+        return wallClockMillisBySite[siteId];
+    }
+
     public boolean isReplayEnabled = true;
     public long requestRetentionSeconds = DEFAULT_REQUEST_RETENTION_SECONDS;
 

@@ -2,9 +2,11 @@ package dev.ordo.recovery.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.broadcast.entry.SiteSet;
 import dev.ordo.coordinator.admission.CpuPacer;
 import dev.ordo.engine.Engine;
 import dev.ordo.log.StateFile;
@@ -171,12 +173,15 @@ public final class Backup {
         return StoredOrderState.readState(directory.resolve(STORE_DIRECTORY));
     }
 
-    /** Returns the time of each voter's last lease in this state, by its id. {@link Summary#createdAt} is that of one clock. */
-    public Map<Integer, Long> readVoterClockMillis() {
+    /** Returns the time of each site's last lease in this state, by its id. {@link Summary#createdAt} is that of one clock. */
+    public Map<Integer, Long> readSiteClockMillis() {
         return StoreFiles.readStore(
                 directory.resolve(STORE_DIRECTORY),
-                state -> ClusterRecord.read(state, BlockingMode.BLOCKING)
-                        .getVoterClocks(StoredOrderState.readState(state).getConfiguration()));
+                state -> Maps.toMap(
+                        SiteSet.toList(StoredOrderState.readState(state)
+                                .getConfiguration()
+                                .getSiteSet()),
+                        ClusterRecord.read(state, BlockingMode.BLOCKING)::getClockMillis));
     }
 
     public Summary getSummary() {
