@@ -62,6 +62,11 @@ public interface ExecutionContext extends FunctionContext {
      */
     default void reserveMemory(long byteCount) {}
 
+    /** Returns the heap that this process wastes on an array of arrayBytes. It is 0 wherever all sites must decide alike. */
+    default long estimatePaddingBytes(long arrayBytes) {
+        return 0;
+    }
+
     /** Returns the size above which {@link #reserveWorkingMemory} throws at every site. Only contexts with the same value share cached plans. */
     default long getMaxWorkingBytes() {
         return Long.MAX_VALUE;

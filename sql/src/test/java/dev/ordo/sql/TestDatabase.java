@@ -45,6 +45,7 @@ public final class TestDatabase implements ExecutionContext {
 
     private long replanningRowCount = Long.MAX_VALUE;
     private long chargedRowCount;
+    private long pageBytes = 1;
     private long availableMemoryBytes = Long.MAX_VALUE;
     private long rowBudget = 200_000_000;
 
@@ -102,6 +103,20 @@ public final class TestDatabase implements ExecutionContext {
         if (availableMemoryBytes < 0) {
             throw new SqlException(SqlState.OUT_OF_MEMORY, "the reservations exceed the memory limit");
         }
+    }
+
+    public long getAvailableMemoryBytes() {
+        return availableMemoryBytes;
+    }
+
+    /** Makes each array of over half a page take whole pages. */
+    public void setPageBytes(long byteCount) {
+        pageBytes = byteCount;
+    }
+
+    @Override
+    public long estimatePaddingBytes(long arrayBytes) {
+        return arrayBytes > pageBytes / 2 ? Math.floorMod(-arrayBytes, pageBytes) : 0;
     }
 
     public void setRowBudget(long rowCount) {

@@ -29,6 +29,7 @@ import dev.ordo.statemachine.message.CapturedValues;
 import dev.ordo.statemachine.message.SessionEffects;
 import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.HeapPadding;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.transaction.activity.HeapEstimates;
@@ -389,6 +390,11 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
     public void reserveMemory(long byteCount) {
         getAttempt().disableReplay("it needs over 1 MiB for sorting, hashing or computed values");
         getBudget().reserveMemory(byteCount);
+    }
+
+    @Override
+    public long estimatePaddingBytes(long arrayBytes) {
+        return HeapPadding.estimateBytes((int) Math.min(arrayBytes, 1 << 30));
     }
 
     @Override

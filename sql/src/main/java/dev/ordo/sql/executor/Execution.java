@@ -497,6 +497,11 @@ public final class Execution extends ForwardingContext implements CatalogContext
         return memoryBytes / HASH_TABLE_THRESHOLD_FACTOR > context.getSpillThresholdBytes();
     }
 
+    /** Returns the heap of an array of arrayBytes, with its {@link ExecutionContext#estimatePaddingBytes padding}. */
+    public long estimateArrayBytes(long arrayBytes) {
+        return arrayBytes + context.estimatePaddingBytes(arrayBytes);
+    }
+
     public long getReservedBytes() {
         return reservedBytes;
     }

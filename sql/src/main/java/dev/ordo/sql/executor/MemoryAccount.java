@@ -1,14 +1,21 @@
 package dev.ordo.sql.executor;
 
 import dev.ordo.sql.type.Values;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The estimated size of one in-memory structure. The estimate depends on the values alone, so it is deterministic. */
+/** The estimated size of one in-memory structure. In a replay or a build, it depends on the values alone. */
 public final class MemoryAccount {
     private static final int ROW_OVERHEAD_BYTES = 48;
 
+    /** No smaller array is padded. */
+    private static final int MIN_PADDED_BYTES = 128 << 10;
+
     private final Execution execution;
     private long byteCount;
+
+    /** The part of byteCount that is the padding of rows. */
+    private long rowPaddingBytes;
 
     public MemoryAccount(Execution execution) {
         this.execution = execution;
@@ -16,17 +23,32 @@ public final class MemoryAccount {
 
     /** Charges row and returns it. */
     public @Nullable Object[] addRow(@Nullable Object[] row) {
-        addBytes(ROW_OVERHEAD_BYTES + Values.estimateSizes(row));
+        long rowBytes = Values.estimateSizes(row);
+        long paddingBytes = rowBytes < MIN_PADDED_BYTES ? 0 : sumPaddingBytes(row);
+        rowPaddingBytes += paddingBytes;
+        addBytes(ROW_OVERHEAD_BYTES + rowBytes + paddingBytes);
         return row;
     }
 
     public void addValue(@Nullable Object value) {
-        addBytes(Values.estimateSize(value));
+        addBytes(execution.estimateArrayBytes(Values.estimateSize(value)));
     }
 
-    /** Returns whether the structure should move to a temporary file. */
+    /** Charges the growth of copyCount arrays from oldBytes to newBytes each. */
+    public void growArrays(long copyCount, long oldBytes, long newBytes) {
+        addBytes(copyCount * (execution.estimateArrayBytes(newBytes) - execution.estimateArrayBytes(oldBytes)));
+    }
+
+    private long sumPaddingBytes(@Nullable Object[] row) {
+        return Arrays.stream(row)
+                .mapToLong(Values::estimateSize)
+                .map(valueBytes -> execution.estimateArrayBytes(valueBytes) - valueBytes)
+                .sum();
+    }
+
+    /** Returns whether the structure should move to a temporary file. Padding does not count, since shorter runs take more heap to merge. */
     public boolean shouldSpill() {
-        return execution.shouldSpill(byteCount);
+        return execution.shouldSpill(byteCount - rowPaddingBytes);
     }
 
     public long getByteCount() {
@@ -40,6 +62,7 @@ public final class MemoryAccount {
 
     /** Returns all charged bytes to the statement's budget. */
     public void release() {
+        rowPaddingBytes = 0;
         addBytes(-byteCount);
     }
 

@@ -103,7 +103,7 @@ public final class SortedRuns {
                 }
                 Block block = blocks.next();
                 // The decoded row may be as large as its block.
-                memory.addBytes(2L * (block.length - in.array().length));
+                memory.growArrays(2, in.array().length, block.length);
                 frame.execution.chargeWork(block.length);
                 in = new ByteReader(file.read(block.position, block.length));
             }

@@ -119,7 +119,7 @@ public final class SpillableRows extends AbstractList<@Nullable Object[]> {
             }
             int length = Math.toIntExact(positions[index + 1] - positions[index]);
             if (length > maxBlockBytes) {
-                memory.addBytes((CACHED_BLOCK_COUNT + 1L) * (length - maxBlockBytes));
+                memory.growArrays(CACHED_BLOCK_COUNT + 1L, maxBlockBytes, length);
                 maxBlockBytes = length;
             }
             List<@Nullable Object[]> rows = new ArrayList<>(blockSize);
