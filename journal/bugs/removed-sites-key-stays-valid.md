@@ -13,7 +13,8 @@ Fix: the certificate tells them apart. `KeyRevocation` records when the applied 
 `RemovedSites` also drops a site whose removal it has seen, while it follows a working majority. A member with a later log can confirm either. A removed site still gets
 heartbeats, from which it learns of its removal. A replica applies the same test to its upstreams and donors, and refuses a replica that its rows show as removed.
 
-Failed attempts: none was built. Barring removed ids would forbid adding them again. Ignoring all non-members beside a working majority, or all keys older than the last
+Failed attempts: a replica at first refused the sites that a forced recovery had dropped, and so never followed a second recovery at one of them, which
+`SiteFaultTest.replicaKeepsItsRowsIfTwoRecoveriesHaveTheSameView` showed. It now trusts all sites until the next change of the members. Barring removed ids would forbid adding them again. Ignoring all non-members beside a working majority, or all keys older than the last
 applied entry, would hide the cluster from a reverted former only voter.
 
 Cost: a file and a thread. A returning site waits if the only sites that it reaches were added in its absence with old keys. A forced recovery at a site that the majority has

@@ -1,6 +1,7 @@
 package dev.ordo.server;
 
 import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.LogPosition;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.entry.SiteSet;
 import dev.ordo.engine.Engine;
@@ -37,10 +38,13 @@ final class KeyRevocation implements AutoCloseable {
     /** Covers a lease, a certificate's precision of one second, and synchronized clocks. */
     private static final Duration TIME_TOLERANCE = Duration.ofSeconds(3);
 
-    /** That the configuration with version and siteSet was the cluster's latest at time. */
-    private record Confirmation(long version, long siteSet, Instant time) {}
+    private static final long ALL_SITES = -1;
+
+    /** That the configuration with version, in the generation of a view, was the cluster's latest at time. It trusts siteSet. */
+    private record Confirmation(long version, long generation, long siteSet, Instant time) {}
 
     private final Path file;
+    private final boolean isReplica;
     private final Store store;
     private final Transport transport;
     private final SystemScheduler scheduler;
@@ -54,8 +58,9 @@ final class KeyRevocation implements AutoCloseable {
     private boolean isRecorded = true;
 
     /** Also makes transport refuse the bulk channels of revoked keys. */
-    KeyRevocation(Path directory, Store store, Transport transport, SiteThreads threads) {
+    KeyRevocation(Path directory, boolean isReplica, Store store, Transport transport, SiteThreads threads) {
         this.file = directory.resolve(FILE_NAME);
+        this.isReplica = isReplica;
         this.store = store;
         this.transport = transport;
         this.confirmation = readConfirmation(file);
@@ -92,22 +97,35 @@ final class KeyRevocation implements AutoCloseable {
                         .orElse(true);
     }
 
-    private void confirmConfiguration(Configuration members, Instant now) {
+    /** A replica has to follow a second forced recovery, at any site that the first has dropped. A change of the members ends that. */
+    private long selectTrustedSites(Configuration members, long generation) {
         Confirmation confirmed = confirmation;
+        boolean mayBeForced = generation > 0
+                && (confirmed == null
+                        || confirmed.generation() != generation
+                        || (confirmed.version() == members.version() && confirmed.siteSet() == ALL_SITES));
+        return isReplica && mayBeForced ? ALL_SITES : members.getSiteSet();
+    }
+
+    private void confirmConfiguration(Configuration members, long generation, Instant now) {
+        Confirmation confirmed = confirmation;
+        long siteSet = selectTrustedSites(members, generation);
         if (confirmed == null
                 || confirmed.version() != members.version()
-                || confirmed.siteSet() != members.getSiteSet()) {
+                || confirmed.generation() != generation
+                || confirmed.siteSet() != siteSet) {
             finalConfirmationTime = now.plus(TIME_TOLERANCE);
         } else if (isRecorded && confirmed.time().isAfter(finalConfirmationTime)) {
             return;
         }
-        confirmation = new Confirmation(members.version(), members.getSiteSet(), now);
+        confirmation = new Confirmation(members.version(), generation, siteSet, now);
         try {
             StateFile.writePortable(
                     file,
-                    ByteBuffer.allocate(3 * Long.BYTES)
+                    ByteBuffer.allocate(4 * Long.BYTES)
                             .putLong(members.version())
-                            .putLong(members.getSiteSet())
+                            .putLong(generation)
+                            .putLong(siteSet)
                             .putLong(now.toEpochMilli())
                             .array());
             isRecorded = true;
@@ -130,7 +148,7 @@ final class KeyRevocation implements AutoCloseable {
             OrderState state = isCurrent ? Engine.readOrderState(snapshot) : null;
             // No removal precedes the founding configuration.
             if (state != null && state.getConfiguration().version() > 0) {
-                confirmConfiguration(state.getConfiguration(), now);
+                confirmConfiguration(state.getConfiguration(), LogPosition.getGeneration(state.getView()), now);
             }
         } catch (StorageException | SnapshotExpiredException exception) {
             LOGGER.debug("Cannot read the members: {}", exception.toString());
@@ -140,7 +158,8 @@ final class KeyRevocation implements AutoCloseable {
     private static @Nullable Confirmation readConfirmation(Path file) {
         try {
             ByteBuffer content = ByteBuffer.wrap(StateFile.read(file).bytes());
-            return new Confirmation(content.getLong(), content.getLong(), Instant.ofEpochMilli(content.getLong()));
+            return new Confirmation(
+                    content.getLong(), content.getLong(), content.getLong(), Instant.ofEpochMilli(content.getLong()));
         } catch (IOException _) {
             return null;
         }

@@ -70,7 +70,7 @@ final class PeerNetwork implements Network, AutoCloseable {
                 configuration.loadPeerSecurity(),
                 protocolThread.getEventLoop(),
                 this::receiveMessage);
-        revocation = new KeyRevocation(configuration.getDataDirectory(), store, transport, threads);
+        revocation = new KeyRevocation(configuration.getDataDirectory(), false, store, transport, threads);
         transport.setSilenceTimeout(Duration.ofNanos(
                 Timeouts.deriveFrom(configuration.get(Setting.FAILURE_TIMEOUT).toNanos())
                         .connectionSilenceNanos()));

@@ -119,7 +119,7 @@ final class Replica implements Node, Follower.Listener {
                 (_, _, _) -> {}));
         link = new UpstreamLink(configuration.get(Setting.REPLICA_UPSTREAM), failureTimeout);
         Configuration members = state == null ? MembersFile.readMembers(configuration) : state.getConfiguration();
-        revocation = new KeyRevocation(directory.getPath(), store, transport, threads);
+        revocation = new KeyRevocation(directory.getPath(), true, store, transport, threads);
         closer.register(revocation::close);
         revocation.setMembers(members);
         Upstreams upstreams = new Upstreams(configuration, transport, link, members);
