@@ -19,6 +19,7 @@
 - [A tenant whose role is read from a table gets OD001 for another's commit](late-role-gets-other-tenants-outcome.md)
 - [A text request id commits again after its retention](expired-request-id-commits-again.md)
 - [A trigger from a dump or an earlier release has no author](restored-trigger-has-no-author.md)
+- [A value that was drawn after `setval` repeats if another session alters the sequence](altered-sequence-repeats-undone-value.md)
 - [A view of 0.3.0 has lost the table of a star](earlier-view-loses-star-qualifier.md)
 - [After a burst, one or two sites refuse all of its excess](few-sites-refuse-a-burst.md)
 - [After a failover, a client's first commit waits for the full lease of its dead site](failover-waits-for-full-lease.md)
@@ -30,6 +31,7 @@
 - [The first queue after a deep fall of the bandwidth outlasts the deadline](deep-link-cap-outlasts-the-deadline.md)
 - [The key of a current site or replica is trusted fully](members-key-is-trusted-fully.md)
 - [The routes of a long chain form slowly](long-chain-forms-slowly.md)
+- [to_char of a float has other digits than in PostgreSQL](to-char-of-float-has-other-digits.md)
 
 ## Stated limits
 
@@ -603,6 +605,7 @@
 - [One failed fsync of the MANIFEST left a store that could not be opened](failed-manifest-fsync-destroys-store.md)
 - [One fast clock ended a point-in-time restore early](fast-clock-ends-restore-early.md)
 - [One large row stops a replica behind a slow link](large-row-stops-replica.md)
+- [One query over wide rows ended a site with a small heap](query-of-wide-rows-exhausts-small-heap.md)
 - [One read error of the log left a gap in the archive](log-read-error-leaves-archive-gap.md)
 - [One replica's full disk aborted every migration](full-replica-aborts-migrations.md)
 - [One session's search path changed the column names of others](shared-plan-mislabels-columns.md)
@@ -700,7 +703,6 @@
 - [The upload timer retains a closed session](upload-timer-retains-closed-session.md)
 - [The wait for absent voters ends beside a connected holder](wait-ends-beside-connected-holder.md)
 - [Three invalid statements gave a misleading result](invalid-statements-accepted.md)
-- [to_char of a float had other digits than in PostgreSQL](to-char-of-float-has-other-digits.md)
 - [to_char printed a wrong year for Y,YYY](to-char-year-with-comma.md)
 - [Transactions of 240 MB ended the leases](concurrent-large-transactions-stall-sales.md)
 - [Transient read errors quarantine all stores](transient-read-errors-quarantine-all-sites.md)
