@@ -563,6 +563,7 @@
 - [FOR UPDATE gave an inserted key to two sessions](upserted-row-has-two-holders.md)
 - [FOR UPDATE with a fetch size returned deleted rows](fetch-size-locks-changed-rows.md)
 - [Four more migrations stopped a subscriber with a duplicate key](net-change-order-stops-subscriber.md)
+- [GROUP BY with min or max of wide values ended a site](extremes-of-wide-values-exhaust-heap.md)
 - [Harmless DDL stopped the stream](harmless-ddl-stops-stream.md)
 - [Held results were sent before 40003, although replay replaced them](unknown-outcome-returns-superseded-rows.md)
 - [In strict mode, a conflict was reported as a cut-off site](strict-mode-conflict-reports-cut-off.md)

@@ -83,10 +83,19 @@ public record AggregateCall(
         return function.definition().name().endsWith("_agg");
     }
 
+    /** Returns whether the accumulator keeps one of its arguments. */
+    private boolean keepsOneArgument() {
+        String name = function.definition().name();
+        return name.equals("min") || name.equals("max");
+    }
+
     /** The state of the call for one group. */
     final class State implements GroupState {
         private static final int MAX_TRACED_ROW_COUNT = 32;
         private static final int MAX_TRACED_ARGUMENT_BYTES = 256;
+
+        /** The fixed charge of a group covers a value of this size. */
+        private static final int MAX_UNCHARGED_VALUE_BYTES = 96;
 
         private final FunctionBody.Accumulator accumulator =
                 ((FunctionBody.Aggregate) function.body()).createAccumulator();
@@ -97,6 +106,8 @@ public record AggregateCall(
                 isDistinct || !order.isEmpty() ? new LinkedHashMap<>() : null;
 
         private final boolean isGrowing = hasGrowingAccumulator();
+        private final boolean keepsOneArgument = keepsOneArgument();
+        private long largestArgumentBytes = MAX_UNCHARGED_VALUE_BYTES;
         private long heldByteCount;
 
         /** The distinct arguments that no longer fit in heldRows. */
@@ -126,6 +137,8 @@ public record AggregateCall(
                     for (Object value : values) {
                         memory.addValue(value);
                     }
+                } else if (keepsOneArgument) {
+                    chargeLargestArgument(frame, memory);
                 }
                 return;
             }
@@ -141,6 +154,15 @@ public record AggregateCall(
                 heldRows.clear();
                 memory.addBytes(-heldByteCount);
                 heldByteCount = 0;
+            }
+        }
+
+        private void chargeLargestArgument(Frame frame, MemoryAccount memory) {
+            long argumentBytes = Values.estimateSize(values[0]);
+            if (argumentBytes > largestArgumentBytes
+                    && !frame.execution.getCatalog().hasVersion5Semantics()) {
+                memory.growArrays(1, largestArgumentBytes, argumentBytes);
+                largestArgumentBytes = argumentBytes;
             }
         }
 

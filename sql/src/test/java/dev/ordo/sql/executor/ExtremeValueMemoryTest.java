@@ -1,0 +1,29 @@
+package dev.ordo.sql.executor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ordo.sql.InMemorySpillSpace;
+import dev.ordo.sql.TestDatabase;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The values that min and max keep for their groups count towards a statement's memory. */
+class ExtremeValueMemoryTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"min(body)", "max(body)", "max(ARRAY[body])"})
+    void groupsOfWideValuesSpillOrFail(String call) {
+        TestDatabase database = new TestDatabase();
+        database.execute("CREATE TABLE documents (id int PRIMARY KEY, author_id int, body text)");
+        database.execute("INSERT INTO documents SELECT n, n, repeat('x', 16000) FROM generate_series(1, 1000) n");
+        String query = "SELECT count(value) FROM (SELECT %s AS value FROM documents GROUP BY author_id) extremes"
+                .formatted(call);
+
+        database.setMemoryLimit(8 << 20);
+        assertThatThrownBy(() -> database.query(query)).hasMessageContaining("exceed the memory limit");
+
+        database.setMemoryLimit(8 << 20);
+        database.setSpillSpace(new InMemorySpillSpace(1 << 20));
+        assertThat(database.query(query)).containsExactly("1000");
+    }
+}
