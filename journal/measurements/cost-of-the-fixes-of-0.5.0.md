@@ -17,3 +17,22 @@ with `--scale 0.1`. Every run passed `ordo bench check`. The steal was at most 0
 
 The peak's CPU time is within the earlier range, although its apply threads take about 12% more. Checkouts take about 6% more CPU time. Neither cause was traced.
 The machine is saturated at the peak, where most requests queue in the generator, so those latencies do not resolve a difference. No update failed.
+
+## With the checks of the caches and the limits on late answers
+
+The same method, with a steal of at most 0.18 cores. Every run passed `ordo bench check`, and no update failed.
+
+| | e16199f4 | bdb34b14 |
+| --- | --- | --- |
+| **20,000 updates/s and 200,000 reads/s** | | |
+| Cores of all sites | 16.94, 16.35, 16.40 | 16.93, 16.87, 17.45 |
+| Update p50, ms | 162, 145, 147 | 153, 151, 161 |
+| Update p99, ms | 302, 198, 211 | 255, 213, 247 |
+| Read p50, ms | 1,217, 56, 63 | 522, 171, 2,265 |
+| Read p99, ms | 4,776 (8 failed), 1,038, 1,162 | 2,413, 1,480, 4,801 |
+| The apply threads, µs a request | 4.0, 4.1, 4.1 | 4.5, 4.4, 4.6 |
+| **4,000 checkouts/s** | | |
+| Cores of all sites | 12.76, 12.31, 11.51 | 12.70, 12.89, 12.62 |
+| p99, ms | 135.0, 135.4, 136.1 | 135.0, 134.5, 135.6 |
+
+By the medians, both loads take about 3% more CPU time, and the apply threads 10% more. The ranges of the totals overlap. On the saturated machine, reads queued longer in two of the three pairs.

@@ -174,3 +174,23 @@ one has `PartitionedClaimTest`, which does fail at a later commit once its fix i
 | --- | --- | --- |
 | The checker's `Connectivity` | It counts a standby towards the majority after a takeover | Stricter. It had excused all sites in `standby-takeover` |
 | The serial comparison | It checks the order of `SKIP LOCKED`, and has subpartitions, ties, float sums and `ctid` | Stricter. The ties fail on e16199f4 in both seeds. The subpartitions passed there in four seeds |
+
+## The differences between 71122c50 and 845c804b
+
+A model that wrote none of these changes read each removed line. It did not read the few later changes of tests.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| Expected failures whose bugs are fixed | They became plain tests | As strict or stricter |
+| `VolatileWatermarkTest` | It watches for 12 s instead of 60 s, and then checks the holder's commits | Shorter, with a further assertion. As an expected failure it had never reached the 60 s |
+| `SetvalRollbackTest` | The view without the crashed site is ordered before the other site draws | Narrower. Until that view, the transaction counts as open |
+| `TimeSearchTest` | The leases of the former expected failure carry digest seqnos | Justified, since real ones do. It now asserts the exact seqno for three leads |
+| `PointInTimeRecoveryTest`, `ArchiveTest` | Two expected failures that could never pass are replaced | Stricter. The refusal is asserted |
+| `ContinuousVerificationTest` | Its wrong row has two bytes swapped | As strict. A read now repairs the former change |
+| `SchemaChangeFairnessTest` | The starving blocks have `ordo.row_locks = off` | As strict. The former blocks have a test of their own, which commits |
+| `TableLockTest` | A partition is attached beside the lock at version 5 | As strict. Version 6 refuses that attachment |
+| `ClientGuaranteesTest` | An expired id gets OD003 instead of committing again | Stricter |
+
+## The tests on two cores
+
+`./ordo test` passed at 71122c50 on two cores, with 4,485 tests and none skipped, in 1 h 57 min. `ReleaseUpgradeTest` took 49 minutes of that. The other 30 cores were busy.
