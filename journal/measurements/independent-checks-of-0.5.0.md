@@ -27,3 +27,24 @@ the second fixes of full disks and of cancel requests.
 
 The two ran at the same time, on 16 cores each, with a steal of about 6% and load averages of up to 63. The first covers 125 of 211 listed promises, at about 200 attempts a second,
 and had no full disk, overlapping faults or mixed releases.
+
+## The second set of tests
+
+| Part | Commit | Finds | The worst |
+| --- | --- | --- | --- |
+| Core | 71122c50 | 8 | A rolled-back build escaped certification |
+| Clients and connectors | 71122c50 | 6 | DDL in a function of ALTER TABLE lost rows, and sites differed |
+| Operator's tools | 71122c50 | 6 | A slow clock made a restore pass its target |
+| Fixes of SQL, locks and sequences | To ec0acee3 | 8 | Two fixes gave committed rows equal sequence values |
+| Fixes of the order, admission and access | To ec0acee3 | 7 | A fix left procedures partly committed |
+| Fixes of the store and of restores | To 1f41e3eb | 5 | A fix let an oversized index disable a site |
+| The last fixes | To ce34eeea | 3 | `max` of wide values ended a site |
+
+None of them ran pgjdbc, HikariCP, PgBouncer or HAProxy. The fixes of `min` and `max`, and of a replica after two forced recoveries, had no independent test.
+
+| Record | Commit | Attempts | Faults | Result |
+| --- | --- | --- | --- | --- |
+| Four runs of the mixed load, with an upgrade from 0.4.0 and power losses that undo renames | 71122c50 | 113,685 | 73 | No loss or wrong answer. A takeover stalled a site with a slow disk, which is fixed. Two answers took 4.1 and 3.2 s under overlapping faults, and 7 late ones on saturated cores were not judged |
+| The same checker: 3 sites, a standby and a replica on 8 cores, beside other tests | ae3bd46f | 87,867 | 37 | No loss, wrong answer or late answer. Its check of one vote in each region failed, because it had added a removed site again as a voter after the standby had got its vote |
+
+That checker covers 181 of 211 promises at least in part. Its newer checks were not tried on planted errors.
