@@ -48,3 +48,6 @@ None of them ran pgjdbc, HikariCP, PgBouncer or HAProxy. The fixes of `min` and 
 | The same checker: 3 sites, a standby and a replica on 8 cores, beside other tests | ae3bd46f | 87,867 | 37 | No loss, wrong answer or late answer. Its check of one vote in each region failed, because it had added a removed site again as a voter after the standby had got its vote |
 
 That checker covers 181 of 211 promises at least in part. Its newer checks were not tried on planted errors.
+
+`ordo fault-test --sites 9 --standbys 1 --replicas 1 --consumers 1 --rate 500 --random 30 --seed 20270111` passed all checks at ae3bd46f, on the otherwise idle machine with a steal of 0.2%.
+It had 1,563,053 attempts and two takeovers. At connected sites, the longest answer took 1,729 ms, and the longest stall 1,040 ms.
