@@ -10,4 +10,6 @@ Cause: the definition with which the changed rows are checked named the new pare
 
 Fix: that definition has no bounds. The attachment's own scan certifies them, so such a block gets 40001 beside a writer.
 
+Cost: none is known, and none was measured.
+
 Test: `BuildDependenciesTest.smallTableThatGetsANewParentConflictsWithARowOutsideItsBounds`.

@@ -13,4 +13,6 @@ that uses a changed definition, or whose error may stem from one, gets 40001 (`D
 
 Failed attempts: the first fix left the definitions to the commit. The independent test of the fixes showed that a later statement then missed the previous holder's partition and its rows.
 
+Cost: none is known, and none was measured.
+
 Test: `TableLockTest.lockOfAMigrationIgnoresUnrelatedDdl`, `lockOfAMigrationFailsAfterAChangeOfItsTable`, `migrationUsesNoDefinitionThatThePreviousHolderHasChanged`.

@@ -12,4 +12,6 @@ Fix: the fetch gets 55006, which PostgreSQL gives at the schema change.
 
 Rejected: returning the remaining rows. They would include those that the transaction had deleted or changed before the rewrite.
 
+Cost: the cursor gets 55006, so its transaction must open it again.
+
 Test: `LockingCursorTest.fetchFailsOnceItsTransactionHasReplacedTheTable`.

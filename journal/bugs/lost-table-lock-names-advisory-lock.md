@@ -10,4 +10,6 @@ Cause: builds and `LOCK TABLE` exclude each other through an internal advisory l
 
 Fix: if the session holds no advisory lock of its own, its site reports 40001, as for a lost row lock.
 
+Cost: none is known, and none was measured.
+
 Test: `LostLockTest.onlyTheLossOfTheClientsOwnLockNamesAnAdvisoryLock`.

@@ -10,4 +10,6 @@ Cause: a repetition collected its notices for the replacement of a held result, 
 
 Fix: such a repetition sends its notices as it raises them. None arrives twice, because an execution that has raised a notice is not repeated.
 
+Cost: none is known, and none was measured.
+
 Test: `InterruptedWaitTest.repetitionOfAProcedureSendsItsNoticesOnce`.

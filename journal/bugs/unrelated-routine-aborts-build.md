@@ -10,4 +10,6 @@ Cause: a build that called any routine depended on all routines, enums and schem
 
 Fix: it depends only on what it can reach through standard bodies, whose names are bound. A quoted body resolves its names when it runs, at another moment at each site, so it keeps that dependency. The manual states it.
 
+Cost: none is known, and none was measured.
+
 Test: `BuildDependenciesTest.buildDependsOnTheRoutinesThatItCanReach`.
