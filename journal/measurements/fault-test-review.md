@@ -194,3 +194,14 @@ A model that wrote none of these changes read each removed line. It did not read
 ## The tests on two cores
 
 `./ordo test` passed at 71122c50 on two cores, with 4,485 tests and none skipped, in 1 h 57 min. `ReleaseUpgradeTest` took 49 minutes of that. The other 30 cores were busy.
+
+## The checker's takeovers, and the tests from 845c804b to ae3bd46f
+
+Another model, which wrote none of these changes, read them and ran nothing.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `Connectivity`, `FaultInjector` | The window `REPLACED` | At least as strict for the injector's schedules. Only a takeover that is recorded inside an outage of the majority could prolong an excused period |
+| `SetvalRollbackTest` | The skip at ALTER SEQUENCE was undone, so its test is an expected failure | Less strict than at f7f10eb6, which added it. Its case of `RESTART` and its assertion of 40001 are not restored |
+| `PostgresComparisonTest`, `CorrectedIndexTest`, `EarlierDefinitionsTest` | The change of `to_char` was undone | Less strict than at 60fc5a97. The exclusion of floats that 0.4.0 had is back, and the difference is an expected failure |
+| `CostlyUpdateRefusalTest` | The writer's costly insert precedes the refusal | The refusal is checked more strictly. An open writer's admission after it is no longer exercised |
