@@ -14,8 +14,8 @@ statement never left the origin, because DDL is not replayed.
 
 The same holds for a nested body, and for the strings that an EXECUTE concatenates or passes to `format` as its template.
 
-Failed attempts: at first an edited string lost its dollar quotes, so that a `%L` inside it ended it, as the independent test of the fixes found. `PASSWORD '%s'` in a template, and the argument of a function such as `replace`, stay as they are, since they can be placeholders. So does
-[any other constant](constant-for-a-password-is-stored.md).
+Failed attempts: at first an edited string lost its dollar quotes, so that a `%L` inside it ended it, as the independent test of the fixes found. The argument of a function such as `replace` stays as it is, since it can have a placeholder. So do
+[some other constants](constant-for-a-password-is-stored.md). At first each string [was examined alone](split-password-is-stored.md).
 
 Cost: such a body differs from the text that was sent, and shows the verifier.
 

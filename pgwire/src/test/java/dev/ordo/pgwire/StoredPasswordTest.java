@@ -31,6 +31,18 @@ class StoredPasswordTest extends ServerFixture {
                 "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'CREATE USER ' || quote_ident(name) || ' PASSWORD ''open-sesame'''; END $$ / CALL add_clerk('clerk')",
                 "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format($s$CREATE USER %I PASSWORD 'open-sesame'$s$, name); END $$ / CALL add_clerk('clerk')",
                 "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('DO $d$ BEGIN CREATE USER %I PASSWORD ''open-sesame''; PERFORM %L; END $d$', name, name); END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'CREATE USER clerk PASSWORD ''open' || '-sesame'''; END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'CREATE ' || 'USER ' || name || ' PASSWORD ' || $s$'open-sesame'$s$; END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE ('CREATE USER \"' || name || '\" PASSWORD ''open-sesame'''); END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE '-- A comment' || chr(10) || 'CREATE USER clerk PASSWORD ''open-sesame'''; END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'CREATE USER clerk ' || CASE name WHEN 'o''neil' THEN '' ELSE 'PASSWORD ''open-sesame''' END; END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE USER %I PASSWORD ' || '''open-' || 'sesame''', name); END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE USER %I PASSWORD ', name) || '''open-sesame''; SELECT 7 % 2'; END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'CREATE USER clerk PASSWORD ' || quote_literal('open-sesame'); END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE USER %I PASSWORD %L', lower(left(name, 9)), 'open-sesame'); END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE USER %2$I PASSWORD ''%1$s''', 'open-sesame', name); END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ DECLARE secret text := 'open-sesame'; BEGIN EXECUTE format('CREATE USER clerk PASSWORD %L', secret); END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ DECLARE n int; secret CONSTANT varchar DEFAULT 'open-sesame'; BEGIN EXECUTE 'CREATE USER clerk PASSWORD ''' || secret || ''''; END $$ / CALL add_clerk('clerk')",
                 "CREATE PROCEDURE install() LANGUAGE plpgsql AS $$ BEGIN CREATE PROCEDURE add_clerk() LANGUAGE sql AS $f$ CREATE USER clerk PASSWORD 'open-sesame' $f$; END $$ / CALL install() / CALL add_clerk()",
                 "CREATE PROCEDURE add_clerk(secret text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE USER clerk PASSWORD ''%s''', secret); END $$ / CALL add_clerk('open-sesame')",
                 "CREATE PROCEDURE add_clerk(secret text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE replace('CREATE USER clerk PASSWORD ''?''', '?', secret); END $$ / CALL add_clerk('open-sesame')",
@@ -48,17 +60,47 @@ class StoredPasswordTest extends ServerFixture {
         }
 
         assertThat(messages).anyMatch(message -> message.contains("SCRAM-SHA-256$"));
-        assertThat(messages).noneMatch(message -> message.contains(PASSWORD));
+        assertThat(messages).noneMatch(message -> message.contains("sesame"));
         try (WireClient clerk = server.openSocket()) {
             assertThat(clerk.logIn("clerk", PASSWORD, Map.of())).endsWith("Z:I");
         }
     }
 
-    /** Such a constant cannot be told from any other string. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DECLARE secret text := 'open-sesame'; BEGIN EXECUTE format('CREATE USER clerk PASSWORD %L', secret); RETURN secret",
+                "DECLARE secret text := 'open'; BEGIN EXECUTE format('CREATE USER clerk PASSWORD ''%s-sesame''', secret); RETURN 'open-sesame'",
+                "DECLARE secret varchar(11) := 'open-sesame'; BEGIN EXECUTE format('CREATE USER clerk PASSWORD %L', secret); RETURN 'open-sesame'",
+                "DECLARE result text; BEGIN EXECUTE format('CREATE USER clerk PASSWORD %1$L; SELECT %1$L', 'open-sesame') INTO result; RETURN result",
+                "BEGIN EXECUTE format('CREATE USER %*s PASSWORD %L', '9', 'clerk', 'open-sesame'); RETURN 'open-sesame'",
+                "BEGIN EXECUTE format(concat('CREATE USER %I') || ' PASSWORD %L', 'clerk', 'open-sesame'); RETURN 'open-sesame'"
+            })
+    void constantWithAnotherUseKeepsItsValue(String code) throws IOException {
+        client.queryRows("CREATE FUNCTION add_clerk() RETURNS text LANGUAGE plpgsql AS $$ " + code + "; END $$");
+
+        assertThat(client.queryRows("SELECT add_clerk()")).containsExactly(PASSWORD);
+        try (WireClient clerk = server.openSocket()) {
+            assertThat(clerk.logIn("clerk", PASSWORD, Map.of())).endsWith("Z:I");
+        }
+    }
+
     @Test
     void passwordInAVariableIsNotStored() throws IOException {
         client.queryRows(
                 "CREATE PROCEDURE add_clerk() LANGUAGE plpgsql AS $$ DECLARE secret text := 'open-sesame'; BEGIN EXECUTE format('CREATE USER clerk PASSWORD %L', secret); END $$");
+
+        assertThat(client.queryRows("SELECT prosrc FROM pg_proc WHERE proname = 'add_clerk'"))
+                .singleElement()
+                .asString()
+                .doesNotContain(PASSWORD);
+    }
+
+    /** Such a constant cannot be told from any other string. */
+    @Test
+    void passwordThatAnotherRoutineSetsIsNotStored() throws IOException {
+        client.queryRows(
+                "CREATE PROCEDURE add_clerk() LANGUAGE plpgsql AS $$ BEGIN CALL add_user('clerk', 'open-sesame'); END $$");
 
         List<String> bodies = client.queryRows("SELECT prosrc FROM pg_proc WHERE proname = 'add_clerk'");
 
