@@ -13,6 +13,6 @@ Fix: such a subcommand reports an event. A clock literal also counts in the defa
 
 Failed attempts: none.
 
-Cost: a default such as `length('today')` stops the stream needlessly.
+Cost: none, since [the binder finds such literals](session-dependent-literal-does-not-stop.md).
 
 Test: `PublicationChangeTest.streamStops` and `defaultThatItsOwnStatementChangesStopsAfterInsertions`.

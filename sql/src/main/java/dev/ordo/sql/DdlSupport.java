@@ -61,6 +61,10 @@ public interface DdlSupport {
             ExpressionKind kind,
             @Nullable SqlType targetType);
 
+    /** Returns whether {@link #analyzeExpression} takes the value of a literal from the clock or from a setting of the session. */
+    boolean hasSessionDependentLiteral(
+            Catalog catalog, Table table, Expression expression, ExpressionKind kind, SqlType targetType);
+
     /** As {@link #analyzeExpression}, for a stored expression that was printed with its schemas. It checks no privilege. */
     BoundExpression analyzeQualifiedExpression(
             Catalog catalog, Table table, Expression expression, ExpressionKind kind, @Nullable SqlType targetType);

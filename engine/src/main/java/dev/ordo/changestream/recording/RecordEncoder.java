@@ -88,6 +88,7 @@ final class RecordEncoder implements TransactionHistory.Visitor {
             case SchemaEvent.Rewrite _,
                     SchemaEvent.ConvertedValues _,
                     SchemaEvent.IrreproducibleValues _,
+                    SchemaEvent.SessionDependentSource _,
                     SchemaEvent.ChangedValueSource _ -> hazards.examineEvent(event, tables);
         }
     }

@@ -60,6 +60,13 @@ class PublicationChangeTest extends ServerFixture {
             ALTER TABLE fares ADD age int DEFAULT ('today' - date '2020-01-01')    | a default       | Run that DDL
             ALTER TABLE fares ADD opening timestamp DEFAULT 'today 08:00'          | a default       | Run that DDL
             ALTER TABLE fares ADD sale tsrange DEFAULT '[today,)'                  | a default       | Run that DDL
+            ALTER TABLE fares ADD due date GENERATED ALWAYS AS (date 'today' + id) STORED | other values | Run that DDL
+            ALTER TABLE fares ADD opening timestamptz DEFAULT '2027-01-01 08:00'   | other values    | Run that DDL
+            ALTER TABLE bookings ADD opening timestamptz DEFAULT '2027-01-01'      | other values    | Run that DDL
+            ALTER TABLE bookings ADD opening timestamptz GENERATED ALWAYS AS ('2027-01-01') STORED | other values | Run that DDL
+            ALTER TABLE fares ADD day date DEFAULT '01/02/2027'                    | other values    | Run that DDL
+            ALTER TABLE fares ADD delay interval DEFAULT '-1 2:00:00'              | other values    | Run that DDL
+            ALTER TABLE fares ADD state text DEFAULT CASE WHEN date '2027-01-01' < 'today' THEN 'old' ELSE 'new' END | other values | Run that DDL
             DROP PUBLICATION sales / INSERT INTO fares VALUES (1) / CREATE PUBLICATION sales FOR TABLE seats, fares | published again | so copy them
             """)
     void streamStops(String transactions, String expectedReason, String expectedHint) throws IOException {
@@ -106,6 +113,9 @@ class PublicationChangeTest extends ServerFixture {
                 "CREATE SCHEMA other; CREATE FUNCTION other.get_fee(int, int[]) RETURNS int RETURN 1",
                 "CREATE SCHEMA other; CREATE FUNCTION other.get_base() RETURNS int RETURN 1",
                 "ALTER TABLE fares ADD state text DEFAULT 'old', ALTER state SET DEFAULT 'new'",
+                "ALTER TABLE fares ADD opening timestamptz DEFAULT '2027-01-01 08:00+01', ADD delay interval DEFAULT '1 day', ADD size int DEFAULT length('today')",
+                "ALTER TABLE fares ADD due date GENERATED ALWAYS AS (date '2027-01-01' + id) STORED",
+                "ALTER TABLE drafts ADD day date DEFAULT 'today'; ALTER TABLE fares ADD day date DEFAULT NULL",
                 "CREATE FUNCTION rate() RETURNS int RETURN 1 / CREATE OR REPLACE FUNCTION rate() RETURNS int RETURN 2 / ALTER FUNCTION get_tax RENAME TO get_vat",
                 "CREATE PUBLICATION other FOR ALL TABLES / DROP TABLE drafts / CREATE TABLE drafts (id int) / ALTER PUBLICATION sales ADD TABLE drafts",
                 "CREATE PUBLICATION other FOR ALL TABLES / DROP TABLE drafts; DROP PUBLICATION other / CREATE TABLE drafts (id int); CREATE PUBLICATION other FOR ALL TABLES / ALTER PUBLICATION sales ADD TABLE drafts",

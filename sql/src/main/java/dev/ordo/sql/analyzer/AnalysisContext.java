@@ -23,4 +23,8 @@ public record AnalysisContext(
         @Nullable AccessControl access,
         List<String> searchPath,
         Dialect dialect,
-        @Nullable ValueContext literalContext) {}
+        @Nullable ValueContext literalContext) {
+    public AnalysisContext withoutLiteralContext() {
+        return new AnalysisContext(catalog, functions, siteObjects, access, searchPath, dialect, null);
+    }
+}

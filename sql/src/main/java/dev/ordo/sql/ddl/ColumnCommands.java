@@ -186,6 +186,7 @@ final class ColumnCommands {
         checkColumnName(name);
         Table plainTable = table.withColumn(createPlainColumn(table.lastColumnId() + 1, action.column()));
         checkColumns(plainTable.columns());
+        reportSessionDependentSource(plainTable, action.column());
         context.editor.put(plainTable);
         defineValueSource(table.oid(), action.column());
         checkGenerations(context.getCatalog(), context.getTable(table.oid()));
@@ -193,6 +194,21 @@ final class ColumnCommands {
         for (TableConstraint constraint : action.constraints()) {
             new ConstraintCommands(context)
                     .addColumnConstraint(context.getTable(table.oid()), constraint, isUniform ? name : null);
+        }
+    }
+
+    /** A literal such as {@code 'today'} is stored as its value, so the catalog does not show that a subscriber gets another. */
+    private void reportSessionDependentSource(Table table, ColumnDefinition definition) {
+        boolean isGenerated = definition.defaultValue() == null;
+        SourceExpression source = isGenerated ? definition.generation() : definition.defaultValue();
+        if (source != null
+                && context.support.hasSessionDependentLiteral(
+                        context.getCatalog(),
+                        table,
+                        source.expression(),
+                        isGenerated ? ExpressionKind.IMMUTABLE : ExpressionKind.DEFAULT,
+                        table.getColumn(definition.name()).type())) {
+            context.execution.reportSchemaEvent(new SchemaEvent.SessionDependentSource(definition.name()));
         }
     }
 

@@ -16,6 +16,7 @@ import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundQuery;
 import dev.ordo.sql.bound.BoundStatement;
+import dev.ordo.sql.bound.BoundTrees;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CodeAuthors;
@@ -104,6 +105,18 @@ final class DdlServices implements DdlSupport {
         AnalysisContext context = createAnalysisContext(catalog, true);
         return checkExpression(
                 context, table, kind, new Analyzer(context).analyzeExpression(table, kind, expression, targetType));
+    }
+
+    @Override
+    public boolean hasSessionDependentLiteral(
+            Catalog catalog, Table table, Expression expression, ExpressionKind kind, SqlType targetType) {
+        // Without a session, such a literal remains a cast of its text.
+        BoundExpression bound = new Analyzer(
+                        createAnalysisContext(catalog, true).withoutLiteralContext())
+                .analyzeExpression(table, kind, expression, targetType);
+        return BoundTrees.findAll(bound, BoundExpression.Cast.class).stream()
+                .anyMatch(cast ->
+                        cast.operand() instanceof BoundExpression.Constant(SqlType type, String _) && type.isUnknown());
     }
 
     @Override
