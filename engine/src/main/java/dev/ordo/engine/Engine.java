@@ -444,8 +444,6 @@ public final class Engine implements AutoCloseable {
             }
         } else if (message instanceof Message.EndReplicaRun end && ((Outcome.Answer) outcome).value()) {
             site.replicas.handleRunEnd(end.replicaId(), entry.getSeqno());
-        } else if (message instanceof Message.SkipSequenceValues skip) {
-            site.sequences.dropSkippedValues(skip);
         } else if (message instanceof Message.RecallSequenceValues recall) {
             var _ = site.sequences.returnValues(recall.sequenceOid());
         } else if (message instanceof Message.Attach attach) {

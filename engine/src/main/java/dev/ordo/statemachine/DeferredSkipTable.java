@@ -74,10 +74,16 @@ public final class DeferredSkipTable {
         for (Row row : listRows(writer, SystemKeys.begin(SystemKeys.DEFERRED_SKIP), Integer.MAX_VALUE)) {
             if (isLostSite.test(row.siteId())) {
                 writer.delete(row.key());
-                counters.skipValues(row.skip());
-                skipListener.accept(row.skip());
+                applySkip(row.skip());
             }
         }
+    }
+
+    /** Applies the skip of a transaction that has ended without its commit. */
+    void applySkip(Message.SkipSequenceValues skip) {
+        Message.SkipSequenceValues current = counters.updateGeneration(skip);
+        counters.skipValues(current);
+        skipListener.accept(current);
     }
 
     /** Returns the error for a commit whose skips have taken effect, or null. */

@@ -1,5 +1,6 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
@@ -38,6 +39,23 @@ final class SequenceCounters {
         } catch (SqlException e) {
             return new Outcome.Failed(e);
         }
+    }
+
+    /** Returns skip for the current generation of its sequence, unless setval or RESTART has set the counter since. Otherwise it returns skip. */
+    Message.SkipSequenceValues updateGeneration(Message.SkipSequenceValues skip) {
+        BufferedTransaction transaction = new BufferedTransaction(writer, BlockingMode.BLOCKING);
+        Catalog catalog = catalogStore.load(transaction);
+        if (catalog.hasVersion5Semantics()
+                || !(catalog.findObject(skip.sequenceOid()) instanceof Sequence sequence)
+                || sequence.generation() <= skip.generation()
+                || SequenceStore.readResetGeneration(transaction, sequence) > skip.generation()) {
+            return skip;
+        }
+        // The drawn values may start below a new limit.
+        long lastValue = !sequence.isCyclic() && sequence.isPastLimit(skip.lastValue())
+                ? Math.clamp(skip.lastValue(), sequence.minValue(), sequence.maxValue())
+                : skip.lastValue();
+        return new Message.SkipSequenceValues(sequence.oid(), sequence.generation(), lastValue);
     }
 
     void skipValues(Message.SkipSequenceValues skip) {

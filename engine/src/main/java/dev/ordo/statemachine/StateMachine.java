@@ -442,7 +442,7 @@ public final class StateMachine {
             case Message.UpdateBuild update -> {
                 return new Outcome.Answer(builds.updateBuild(originSiteId, update, record.getOrderedTimeMillis()));
             }
-            case Message.SkipSequenceValues skip -> sequences.skipValues(skip);
+            case Message.SkipSequenceValues skip -> deferredSkips.applySkip(skip);
             case Message.DeferSequenceSkip deferred -> {
                 return new Outcome.Answer(deferredSkips.deferSkip(originSiteId, deferred));
             }

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SetvalRollbackTest {
@@ -96,19 +97,95 @@ class SetvalRollbackTest {
         assertThat(Long.parseLong(remoteClient.run(NEXTVAL_QUERY).getFirst())).isGreaterThan(151);
     }
 
-    @Test
-    void concurrentAlterationRepeatsAValueThatWasDrawnAfterSetval() {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER SEQUENCE tickets CACHE 5       | 102
+            ALTER SEQUENCE tickets INCREMENT 10  | 111
+            ALTER SEQUENCE tickets START 5       | 102
+            ALTER SEQUENCE tickets RESTART 7     | 7
+            SELECT setval('tickets', 6)          | 7
+            """)
+    void concurrentAlterationSkipsTheDrawnValuesUnlessItSetsTheCounter(String alteration, String expectedValue) {
         client.run("CREATE SEQUENCE tickets");
-        client.execute("SELECT setval('tickets', 10), nextval('tickets')");
+        client.execute("SELECT setval('tickets', 100), nextval('tickets')");
+        remoteClient.run(alteration);
+        remoteClient.run("COMMENT ON SEQUENCE tickets IS 'altered'");
+        assertThat(catchError(client::commit).state()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+        cluster.settle();
+
+        assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly(expectedValue);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void concurrentAlterationRepeatsNoValueThatWasDrawnAfterSetval(boolean isCrash, boolean isDrawnAfterAlteration) {
+        client.run("CREATE SEQUENCE tickets");
+        client.run("ALTER SEQUENCE tickets RESTART");
+        client.execute("SELECT setval('tickets', 10)" + (isDrawnAfterAlteration ? "" : ", nextval('tickets')"));
         remoteClient.run("ALTER SEQUENCE tickets CACHE 5");
+        assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly("1");
+        if (isDrawnAfterAlteration) {
+            assertThat(readRows(client.execute(NEXTVAL_QUERY))).containsExactly("11");
+        }
+        if (isCrash) {
+            excludeFirstSite();
+        } else {
+            client.rollback();
+            cluster.settle();
+        }
+
+        assertThat(Long.parseLong(remoteClient.run(NEXTVAL_QUERY).getFirst())).isGreaterThan(11);
+    }
+
+    @Test
+    void skipBeyondALoweredLimitExhaustsTheSequence() {
+        client.run("CREATE SEQUENCE tickets");
+        client.execute("SELECT setval('tickets', 10)");
+        client.execute(NEXTVAL_QUERY + " FROM generate_series(1, 20)");
+        remoteClient.run("ALTER SEQUENCE tickets MAXVALUE 20");
         client.rollback();
         cluster.settle();
 
-        ExpectedFailure.assertStillFails(
-                "repeated value",
-                () -> assertThat(remoteClient.run(NEXTVAL_QUERY + " FROM generate_series(1, 20)"))
-                        .as("repeated value")
-                        .doesNotContain("11"));
+        assertThatThrownBy(() -> remoteClient.queryOnWorker(NEXTVAL_QUERY))
+                .hasMessageContaining("reached maximum value");
+    }
+
+    @Test
+    void rangeBeyondTheLimitLeavesTheSkipOfItsFirstValue() {
+        client.run("CREATE SEQUENCE tickets MAXVALUE 20");
+        client.execute("SELECT setval('tickets', 10)");
+        assertThat(catchError(() -> client.execute("SELECT setval('tickets', nextval('tickets') + 10)"))
+                        .state())
+                .isEqualTo(SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
+        client.rollback();
+        cluster.settle();
+
+        assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly("12");
+    }
+
+    @Test
+    void repeatedStatementLeavesNoSkipAfterAnAlteration() throws Exception {
+        client.run("CREATE SEQUENCE tickets");
+        client.executeHeld("SELECT setval('tickets', 10), nextval('tickets')");
+        remoteClient.run("ALTER SEQUENCE tickets CACHE 5");
+        assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly("1");
+        assertThat(client.commitWithRetries(true).isConflict()).isFalse();
+        cluster.settle();
+
+        assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly("12");
+    }
+
+    @Test
+    void clusterOfThePreviousVersionIgnoresTheSkipOfAnAlteredSequence() {
+        VirtualCluster previous = new VirtualCluster(3, 5);
+        TestClient previousClient = previous.connect(1);
+        previousClient.run("CREATE SEQUENCE tickets");
+        previousClient.execute("SELECT setval('tickets', 10), nextval('tickets')");
+        previous.connect(2).run("ALTER SEQUENCE tickets CACHE 5");
+        previousClient.rollback();
+        previous.settle();
+
+        assertThat(previousClient.run(NEXTVAL_QUERY)).containsExactly("1");
     }
 
     @Test

@@ -9,6 +9,7 @@ public final class CatalogKeys {
     private static final byte OBJECT = 1;
     private static final byte SEQUENCE_COUNTER = 2;
     private static final byte SCHEMA_CHANGE_PROGRESS = 3;
+    private static final byte SEQUENCE_RESET = 4;
 
     static final byte[] VERSION = {PREFIX, 0};
     /** Written by each change that can affect transactions on any table. See {@link CatalogDependencies}. */
@@ -49,6 +50,11 @@ public final class CatalogKeys {
 
     public static byte[] encodeCounterKey(int sequenceOid) {
         return encodeKey(SEQUENCE_COUNTER, sequenceOid);
+    }
+
+    /** Returns the key of {@link SequenceStore#readResetGeneration}. */
+    static byte[] encodeResetKey(int sequenceOid) {
+        return encodeKey(SEQUENCE_RESET, sequenceOid);
     }
 
     private static byte[] encodeKey(byte kind, int oid) {

@@ -1,5 +1,6 @@
 package dev.ordo.sql.catalog;
 
+import com.google.common.primitives.Ints;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
@@ -86,7 +87,21 @@ public final class SequenceStore {
                             + sequence.minValue() + ".." + sequence.maxValue() + ")");
         }
         writeCounter(transaction, sequence, new Counter(value, isCalled));
+        recordReset(transaction, catalog, sequence.withNextGeneration());
         startGeneration(transaction, catalog, sequence);
+    }
+
+    /** Notes that setval or RESTART has created the generation of sequence, which may thus repeat the values of earlier ones. */
+    public static void recordReset(KeyValueTransaction transaction, Catalog catalog, Sequence sequence) {
+        if (!catalog.hasVersion5Semantics()) {
+            transaction.put(CatalogKeys.encodeResetKey(sequence.oid()), Ints.toByteArray(sequence.generation()));
+        }
+    }
+
+    /** Returns the generation of the last {@link #recordReset} of sequence, or 0. */
+    public static int readResetGeneration(KeyValueTransaction transaction, Sequence sequence) {
+        byte[] value = transaction.get(CatalogKeys.encodeResetKey(sequence.oid()));
+        return value == null ? 0 : Ints.fromByteArray(value);
     }
 
     /** Makes every site discard the values of sequence that it has reserved. */
@@ -103,7 +118,10 @@ public final class SequenceStore {
         transaction.put(CatalogKeys.encodeCounterKey(sequence.oid()), value);
     }
 
-    public static void deleteCounter(KeyValueTransaction transaction, Sequence sequence) {
+    public static void deleteCounter(KeyValueTransaction transaction, Catalog catalog, Sequence sequence) {
         transaction.delete(CatalogKeys.encodeCounterKey(sequence.oid()));
+        if (!catalog.hasVersion5Semantics()) {
+            transaction.delete(CatalogKeys.encodeResetKey(sequence.oid()));
+        }
     }
 }

@@ -135,7 +135,7 @@ final class DropCommands {
             table.columns().forEach(column -> dropColumnAttachments(table, column));
         } else {
             if (object instanceof Sequence sequence) {
-                SequenceStore.deleteCounter(context.transaction, sequence);
+                SequenceStore.deleteCounter(context.transaction, context.getCatalog(), sequence);
             }
             removeObject(object.oid());
         }

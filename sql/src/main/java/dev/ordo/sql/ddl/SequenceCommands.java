@@ -148,6 +148,9 @@ final class SequenceCommands {
                         : reclaimValues(sequence, previous, SequenceStore.readCounter(context.transaction, previous)));
         checkBounds(sequence, "RESTART", counter.lastValue());
         SequenceStore.writeCounter(context.transaction, sequence, counter);
+        if (findOption(options, SequenceOption.Restart.class).isPresent()) {
+            SequenceStore.recordReset(context.transaction, context.getCatalog(), sequence);
+        }
     }
 
     /** Returns counter, without the unused reserved values if it is past the limit of sequence. */
