@@ -52,4 +52,18 @@ class GeneratedValuesTest extends ServerFixture {
         assertThat(client.queryRows("SELECT pg_get_triggerdef(oid) FROM pg_trigger"))
                 .anyMatch(definition -> definition.startsWith("ALTER TABLE sales ALTER COLUMN gross SET EXPRESSION"));
     }
+
+    @Test
+    void columnOfAPartitionKeyCannotBecomeGenerated() throws IOException {
+        client.queryRows("""
+                CREATE TABLE sales (id int, region int, day int, total int) PARTITION BY LIST (region);
+                CREATE TABLE sales_1 PARTITION OF sales FOR VALUES IN (1) PARTITION BY RANGE ((day + 1));
+                CREATE TABLE sales_1_all PARTITION OF sales_1 DEFAULT""");
+        String statement = "ALTER TABLE sales ALTER %s SET EXPRESSION AS (id + 1) NOT VALID";
+        assertThat(client.query(statement.formatted("region"))).contains("E:42P17");
+        assertThat(client.query(statement.formatted("day"))).contains("E:42P17");
+        client.queryRows(statement.formatted("total"));
+        assertThat(client.queryRows("INSERT INTO sales VALUES (5, 1, 2) RETURNING total"))
+                .containsExactly("6");
+    }
 }

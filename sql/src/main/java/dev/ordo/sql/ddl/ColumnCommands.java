@@ -279,6 +279,13 @@ final class ColumnCommands {
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     describe(table, column) + " must have no default and no foreign key before it can be generated");
         }
+        // Rows are routed before their columns are generated. A dump of an earlier release may have such a key.
+        if (table.partitionKey() != null
+                && table.partitionKey().usesColumn(table, column)
+                && !context.getCatalog().hasVersion5Semantics()
+                && !context.isRestore()) {
+            throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, "cannot use generated column in partition key");
+        }
         Table newTable = table.withColumn(column.withConvertedValues(false)
                 .withUnvalidated(!context.getCatalog().hasVersion5Semantics())
                 .withGeneration(
