@@ -12,6 +12,8 @@ Failed attempts: the first correction [outdated indexes](upgrade-outdates-to-cha
 The independent test of the fixes at 60fc5a97 then lost rows through a partition key with an immutable wrapper, and through a quoted body whose float came from another routine.
 A finalization cannot move rows between partitions, or correct generated values and checks, so that attempt is undone too.
 
+Rejected without a prototype: correcting only the calls outside routines and definitions. `WHERE get_label(delay) = to_char($1, ...)` would then miss rows that it finds today.
+
 Workaround: for PostgreSQL's number of digits, shorten the template to 15 digits, or 6 for `real`.
 
 Test: `EarlierDefinitionsTest.toCharOfAFloatHasTheDigitsOfPostgres` is expected to fail. `CorrectedIndexTest` has the partition key.

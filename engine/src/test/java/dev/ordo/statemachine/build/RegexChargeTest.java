@@ -2,10 +2,12 @@ package dev.ordo.statemachine.build;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,6 +39,27 @@ class RegexChargeTest {
         assertThat(runMigration("z[üu]rich-row", operand, false)).isEqualTo(expectedOutcome);
     }
 
+    /** Each row repeats one cached pattern, so the real work after the seal is a few milliseconds. */
+    @Test
+    void checkWithAComputedPatternCommitsBesideManyWrites() {
+        assertThat(addCheckBesideWrites("'[üu][a-z][a-z][a-z][a-z][a-z][a-z]'")).isEqualTo("committed");
+        String outcome = addCheckBesideWrites("pattern");
+
+        ExpectedFailure.assertStillFails("40001", () -> assertThat(outcome).isEqualTo("committed"));
+    }
+
+    private static String addCheckBesideWrites(String operand) {
+        VirtualCluster cluster = new VirtualCluster(1);
+        TestClient client = cluster.connect(1);
+        client.run("""
+                CREATE TABLE orders AS
+                SELECT generate_series(1, 1100) AS id, 'üabcdef' AS note, '[üu][a-z][a-z][a-z][a-z][a-z][a-z]' AS pattern""");
+        client.execute("ALTER TABLE orders ADD CHECK (note ~* " + operand + ")");
+        cluster.await(client.getTransaction().prepareCommit(BlockingMode.BLOCKING));
+        cluster.connect(1).run("UPDATE orders SET id = -id");
+        return commitMigration(client);
+    }
+
     private static String runMigration(String pattern, boolean isConstant, boolean isCached) {
         return runMigration(pattern, isConstant ? "'" + pattern + "'" : "note", isCached);
     }
@@ -57,6 +80,10 @@ class RegexChargeTest {
         client.execute("CREATE INDEX ON orders (id) WHERE note ~* " + operand);
         cluster.await(client.getTransaction().prepareCommit(BlockingMode.BLOCKING));
         writer.run("INSERT INTO orders VALUES (0, $1)", pattern);
+        return commitMigration(client);
+    }
+
+    private static String commitMigration(TestClient client) {
         try {
             client.commit();
             return "committed";

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.pgwire.testkit.ServerFixture;
+import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +24,14 @@ class SessionValuesTest extends ServerFixture {
     void extraFloatDigitsRoundsResults(int digitCount, String expression, String expected) throws IOException {
         client.queryRows("SET extra_float_digits = " + digitCount);
         assertThat(client.queryRows("SELECT " + expression)).containsExactly(expected);
+    }
+
+    @Test
+    void extraFloatDigitsRoundsACastToText() throws IOException {
+        client.queryRows("SET extra_float_digits = 0");
+        List<String> rows = client.queryRows("SELECT (0.1::float8 + 0.2)::text");
+        ExpectedFailure.assertStillFails(
+                "0.30000000000000004", () -> assertThat(rows).containsExactly("0.3"));
     }
 
     @Test

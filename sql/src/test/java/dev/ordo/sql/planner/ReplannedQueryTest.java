@@ -2,6 +2,7 @@ package dev.ordo.sql.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.TestDatabase;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -91,6 +92,23 @@ class ReplannedQueryTest {
 
         assertThat(database.query(query)).isEqualTo(expected);
         assertThat(database.getChargedRowCount()).isLessThan(2 * sharedPlanRowCount);
+    }
+
+    /** As in TPC-H's query 21, the hash table runs a subquery for each of its rows, and the first plan only for the joined ones. */
+    @Test
+    void hashTableWithACostlyFilterReadsNoMoreRowsThanTheFirstPlan() {
+        String query = """
+                SELECT count(*) FROM trips t JOIN bookings b ON b.trip_id = t.id
+                WHERE t.origin_id < 22 AND (SELECT count(*) FROM generate_series(1, 50 + b.id % 2)) > 50""";
+        DATABASE.setReplanningRowCount(Long.MAX_VALUE);
+        List<String> expected = DATABASE.query(query);
+        long firstPlanRowCount = DATABASE.getChargedRowCount();
+        DATABASE.setReplanningRowCount(1000);
+        assertThat(DATABASE.query(query)).isEqualTo(expected);
+        long rowCount = DATABASE.getChargedRowCount();
+
+        ExpectedFailure.assertStillFails(
+                "to be less than", () -> assertThat(rowCount).isLessThan(2 * firstPlanRowCount));
     }
 
     /** No estimate covers the subquery, so each plan is abandoned at least once. */

@@ -1,0 +1,16 @@
+# A "char" that is not ASCII becomes empty
+
+Status: open
+
+Found by a comparison with PostgreSQL at da82c549.
+
+Symptom: `'é'::"char"`, also as a default, is the byte 0, where PostgreSQL keeps the first byte, `\303`. The input `\303` is kept, but sorts before `]`. `char(n)` is not affected.
+
+Cause: `TextFormat.truncateFixedLength` cuts at a character boundary, and a high byte is held and compared as its escape.
+
+No attempt was built. The cast from text is immutable, so partition keys and generated values may hold its result, and keys are stored in that order. A finalization cannot correct those, as
+[the attempt for to_char](to-char-of-float-has-other-digits.md) has shown. Correcting only literals would keep `name::"char" = 'é'` from finding the rows that it finds today.
+
+Workaround: use `char(1)` or `text`.
+
+Test: both tests of `SingleByteCharTest` are expected to fail.
