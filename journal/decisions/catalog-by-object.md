@@ -34,4 +34,4 @@ and half of the seeds exceeded the bound of 3 s. The simulated client now repeat
 ## Left
 
 A reader of `pg_catalog` still depends on the whole catalog, so a migration that introspects aborts beside any DDL. Running its catalog queries again on
-the merged catalog would resolve that. A change of an enum invalidates everything, because types embed its labels.
+the merged catalog would resolve that. A change of a role that owns objects [invalidates everything](../bugs/enum-or-role-change-aborts-unrelated-transactions.md).

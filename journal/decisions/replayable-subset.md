@@ -47,7 +47,7 @@ and a profiler in the second.
 
 A checkout written as one statement with `WITH`, which numbered its lines with `row_number()`, failed 95% of the time at 2,100 a second on three sites. Without that call none failed.
 The ranking functions hold no rows and compare only values that were charged when they were evaluated, so they were admitted at cluster version 5. So was `encode`, without which
-`gen_random_bytes` cannot make a ticket's code. `to_char` remains outside: a checkout that formats its order number with it aborts on a hot row.
+`gen_random_bytes` cannot make a ticket's code. `to_char` followed at cluster version 6, for checkouts that format an order number.
 
 ## Upgrades
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     longest round trip shortens COMMIT, and lengthens the client's next transactions by as much
  *     (journal/decisions/short-lease-and-read-holds.md)
  * @param spillSpace null if sorts and aggregates must fit in memory
+ * @param hasTinyThresholds whether small tables get builds, and small transactions are large and spill, so that tests reach those paths
  */
 public record EngineConfig(
         int siteId,
@@ -26,9 +27,32 @@ public record EngineConfig(
         long initialWindowBytes,
         long holdDelayNanos,
         Timeouts timeouts,
-        @Nullable SpillSpace spillSpace) {
+        @Nullable SpillSpace spillSpace,
+        boolean hasTinyThresholds) {
     public static final long DEFAULT_INITIAL_WINDOW_BYTES = 128 << 10;
     public static final long DEFAULT_HOLD_DELAY_NANOS = 220_000_000;
+
+    /** Uses the default thresholds. */
+    public EngineConfig(
+            int siteId,
+            long batchIntervalNanos,
+            boolean isEarlyAbortEnabled,
+            boolean isOracleEnabled,
+            long initialWindowBytes,
+            long holdDelayNanos,
+            Timeouts timeouts,
+            @Nullable SpillSpace spillSpace) {
+        this(
+                siteId,
+                batchIntervalNanos,
+                isEarlyAbortEnabled,
+                isOracleEnabled,
+                initialWindowBytes,
+                holdDelayNanos,
+                timeouts,
+                spillSpace,
+                false);
+    }
 
     /** Uses the default congestion window and timeouts. */
     public EngineConfig(int siteId, long batchIntervalNanos, boolean isEarlyAbortEnabled, boolean isOracleEnabled) {
@@ -57,6 +81,7 @@ public record EngineConfig(
                 initialWindowBytes,
                 holdDelayNanos,
                 timeouts,
-                spillSpace);
+                spillSpace,
+                hasTinyThresholds);
     }
 }

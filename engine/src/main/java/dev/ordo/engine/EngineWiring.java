@@ -184,6 +184,7 @@ final class EngineWiring {
                 locks,
                 memory,
                 config.spillSpace(),
+                config.hasTinyThresholds(),
                 functions.bindHandlers(handlers));
         CommitPath commitPath = new CommitPath(
                 siteId,

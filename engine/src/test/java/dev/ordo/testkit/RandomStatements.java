@@ -31,7 +31,7 @@ public final class RandomStatements {
             SELECT id FROM items WHERE id < #40 ORDER BY id DESC LIMIT 2
             SELECT count(*) > #20 FROM large_items
             SELECT p.id, count(i.id) > 3 FROM parents p LEFT JOIN items i ON i.parent_id = p.id WHERE p.id = #10 GROUP BY p.id
-            SELECT to_char(value, '9999') FROM parents WHERE id = #10
+            SELECT initcap(to_char(value, '9999')) FROM parents WHERE id = #10
             SELECT count(*) FROM pg_indexes WHERE tablename = 'items'
             INSERT INTO items VALUES (#40, #200, #9, #10)
             INSERT INTO items VALUES (#40, #200, #8, #10) ON CONFLICT DO NOTHING
@@ -67,7 +67,7 @@ public final class RandomStatements {
             UPDATE parents p SET value = value + 1 WHERE id IN (SELECT price FROM carts WHERE price > #10)
             UPDATE parents SET value = (SELECT count(*) FROM carts WHERE price > #10) WHERE id = #3
             SELECT count(*) > #5 FROM carts WHERE price > #10
-            SELECT to_char(count(*), '9999') FROM carts WHERE price > #10
+            SELECT initcap(to_char(count(*), '9999')) FROM carts WHERE price > #10
             UPDATE parents SET value = s.total FROM (SELECT sum(price) total FROM carts WHERE price < #10 AND NOT is_expired) s WHERE id = #3
             SELECT sum(id) FROM carts, generate_series(1, 6000) WHERE price = 1 + #9
             UPDATE items SET amount = 0 WHERE amount IS NULL
@@ -76,7 +76,7 @@ public final class RandomStatements {
             DELETE FROM seats WHERE number = #6
             DELETE FROM carts WHERE id = #30
             UPDATE parents SET value = power(c.total, 1) FROM (SELECT count(*) AS total FROM carts WHERE price + 0 > #10) c WHERE id = #3
-            SELECT to_char(count(*), '9999') FROM carts WHERE price >= 0 AND is_expired
+            SELECT initcap(to_char(count(*), '9999')) FROM carts WHERE price >= 0 AND is_expired
             SELECT id, rank() OVER (ORDER BY id) FROM carts WHERE id > #20 AND price + 0 = #9 + 1
             DELETE FROM carts WHERE price > #10 AND NOT EXISTS (SELECT FROM parents WHERE value = price)
             WITH old AS (DELETE FROM carts WHERE is_expired RETURNING price) UPDATE parents SET value = (SELECT sum(price) FROM old) WHERE id = #3

@@ -276,7 +276,8 @@ final class Site implements Node, SiteMonitor.Source {
                 configuration.get(Setting.INITIAL_WINDOW),
                 configuration.get(Setting.READ_HOLD_DELAY).toNanos(),
                 Timeouts.deriveFrom(configuration.get(Setting.FAILURE_TIMEOUT).toNanos()),
-                DiskSpillSpace.create(directory.getPath()));
+                DiskSpillSpace.create(directory.getPath()),
+                configuration.get(Setting.TINY_THRESHOLDS));
     }
 
     private static BroadcastSettings createBroadcastSettings(SiteConfiguration configuration) {

@@ -62,13 +62,17 @@ class SerialComparisonTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void matchesSerialExecutionOnPostgres(long seed) throws Exception {
+        compareWithPostgres(sites, executor, seed);
+    }
+
+    static void compareWithPostgres(TestCluster sites, ExecutorService executor, long seed) throws Exception {
         URI database;
         try (Connection postgres = PostgresServer.connectToNewDatabase()) {
             database = URI.create(postgres.getMetaData().getURL().substring("jdbc:".length()));
             Jdbc.execute(postgres, CACHE_INVALIDATION_TRIGGER);
         }
         boolean isEvenSeed = seed % 2 == 0;
-        List<SchemaRun> runs = createSchemas(seed, isEvenSeed ? CommitOrder.COUNTER : CommitOrder.CHANGE_STREAM);
+        List<SchemaRun> runs = createSchemas(sites, seed, isEvenSeed ? CommitOrder.COUNTER : CommitOrder.CHANGE_STREAM);
         var isStopping = new AtomicBoolean();
         runs.forEach(run -> run.startClients(executor, isStopping::get));
         RandomFaults.injectFaults(
@@ -90,7 +94,7 @@ class SerialComparisonTest {
     }
 
     /** Returns when every site has the schemas. */
-    private static List<SchemaRun> createSchemas(long seed, CommitOrder order) throws Exception {
+    private static List<SchemaRun> createSchemas(TestCluster sites, long seed, CommitOrder order) throws Exception {
         var random = new SplittableRandom(seed);
         var runs = new ArrayList<SchemaRun>();
         for (int index = 0; index < SCHEMA_COUNT; index++) {

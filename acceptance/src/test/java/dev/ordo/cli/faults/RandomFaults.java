@@ -13,7 +13,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 
 /**
@@ -32,8 +34,15 @@ public final class RandomFaults {
 
     /** Starts sites with wide-area delays. */
     public static TestCluster startCluster() throws IOException, InterruptedException, SQLException {
+        return startCluster(Map.of());
+    }
+
+    public static TestCluster startCluster(Map<String, String> extraSettings)
+            throws IOException, InterruptedException, SQLException {
+        var settings = new HashMap<>(FaultTestRun.CLUSTER_SETTINGS);
+        settings.putAll(extraSettings);
         var matrix = DelayMatrix.createDefault(Integer.getInteger("ordo.siteCount", 3));
-        var sites = TestCluster.start(matrix, FaultTestRun.CLUSTER_SETTINGS);
+        var sites = TestCluster.start(matrix, settings);
         try {
             FillerWriter.createTable(sites.getCluster());
         } catch (SQLException exception) {

@@ -30,6 +30,7 @@ import dev.ordo.transaction.statement.ReleaseRouting;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -113,6 +114,11 @@ public final class SessionContext implements ClientContext {
     @Override
     public String getUserName() {
         return userName;
+    }
+
+    @Override
+    public Set<String> listRoleNames() {
+        return roles.listNames();
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a session's role names to OIDs, so that a later role with the same name never applies to the session. */
@@ -34,6 +35,10 @@ final class SessionRoles {
         }
         oidsByName.put(roleName, oid);
         checkedCatalog = null;
+    }
+
+    Set<String> listNames() {
+        return Set.copyOf(oidsByName.keySet());
     }
 
     /** Throws 42704 if catalog no longer has the user or the current role under its name, and 42501 if the user has lost that role. */

@@ -149,7 +149,7 @@ public final class BuildParticipant implements TransactionParticipant, TableBuil
                         : producer.stages.getFirst().sourceStorageId());
         try (Cursor cursor = transaction.getSnapshot().scan(rows.key(), rows.end(), false, transaction.getReadMode())) {
             // The transaction's own scan of an output would conflict with each writer of its source.
-            int maxRowCount = producer == null ? rowCount : 0;
+            int maxRowCount = producer == null && !transaction.hasTinyThresholds() ? rowCount : 0;
             int foundCount = 0;
             while (foundCount <= maxRowCount && cursor.next()) {
                 foundCount++;

@@ -11,6 +11,7 @@ import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.transaction.activity.SessionActivity;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -27,6 +28,11 @@ public interface ClientContext extends MemoryOwner {
     /** As {@link #getRoleName}, outside {@link #runAsOwner}. */
     default String getSessionRoleName() {
         return getRoleName();
+    }
+
+    /** Returns the user, and each role that {@link #getSessionRoleName} has been. */
+    default Set<String> listRoleNames() {
+        return Set.copyOf(List.of(getUserName(), getSessionRoleName()));
     }
 
     /** Runs action on behalf of a SECURITY DEFINER function or a table's definition: {@link #getRoleName} is ownerName meanwhile. */

@@ -47,6 +47,7 @@ public final class CatalogUse {
             CatalogVersion version,
             List<Integer> usedOids,
             Set<String> schemaNames,
+            Set<String> roleNames,
             Set<Integer> readStorageIds,
             Set<Integer> writtenStorageIds) {}
 
@@ -77,6 +78,7 @@ public final class CatalogUse {
                 transaction.loadCommittedCatalog().getVersion(),
                 List.copyOf(transaction.usedCatalog.getUsedObjectOids()),
                 transaction.usedCatalog.listSearchedSchemaNames(),
+                transaction.listRoleNames(),
                 collectReadStorageIds(transaction),
                 collectWrittenStorageIds(transaction));
         commit.setSection(CatalogSection.TAG, sectionsByUse.get(use, _ -> encodeSection(transaction, steps)));
@@ -174,6 +176,7 @@ public final class CatalogUse {
             planned.addLookups(transaction.usedCatalog.getCatalogLookups(), schemaNames);
         }
         Set<Long> keys = planned.copyKeys();
+        transaction.listRoleNames().forEach(name -> keys.add(CertificationKeys.ofRole(name)));
         // Foreign keys reach tables that no plan names.
         collectReadStorageIds(transaction).forEach(storageId -> keys.add(CertificationKeys.ofStorage(storageId)));
         for (int storageId : collectWrittenStorageIds(transaction)) {

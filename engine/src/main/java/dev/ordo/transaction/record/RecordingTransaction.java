@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * One execution of a transaction at its origin. It records reads and writes by statement, and enforces their limits. A
  * re-execution replaces it by another.
  */
-public class RecordingTransaction extends SnapshotTransaction {
+public abstract class RecordingTransaction extends SnapshotTransaction {
     /** Every site applies the writes that are not spilled in one step. These limits keep that step within a lease duration. */
     public static final int MAX_WRITE_COUNT = 1_500_000;
 
@@ -46,6 +46,8 @@ public class RecordingTransaction extends SnapshotTransaction {
 
     /** Above either bound, a transaction is sent in chunks and is not replayed. */
     private static final int LARGE_ELEMENT_COUNT = 10_000;
+
+    private static final int TINY_LARGE_ELEMENT_COUNT = 16;
 
     private static final int LARGE_BYTE_COUNT = 512 << 10;
     private static final String LARGE_REASON =
@@ -190,6 +192,12 @@ public class RecordingTransaction extends SnapshotTransaction {
         isUpdate = true;
     }
 
+    /** Returns whether the site has the setting {@code engine.tiny_thresholds}. */
+    public abstract boolean hasTinyThresholds();
+
+    /** Returns at least the roles that its session has had during it. */
+    public abstract Set<String> listRoleNames();
+
     /** Returns null if it cannot spill. */
     protected @Nullable SpillSpace findSpillSpace() {
         return null;
@@ -227,7 +235,8 @@ public class RecordingTransaction extends SnapshotTransaction {
     }
 
     public boolean isLarge() {
-        return readSet.getCertifiedCount() + getResidentWriteCount() > LARGE_ELEMENT_COUNT
+        return readSet.getCertifiedCount() + getResidentWriteCount()
+                        > (hasTinyThresholds() ? TINY_LARGE_ELEMENT_COUNT : LARGE_ELEMENT_COUNT)
                 || readSet.getByteCount() + getWriteByteCount() > LARGE_BYTE_COUNT;
     }
 

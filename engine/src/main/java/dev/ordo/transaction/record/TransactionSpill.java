@@ -31,6 +31,7 @@ public final class TransactionSpill {
             Math.min(Runtime.getRuntime().maxMemory() / 32, 64 << 20);
 
     private static final int WRITE_OVERHEAD_BYTES = 128;
+    private static final int TINY_THRESHOLD_BYTES = 4 * WRITE_OVERHEAD_BYTES;
 
     /** Filtered scans can replace their reads by a predicate only while those are in memory. */
     private static final long MAX_RESIDENT_READ_COUNT =
@@ -56,7 +57,9 @@ public final class TransactionSpill {
     /** It spills writes from twice the threshold of space on, or sooner on a small heap. */
     public TransactionSpill(RecordingTransaction transaction, SpillSpace space) {
         this.transaction = transaction;
-        this.thresholdBytes = Math.min(MAX_RESIDENT_WRITE_BYTES, 2 * space.getThresholdBytes());
+        this.thresholdBytes = transaction.hasTinyThresholds()
+                ? TINY_THRESHOLD_BYTES
+                : Math.min(MAX_RESIDENT_WRITE_BYTES, 2 * space.getThresholdBytes());
     }
 
     public boolean hasSpilled() {

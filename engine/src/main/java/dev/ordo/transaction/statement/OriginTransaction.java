@@ -20,6 +20,8 @@ final class OriginTransaction extends RecordingTransaction {
 
     private final boolean isAlwaysReadOnly;
     private final @Nullable SpillSpace spillSpace;
+    private final boolean hasTinyThresholds;
+    private final ClientContext client;
 
     OriginTransaction(
             StatementEnvironment environment,
@@ -31,6 +33,18 @@ final class OriginTransaction extends RecordingTransaction {
 
         this.isAlwaysReadOnly = isAlwaysReadOnly;
         this.spillSpace = environment.spillSpace();
+        this.hasTinyThresholds = environment.hasTinyThresholds();
+        this.client = client;
+    }
+
+    @Override
+    public Set<String> listRoleNames() {
+        return client.listRoleNames();
+    }
+
+    @Override
+    public boolean hasTinyThresholds() {
+        return hasTinyThresholds;
     }
 
     @Override

@@ -29,4 +29,5 @@ public record StatementEnvironment(
         LockManager locks,
         SiteMemory memory,
         @Nullable SpillSpace spillSpace,
+        boolean hasTinyThresholds,
         SiteCalls siteCalls) {}

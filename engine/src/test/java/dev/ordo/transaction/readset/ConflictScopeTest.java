@@ -220,19 +220,77 @@ class ConflictScopeTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"ALTER TYPE state ADD VALUE 'paid'", "ALTER ROLE clerk RENAME TO cashier"})
-    void changeOfUnusedObjectAbortsCertifiedTransaction(String ddl) {
+    void changeOfUnusedObjectAbortsNoCertifiedTransaction(String ddl) {
         client.execute("CREATE TYPE state AS ENUM ('new')");
         client.run("CREATE ROLE clerk");
         cluster.settle();
         client.execute("UPDATE trips SET sold = sold + pg_backend_pid()");
         other.run(ddl);
 
+        assertCommits();
+    }
+
+    @Test
+    void changeOfUnusedOwnerAbortsCertifiedTransaction() {
+        client.execute("CREATE ROLE clerk");
+        client.run("ALTER TABLE staging OWNER TO clerk");
+        cluster.settle();
+        client.execute("UPDATE trips SET sold = sold + pg_backend_pid()");
+        other.run("ALTER ROLE clerk RENAME TO cashier");
+
         ExpectedFailure.assertStillFails("SQLSTATE 40001", this::assertCommits);
     }
 
     @Test
-    void relativeUpdateWithUnreplayableFunctionAborts() {
+    void relativeUpdateWithToCharIsReplayed() {
         client.execute("UPDATE trips SET sold = sold + length(to_char(1, 'FM9')) WHERE id = 1");
+        other.run("UPDATE trips SET sold = sold + 1 WHERE id = 1");
+
+        assertCommits();
+        assertThat(client.run("SELECT sold FROM trips WHERE id = 1")).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            to_char(sold, 'FM000')                                           | 007
+            to_char(sold * 1000000000000, 'FM9G999G999G999G999')             | 7,000,000,000,000
+            to_char(sold / 2.0, 'FM0.00€')                                   | 3.50€
+            to_char(sold / 2::float8, 'FM0.0')                               | 3.5
+            to_char(timestamp '2027-01-01' + sold * interval '1 day', 'Dy DDth') | Fri 08th
+            to_char(timestamptz '2027-01-01Z' + sold * interval '1 hour', 'HH24 TZ') | 07 UTC
+            to_char(sold * interval '1 minute', 'HH24:MI')                   | 00:07
+            """)
+    void replayFormatsTheCurrentValue(String expression, String expected) {
+        client.run("ALTER TABLE trips ADD label text");
+        cluster.settle();
+        client.execute("UPDATE trips SET label = " + expression + " WHERE id = 1");
+        other.run("UPDATE trips SET sold = 7 WHERE id = 1");
+        client.commit();
+        cluster.settle();
+
+        assertThat(other.run("SELECT label FROM trips WHERE id = 1")).containsExactly(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            5 | 'FM9'
+            6 | '9₹'
+            6 | repeat('9', 101)
+            """)
+    void toCharIsOnlyCertifiedAtVersion5OrWithAnUnusualTemplate(int clusterVersion, String template) {
+        VirtualCluster versionedCluster = new VirtualCluster(1, clusterVersion);
+        TestClient seller = versionedCluster.connect(1);
+        seller.run("CREATE TABLE trips (id int PRIMARY KEY, sold int)");
+        seller.run("INSERT INTO trips VALUES (1, 0)");
+        seller.execute("UPDATE trips SET sold = sold + length(to_char(1, %s))".formatted(template));
+        versionedCluster.connect(1).run("UPDATE trips SET sold = 7");
+
+        assertThat(catchError(seller::commit).detail()).contains("replay does not support");
+    }
+
+    @Test
+    void relativeUpdateWithUnreplayableFunctionAborts() {
+        client.execute("UPDATE trips SET sold = sold + length(regexp_replace(id::text, '0', '')) WHERE id = 1");
         other.run("UPDATE trips SET sold = sold + 1 WHERE id = 1");
 
         ExpectedFailure.assertStillFails("SQLSTATE 40001", this::assertCommits);

@@ -68,7 +68,7 @@ class HeldResultTest extends ServerFixture {
     BEGIN
         UPDATE seats SET sold = sold + 1 RETURNING sold INTO total;
         IF total > 100 THEN RAISE NOTICE 'nearly full'; END IF;
-        RETURN to_char(total, 'FM999');
+        RETURN initcap(to_char(total, 'FM999'));
     END $$
     """);
         client.pipeline("SELECT sell()");
@@ -78,7 +78,7 @@ class HeldResultTest extends ServerFixture {
 
     @Test
     void originRetriesAnAutocommitStatementThatCannotBeReplayed() throws IOException {
-        String sale = "UPDATE seats SET sold = sold + 1 RETURNING to_char(sold, 'FM999'), 1 / (202 - sold)";
+        String sale = "UPDATE seats SET sold = sold + 1 RETURNING initcap(to_char(sold, 'FM999')), 1 / (202 - sold)";
         client.pipeline(sale);
         commitConflictAfter(1);
         assertThat(client.sync()).containsExactly("1", "2", "D:101|0", "C:UPDATE 1", "Z:I");

@@ -36,7 +36,7 @@ class PipelinedCommitTest extends ServerFixture {
     private static final List<String> STATEMENTS = List.of(
             "INSERT INTO trains VALUES ($1 % 3, 0) ON CONFLICT (id) DO UPDATE SET sold = trains.sold / 2 RETURNING *",
             "UPDATE trains SET sold = sold + 1 WHERE id = $1 % 3 RETURNING sold, sold / 7::float8",
-            "UPDATE trains SET sold = sold + 1 WHERE id = $1 % 3 RETURNING to_char(sold, '99')",
+            "UPDATE trains SET sold = sold + 1 WHERE id = $1 % 3 RETURNING initcap(to_char(sold, '99'))",
             "INSERT INTO tickets SELECT coalesce(max(id), 0) + 1, $1 % 3, false FROM tickets",
             "INSERT INTO tickets VALUES ($1, $1 % 4, false)",
             "UPDATE tickets SET is_used = true WHERE id = (SELECT id FROM tickets WHERE NOT is_used AND id > $1 ORDER BY id DESC LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id",

@@ -98,7 +98,7 @@ class ReadFreshnessTest extends ServerFixture {
     void strictStatementIsRetriedAfterAConflict() throws IOException {
         client.queryRows("SET ordo.read_mode = strict");
         long expectedCount = server.server.getStatistics().statementCount() + 2;
-        client.pipeline("UPDATE seats SET sold = sold + 1 RETURNING to_char(sold, 'FM999')")
+        client.pipeline("UPDATE seats SET sold = sold + 1 RETURNING initcap(to_char(sold, 'FM999'))")
                 .pipeline("UNLISTEN *")
                 .send();
         await().until(() -> server.server.getStatistics().statementCount() == expectedCount);

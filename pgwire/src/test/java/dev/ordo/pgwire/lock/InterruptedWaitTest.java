@@ -35,7 +35,7 @@ class InterruptedWaitTest extends RowLockFixture {
         otherClient.queryRows("""
                 CREATE FUNCTION count_slowly() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
                   IF nextval('attempts') > 1 THEN PERFORM pg_sleep(5); END IF;
-                  RETURN length(to_char(1, '9'));
+                  RETURN length(initcap(to_char(1, '9')));
                 END $$""");
         otherClient.queryRows("SET statement_timeout = '1500ms'");
         assertThat(otherClient.query("UPDATE seats SET sold = count_slowly() WHERE id = 1"))

@@ -219,6 +219,11 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "false",
             "For tests: replays certified transactions too, and stops the site if a result differs. Slow.",
             Setting::parseBoolean);
+    public static final Setting<Boolean> TINY_THRESHOLDS = define(
+            "engine.tiny_thresholds",
+            "false",
+            "For tests: tables of one row get builds, and transactions of a few keys are large and spill. Slow.",
+            Setting::parseBoolean);
 
     /** Returns all settings, in the order of the configuration file. */
     public static List<Setting<?>> getAll() {

@@ -18,6 +18,8 @@ public final class CatalogInvalidation {
     private final Catalog before;
     private final Catalog after;
     private final Set<Long> keys = new HashSet<>(Set.of(CertificationKeys.ANY_OBJECT));
+    private final Set<Integer> changedEnumOids = new HashSet<>();
+    private final Set<Integer> changedRoleOids = new HashSet<>();
 
     private CatalogInvalidation(Catalog before, Catalog after) {
         this.before = before;
@@ -30,6 +32,8 @@ public final class CatalogInvalidation {
         for (int oid : writtenOids) {
             invalidation.addChange(oid, before.findObject(oid), after.findObject(oid));
         }
+        invalidation.addEnumUsers();
+        invalidation.addRoleUsers();
         return invalidation.keys;
     }
 
@@ -82,10 +86,8 @@ public final class CatalogInvalidation {
         }
         switch (oldObject != null ? oldObject : newObject) {
             case Publication _ -> addPublicationChange((Publication) oldObject, (Publication) newObject);
-            case Role role
-            when oldObject != null && !hasSamePrivileges(role, newObject) -> keys.add(CertificationKeys.GLOBAL);
-            case EnumDefinition _
-            when oldObject != null -> keys.add(CertificationKeys.GLOBAL); // Types embed its labels.
+            case Role role when oldObject != null && !hasSamePrivileges(role, newObject) -> changedRoleOids.add(oid);
+            case EnumDefinition _ when oldObject != null -> changedEnumOids.add(oid);
             case Schema schema
             when oldObject != null && newObject != null -> {
                 keys.add(CertificationKeys.SHARED_OBJECTS);
@@ -97,6 +99,41 @@ public final class CatalogInvalidation {
             // default.
             case SchemaObject _, Schema _, Role _, Comment _, SchemaChange _ -> {}
             case null -> {}
+        }
+    }
+
+    /** Types embed the labels of an enum, so each of its users counts as changed. A statement that names the enum lists it. */
+    private void addEnumUsers() {
+        if (changedEnumOids.isEmpty()) {
+            return;
+        }
+        if (before.hasVersion5Semantics() || !before.listUnmigratedObjects().isEmpty()) {
+            keys.add(CertificationKeys.GLOBAL);
+            return;
+        }
+        keys.add(CertificationKeys.SHARED_OBJECTS);
+        // A build that calls a quoted body lists no types, but depends on all routines.
+        keys.add(CertificationKeys.ofLookup(new ObjectIndex.ClassKey(Routine.class), before.objects));
+        for (int oid : AffectedObjects.listEnumUsers(before, changedEnumOids)) {
+            keys.add(CertificationKeys.ofObject(oid));
+            addStorage(before.findObject(oid), CertificationKeys::ofStorage);
+        }
+    }
+
+    /** A commit lists the roles of its session, but not the owners and authors whose privileges its routines, views and tables use. */
+    private void addRoleUsers() {
+        if (changedRoleOids.isEmpty()) {
+            return;
+        }
+        Set<Integer> roleOids = AffectedObjects.listMembers(before, changedRoleOids);
+        if (before.hasVersion5Semantics() || AffectedObjects.hasOwnerOrAuthor(before, roleOids)) {
+            keys.add(CertificationKeys.GLOBAL);
+            return;
+        }
+        keys.add(CertificationKeys.SHARED_OBJECTS);
+        for (int oid : roleOids) {
+            keys.add(CertificationKeys.ofObject(oid));
+            keys.add(CertificationKeys.ofRole(before.getRole(oid).name()));
         }
     }
 

@@ -14,7 +14,7 @@ public final class CertificationKeys {
     /** Every change invalidates it. */
     public static final long ANY_OBJECT = 1;
 
-    /** Stands for all views, routines, schemas and sequences without an owner, in a transaction that lists no dependencies. */
+    /** Stands for all views, routines, schemas, enums, roles and sequences without an owner, in a transaction that lists no dependencies. */
     public static final long SHARED_OBJECTS = 2;
 
     private static final long OBJECT = 1L << 32;
@@ -48,6 +48,11 @@ public final class CertificationKeys {
     /** Returns the key of the foreign keys that refer to that table and of its publications, which affect only its writers. */
     public static long ofWriteRules(int storageId) {
         return WRITE_RULES + storageId;
+    }
+
+    /** Returns the key of the name and the privileges of a session's role, also of those that it inherits. */
+    public static long ofRole(String roleName) {
+        return hashText("role\0" + roleName);
     }
 
     /** Returns the key of what name denotes in a schema, if anything. schemaName is empty for a schema, role or publication. */

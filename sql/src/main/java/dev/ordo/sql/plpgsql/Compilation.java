@@ -9,6 +9,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -39,7 +40,7 @@ final class Compilation {
     /** The variables that have a row type, by their index. */
     final Map<Integer, RowVariables.RowVariable> rowVariables = new TreeMap<>();
 
-    /** The routine itself, and the relations whose types its declarations use. */
+    /** The routine itself, and the enums and the relations whose types its declarations use. */
     final List<Integer> usedObjectOids = new ArrayList<>();
 
     private final IdentityHashMap<SqlType, Relation> relationsByRowType = new IdentityHashMap<>();
@@ -87,6 +88,9 @@ final class Compilation {
         }
         Variable variable = new Variable(name, label, types.size(), type, isConstant, isNotNull, lastVariable);
         types.add(type);
+        if (type.scalarType().kind() == TypeKind.ENUM) {
+            addUsedObject(type.scalarType().oid());
+        }
         Relation relation = relationsByRowType.get(type);
         if (relation != null) {
             rowVariables.put(variable.index(), new RowVariables.RowVariable(variable, relation));

@@ -26,12 +26,24 @@ public enum FunctionCost {
     /** Only for a template without field widths. */
     FORMAT,
     /** Compiles the second argument, which has to be ASCII, and searches the first once. */
-    REGEX;
+    REGEX,
+    /** The second argument is a short template of to_char, whose elements are interpreted one by one. */
+    TEMPLATE;
 
     private static final long CALL_COST = 3000;
 
     /** How much slower than a comparison a linear function may process a value. */
     private static final long LINEAR_FACTOR = 16;
+
+    private static final int MAX_TEMPLATE_LENGTH = 100;
+    private static final long TEMPLATE_CHARACTER_COST = 4000;
+
+    /** The exact decimal form of a float has up to 1,074 digits. */
+    private static final long FLOAT_EXPANSION_COST = 100_000;
+
+    /** Later versions of Unicode add currency symbols, which a template of a number may contain. */
+    private static final CharMatcher STABLE_TEMPLATE_CHARACTERS =
+            CharMatcher.inRange('\0', '\u017f').or(CharMatcher.is('\u20ac')).precomputed();
 
     private static final Pattern FIELD_WIDTH = Pattern.compile("%(?:\\d++\\$)?+-*+[\\d*]");
 
@@ -75,6 +87,10 @@ public enum FunctionCost {
             context.denyReplay("a field width in format()");
         } else if (this == REGEX && arguments[1] instanceof String pattern && !Regex.isReplayable(pattern)) {
             context.denyReplay("a regular expression with options, character codes or non-ASCII characters");
+        } else if (this == TEMPLATE
+                && arguments[1] instanceof String template
+                && (template.length() > MAX_TEMPLATE_LENGTH || !STABLE_TEMPLATE_CHARACTERS.matchesAllOf(template))) {
+            context.denyReplay("a template with non-Latin characters, or over maxLength=" + MAX_TEMPLATE_LENGTH);
         }
     }
 
@@ -94,6 +110,9 @@ public enum FunctionCost {
                 arguments[0] instanceof String text && arguments[1] instanceof String pattern
                         ? (double) Regex.estimateCost(pattern, text.length())
                         : 0;
+            case TEMPLATE ->
+                (double) (arguments[1] instanceof String template ? TEMPLATE_CHARACTER_COST * template.length() : 0)
+                        + (arguments[0] instanceof Double ? FLOAT_EXPANSION_COST : 0);
         };
         return (long) (CALL_COST + LINEAR_FACTOR * (firstCost + otherCost) + productCost);
     }

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** The allow-list of built-in functions, operators and aggregates. */
 public final class ReplayableFunctions {
     private static final String ANY_SIGNATURE = "*";
-    private static final Map<String, FunctionCost> COSTS_BY_SIGNATURE = readCosts();
+    private static final Map<String, FunctionCost> COSTS_BY_SIGNATURE = readCosts("replayable-functions.txt");
+    private static final Map<String, FunctionCost> VERSION_6_COSTS_BY_SIGNATURE =
+            readCosts("replayable-functions-6.txt");
 
     private ReplayableFunctions() {}
 
@@ -26,6 +28,11 @@ public final class ReplayableFunctions {
         return cost != null ? cost : COSTS_BY_SIGNATURE.get(definition.name() + ANY_SIGNATURE);
     }
 
+    /** Returns the cost of the built-in function with signature if cluster version 6 has added it to the list, or null. */
+    public static @Nullable FunctionCost findVersion6Cost(String signature) {
+        return VERSION_6_COSTS_BY_SIGNATURE.get(signature);
+    }
+
     /** Returns, for example, {@code left(text,int4)}. */
     public static String formatSignature(FunctionDefinition definition) {
         StringJoiner signature = new StringJoiner(",", definition.name() + "(", ")");
@@ -33,10 +40,10 @@ public final class ReplayableFunctions {
         return signature.toString();
     }
 
-    private static Map<String, FunctionCost> readCosts() {
+    private static Map<String, FunctionCost> readCosts(String resourceName) {
         Map<String, FunctionCost> costs = new HashMap<>();
         FunctionCost cost = null;
-        for (String line : readLines()) {
+        for (String line : readLines(resourceName)) {
             if (line.startsWith("[")) {
                 cost = FunctionCost.valueOf(line.substring(1, line.length() - 1));
             } else if (cost != null) {
@@ -49,10 +56,9 @@ public final class ReplayableFunctions {
         return costs;
     }
 
-    private static List<String> readLines() {
+    private static List<String> readLines(String resourceName) {
         try {
-            return Resources.readLines(
-                    Resources.getResource(ReplayableFunctions.class, "replayable-functions.txt"), UTF_8);
+            return Resources.readLines(Resources.getResource(ReplayableFunctions.class, resourceName), UTF_8);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

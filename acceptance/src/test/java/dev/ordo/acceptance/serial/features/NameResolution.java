@@ -32,8 +32,8 @@ final class NameResolution implements Feature {
         int number = choices.chooseNumber(9);
         return List.of(choices.chooseOne(
                 WRITE.createStatement("INSERT INTO fees VALUES (get_fee($1)) RETURNING amount", number),
-                // to_char prevents a replay.
-                WRITE.createStatement("INSERT INTO fees VALUES (to_char(get_fee($1), '99')::int)", number),
+                // initcap prevents a replay.
+                WRITE.createStatement("INSERT INTO fees VALUES (initcap(to_char(get_fee($1), '99'))::int)", number),
                 READ.createStatement("SELECT count(*), sum(amount), get_fee($1) FROM fees", number)));
     }
 }

@@ -1,5 +1,6 @@
 package dev.ordo.sql.executor.expression;
 
+import dev.ordo.sql.catalog.CatalogContext;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.replay.FunctionCost;
 import dev.ordo.sql.replay.ReplayableFunctions;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The check that precedes every call of a scalar, set-returning or aggregate function.
  *
- * @param cost null if replay may not call the function
+ * @param cost null if replay may not call the function at cluster version 5
  */
 public record CallCost(String signature, @Nullable FunctionCost cost, long typeWeight) {
     public static CallCost of(ResolvedFunction function) {
@@ -27,10 +28,15 @@ public record CallCost(String signature, @Nullable FunctionCost cost, long typeW
     }
 
     public void chargeCall(@Nullable Object[] arguments, ValueContext context) {
-        if (cost == null) {
+        FunctionCost currentCost = cost == null
+                        && context instanceof CatalogContext owner
+                        && !owner.getCatalog().hasVersion5Semantics()
+                ? ReplayableFunctions.findVersion6Cost(signature)
+                : cost;
+        if (currentCost == null) {
             context.denyReplay(signature);
         } else {
-            cost.chargeCall(arguments, typeWeight, context);
+            currentCost.chargeCall(arguments, typeWeight, context);
         }
     }
 }
