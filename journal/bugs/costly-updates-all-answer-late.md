@@ -30,6 +30,8 @@ Failed attempts:
 | Keep the cost by syntax tree | The same test escaped the limit with varying literals and comments. The normalized text is the key now |
 | Record the cost only after a success | The same test got no refusals once a sale raised "sold out". An error after 1 ms or more counts now |
 
+[A later fix](costly-update-limit-refuses-falsely.md) removed refusals that no overload justified.
+
 Cost: from 32 waiting clients, a batch job of statements under 1 s gets 53000 where each statement took seconds before. Many first executions of one statement start up to 1.5 s later.
 A statement whose cost rises abruptly, as with other parameters, is limited only from its next completion. Nothing limits the work after a wait for a lock.
 

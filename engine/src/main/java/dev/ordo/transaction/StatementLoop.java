@@ -2,7 +2,6 @@ package dev.ordo.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.CharMatcher;
 import dev.ordo.coordinator.admission.CostlyUpdateLimiter;
 import dev.ordo.coordinator.admission.WorkerWaits;
 import dev.ordo.coordinator.commit.Futures;
@@ -28,6 +27,7 @@ import dev.ordo.transaction.retry.StatementRestart;
 import dev.ordo.transaction.retry.StatementSuspension;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,26 +107,31 @@ final class StatementLoop {
                 restartCount == 0 && isRefusable() ? acquirePermit(limiter, statementHash) : null;
         Runnable release = permit == null ? () -> {} : () -> limiter.releasePermit(permit);
         long startCpuNanos = CostlyUpdateLimiter.getThreadCpuNanos();
+        AtomicLong sleepNanos = new AtomicLong();
         try {
             // A statement that waits for a lock or sleeps uses no core.
             QueryResult result =
-                    WorkerWaits.callWithWaitAction(release, () -> runAttempts(call, BlockingMode.BLOCKING));
-            limiter.recordCost(statementHash, CostlyUpdateLimiter.getThreadCpuNanos() - startCpuNanos);
+                    WorkerWaits.callWithWaitAction(release, sleepNanos, () -> runAttempts(call, BlockingMode.BLOCKING));
+            limiter.recordCost(statementHash, CostlyUpdateLimiter.measureCostNanos(startCpuNanos, sleepNanos.get()));
             return result;
         } catch (SqlException e) {
-            limiter.recordFailure(statementHash, CostlyUpdateLimiter.getThreadCpuNanos() - startCpuNanos);
+            limiter.recordFailure(statementHash, CostlyUpdateLimiter.measureCostNanos(startCpuNanos, sleepNanos.get()));
             throw e;
         } finally {
             release.run();
         }
     }
 
-    /** Statements that differ only in constants or comments share a hash. The body of DO is one constant, so only its numbers are left out. */
+    /** Statements that differ only in constants or comments share a hash. The body of DO is itself a constant. */
     private static int computeCostHash(PreparedSql statement) {
-        String text = statement.getStatement() instanceof Statement.Do
-                ? CharMatcher.inRange('0', '9').removeFrom(statement.getText())
-                : StatementTexts.getNormalizedText(statement);
-        return text.hashCode();
+        if (statement.getStatement() instanceof Statement.Do(String body)) {
+            try {
+                return StatementTexts.normalize(body).hashCode();
+            } catch (SqlException _) {
+                // The execution reports the syntax error of body.
+            }
+        }
+        return StatementTexts.getNormalizedText(statement).hashCode();
     }
 
     private CostlyUpdateLimiter.Permit acquirePermit(CostlyUpdateLimiter limiter, int statementHash) {

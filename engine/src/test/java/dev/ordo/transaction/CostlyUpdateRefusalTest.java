@@ -48,6 +48,75 @@ class CostlyUpdateRefusalTest {
     }
 
     @Test
+    void admitsAnOpenWriterAfterARefusal() throws InterruptedException {
+        TestClient client = cluster.connect(1);
+        client.run("CREATE TABLE totals (total bigint)");
+
+        assertThat(runBesideOverload(client, COSTLY_INSERT, COSTLY_INSERT)).isEqualTo("53000");
+
+        assertThat(client.run("SELECT count(*) FROM totals")).containsExactly("3");
+    }
+
+    @Test
+    void refusesACostlyBlockThatVariesInAString() throws InterruptedException {
+        String block = "DO $$ BEGIN PERFORM '%s'; " + COSTLY_INSERT + "; END $$";
+        TestClient client = cluster.connect(1);
+        client.run("CREATE TABLE totals (total bigint)");
+
+        assertThat(runBesideOverload(client, block.formatted("north"), block.formatted("south")))
+                .isEqualTo("53000");
+    }
+
+    @Test
+    void refusesNoBatchJobThatSleepsForSeconds() throws Exception {
+        String block = "DO $$ BEGIN " + COSTLY_INSERT + "; PERFORM pg_sleep(2); END $$";
+        TestClient client = cluster.connect(1);
+        client.run("CREATE TABLE totals (total bigint)");
+        TestClient writer = cluster.connect(1);
+        writer.execute("INSERT INTO totals VALUES (1)");
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            try {
+                queueOtherUpdates(client.getTransaction().state.services.admission().costlyUpdates, threads);
+                client.getTransaction().countQueueWait(Duration.ofSeconds(2).toNanos());
+                writer.runOnWorker(() -> writer.execute(block));
+
+                client.runOnWorker(() -> client.execute(block));
+                client.commit();
+            } finally {
+                isLoadStopped.set(true);
+            }
+        }
+        assertThat(client.run("SELECT total FROM totals")).containsExactly("20000");
+    }
+
+    @Test
+    void reportsTheSyntaxErrorOfABlockWithAnUnterminatedString() {
+        assertThat(catchError(() -> cluster.connect(1).run("DO $$ BEGIN PERFORM 'north; END $$"))
+                        .code())
+                .isEqualTo("42601");
+    }
+
+    /** Runs firstText in an open writer, secondText at client, and firstText again in that writer. Returns client's SQLSTATE. */
+    private String runBesideOverload(TestClient client, String firstText, String secondText)
+            throws InterruptedException {
+        TestClient writer = cluster.connect(1);
+        writer.execute("INSERT INTO totals VALUES (1)");
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            try {
+                queueOtherUpdates(client.getTransaction().state.services.admission().costlyUpdates, threads);
+                client.getTransaction().countQueueWait(Duration.ofSeconds(2).toNanos());
+                writer.execute(firstText);
+                String sqlState = catchError(() -> client.execute(secondText)).code();
+                client.rollback();
+                writer.run(firstText);
+                return sqlState;
+            } finally {
+                isLoadStopped.set(true);
+            }
+        }
+    }
+
+    @Test
     void refusesACostlyUpdateThatAlwaysFails() throws InterruptedException {
         String failingInsert =
                 "INSERT INTO totals SELECT 1 / (0 * count(md5(n::text))) FROM generate_series(1, 20000) n";

@@ -2,9 +2,11 @@ package dev.ordo.coordinator.admission;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +35,9 @@ public final class CostlyUpdateLimiter {
     /** An older cost does not justify a refusal: the statement's running executions may be far longer ones. */
     private static final long COST_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+    /** While the queue drains in time, a wait may exceed its timeout by this, less twice the expected execution time. */
+    private static final long MAX_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** In place of the cost of a statement that has no slot. */
@@ -50,6 +55,11 @@ public final class CostlyUpdateLimiter {
         private final int statementHash;
         private long weightNanos;
         private long expiryNanos;
+        private long grantNanos;
+
+        /** {@link CostlyUpdateLimiter#grantCount} when it was enqueued. */
+        private long initialGrantCount;
+
         private volatile boolean isGranted;
 
         private Permit(int statementHash) {
@@ -72,7 +82,12 @@ public final class CostlyUpdateLimiter {
 
     private final SequencedSet<Permit> waitingPermits = new LinkedHashSet<>();
     private final Set<Permit> grantedPermits = new HashSet<>();
+    private final Map<Integer, Long> grantedNanosByStatement = new HashMap<>();
     private long grantedNanos;
+    private long grantCount;
+
+    /** For how long the last released permit was held. */
+    private long lastHoldNanos;
 
     /** Whether {@link #minWaitingCount} updates have waited at once since the queue was last empty. */
     private boolean isOverloaded;
@@ -84,9 +99,15 @@ public final class CostlyUpdateLimiter {
         this.clock = clock;
     }
 
-    /** Returns the calling thread's CPU time, for {@link #recordCost}. */
+    /** Returns the calling thread's CPU time, for {@link #measureCostNanos}. */
     public static long getThreadCpuNanos() {
         return THREADS.getCurrentThreadCpuTime();
+    }
+
+    /** Returns the calling thread's CPU time since startCpuNanos. A statement whose sleepNanos make it a batch job costs as much as one. */
+    public static long measureCostNanos(long startCpuNanos, long sleepNanos) {
+        long cpuNanos = getThreadCpuNanos() - startCpuNanos;
+        return cpuNanos + sleepNanos > MAX_COST_NANOS ? cpuNanos + sleepNanos : cpuNanos;
     }
 
     /** Records that the statement with statementHash has taken cpuNanos. */
@@ -103,7 +124,7 @@ public final class CostlyUpdateLimiter {
     }
 
     /**
-     * Blocks until the statement with statementHash may run, in the order of the calls, and for at most timeoutNanos.
+     * Blocks until the statement with statementHash may run, for at most timeoutNanos and an extension. Calls with one hash are served in order.
      *
      * @param interruptCheck throws if the statement must end
      * @return a permit for {@link #releasePermit}, or null if the statement must be refused
@@ -122,7 +143,10 @@ public final class CostlyUpdateLimiter {
         boolean isAcquired = false;
         try {
             if (!permit.isGranted) {
-                WorkerWaits.runWait(() -> awaitGrant(permit, deadlineNanos, interruptCheck));
+                WorkerWaits.runWait(() -> {
+                    awaitGrant(permit, deadlineNanos, interruptCheck);
+                    awaitGrant(permit, deadlineNanos + computeExtensionNanos(permit, timeoutNanos), interruptCheck);
+                });
             }
             isAcquired = permit.isGranted || tryGrantAfterTimeout(permit);
             return isAcquired ? permit : null;
@@ -169,6 +193,16 @@ public final class CostlyUpdateLimiter {
         }
     }
 
+    /** Returns 0 if the present queue would outlast even an extended wait, at the rate of grants during permit's wait of timeoutNanos. */
+    private synchronized long computeExtensionNanos(Permit permit, long timeoutNanos) {
+        long executionNanos = Math.max(NANOS_PER_CORE, Math.max(findCostNanos(permit.statementHash), lastHoldNanos));
+        long extensionNanos = Math.max(0, MAX_EXTENSION_NANOS - 2 * executionNanos);
+        boolean isDraining = timeoutNanos > 0
+                && waitingPermits.size() * timeoutNanos
+                        <= (grantCount - permit.initialGrantCount) * (timeoutNanos + extensionNanos);
+        return isDraining ? extensionNanos : 0;
+    }
+
     /** A statement without a recent cost may be a batch job, and a few clients, such as a parallel import, are slowed by the wait itself. */
     private synchronized boolean tryGrantAfterTimeout(Permit permit) {
         if (!permit.isGranted && (!isOverloaded || !hasRecentLimitedCost(permit.statementHash))) {
@@ -179,6 +213,7 @@ public final class CostlyUpdateLimiter {
 
     private synchronized void enqueuePermit(Permit permit) {
         isOverloaded = (isOverloaded && !waitingPermits.isEmpty()) || waitingPermits.size() + 1 >= minWaitingCount;
+        permit.initialGrantCount = grantCount;
         waitingPermits.add(permit);
         grantPermits();
     }
@@ -186,7 +221,8 @@ public final class CostlyUpdateLimiter {
     private synchronized void removePermit(Permit permit) {
         waitingPermits.remove(permit);
         if (grantedPermits.remove(permit)) {
-            grantedNanos -= permit.weightNanos;
+            addGrantedNanos(permit.statementHash, -permit.weightNanos);
+            lastHoldNanos = clock.getAsLong() - permit.grantNanos;
         }
         grantPermits();
     }
@@ -197,7 +233,7 @@ public final class CostlyUpdateLimiter {
             Permit permit = permits.next();
             if (nowNanos - permit.expiryNanos >= 0) {
                 permits.remove();
-                grantedNanos -= permit.weightNanos;
+                addGrantedNanos(permit.statementHash, -permit.weightNanos);
             }
         }
         grantPermits();
@@ -205,7 +241,7 @@ public final class CostlyUpdateLimiter {
 
     private void grantPermits() {
         while (!waitingPermits.isEmpty() && grantedNanos < capacityNanos) {
-            Permit permit = waitingPermits.getFirst();
+            Permit permit = selectNextPermit();
             grantPermit(permit);
             if (!permit.thread.equals(Thread.currentThread())) {
                 LockSupport.unpark(permit.thread);
@@ -213,13 +249,44 @@ public final class CostlyUpdateLimiter {
         }
     }
 
+    /** Returns the first waiter of the statement with the least share of the cores, so that one statement's excess refuses no other. */
+    private Permit selectNextPermit() {
+        Permit nextPermit = waitingPermits.getFirst();
+        long minShareNanos = Long.MAX_VALUE;
+        for (Permit permit : waitingPermits) {
+            long shareNanos = grantedNanosByStatement.getOrDefault(permit.statementHash, 0L)
+                    + computeWeightNanos(findCostNanos(permit.statementHash));
+            if (shareNanos < minShareNanos) {
+                minShareNanos = shareNanos;
+                nextPermit = permit;
+            }
+        }
+        return nextPermit;
+    }
+
+    private static long computeWeightNanos(long costNanos) {
+        return costNanos < 0 ? NANOS_PER_CORE : Math.min(costNanos, NANOS_PER_CORE);
+    }
+
+    private void addGrantedNanos(int statementHash, long weightNanos) {
+        grantedNanos += weightNanos;
+        long statementNanos = grantedNanosByStatement.getOrDefault(statementHash, 0L) + weightNanos;
+        if (statementNanos == 0) {
+            grantedNanosByStatement.remove(statementHash);
+        } else {
+            grantedNanosByStatement.put(statementHash, statementNanos);
+        }
+    }
+
     private void grantPermit(Permit permit) {
         long costNanos = findCostNanos(permit.statementHash);
-        permit.weightNanos = costNanos < 0 ? NANOS_PER_CORE : Math.min(costNanos, NANOS_PER_CORE);
-        permit.expiryNanos = clock.getAsLong() + PERMIT_LIFETIME_NANOS + Math.clamp(costNanos, 0, MAX_COST_NANOS);
+        permit.weightNanos = computeWeightNanos(costNanos);
+        permit.grantNanos = clock.getAsLong();
+        permit.expiryNanos = permit.grantNanos + PERMIT_LIFETIME_NANOS + Math.clamp(costNanos, 0, MAX_COST_NANOS);
         waitingPermits.remove(permit);
         grantedPermits.add(permit);
-        grantedNanos += permit.weightNanos;
+        addGrantedNanos(permit.statementHash, permit.weightNanos);
+        grantCount++;
         permit.isGranted = true;
     }
 }

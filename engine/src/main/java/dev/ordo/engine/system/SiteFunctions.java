@@ -124,7 +124,8 @@ public final class SiteFunctions {
                 Types.BOOL,
                 (_, call) -> !call.handlers().cluster().isSiteCurrent());
         add("pg_sleep", List.of(Types.FLOAT8), Types.VOID, (arguments, call) -> {
-            WorkerWaits.runWait(() -> call.handlers().cluster().sleep((Double) arguments[0], call.getClient()));
+            double seconds = (Double) arguments[0];
+            WorkerWaits.runSleep(seconds, () -> call.handlers().cluster().sleep(seconds, call.getClient()));
             return VOID;
         });
         add("pg_advisory_unlock_all", List.of(), Types.VOID, (_, call) -> {

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.coordinator.admission.CostlyUpdateLimiter.Permit;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class CostlyUpdateLimiterTest {
@@ -86,6 +89,58 @@ class CostlyUpdateLimiterTest {
 
         limiter.releasePermit(running);
         assertThat(tryAcquire(COSTLY)).isNotNull();
+    }
+
+    @Test
+    void grantsACheaperStatementBeforeTheBacklogOfACostlyOne() {
+        Permit running = occupyCores(limiter);
+        limiter.recordCost(OTHER, Duration.ofMillis(3).toNanos());
+        AtomicReference<Permit> cheaperPermit = new AtomicReference<>();
+
+        // The cheaper statement is enqueued second. One permit is released, and then both waits time out.
+        limiter.acquirePermit(
+                COSTLY,
+                1,
+                () -> cheaperPermit.set(limiter.acquirePermit(OTHER, 1, () -> {
+                    limiter.releasePermit(running);
+                    nowNanos.incrementAndGet();
+                })));
+
+        assertThat(cheaperPermit.get()).isNotNull();
+    }
+
+    /** Cheaper updates keep the second core busy until just after the timeout, and have no backlog. */
+    @Test
+    void waitsBeyondTheTimeoutWhileTheQueueDrains() {
+        limiter.recordCost(COSTLY, Duration.ofMillis(200).toNanos());
+        assertThat(tryAcquire(COSTLY)).isNotNull();
+        limiter.recordCost(OTHER, Duration.ofMillis(50).toNanos());
+        Queue<Permit> running = new ArrayDeque<>();
+        running.add(tryAcquire(OTHER));
+        running.add(tryAcquire(OTHER));
+        long timeoutNanos = Duration.ofMillis(150).toNanos();
+
+        Permit permit = limiter.acquirePermit(COSTLY, timeoutNanos, () -> {
+            nowNanos.addAndGet(Duration.ofMillis(50).toNanos());
+            if (nowNanos.get() > timeoutNanos) {
+                limiter.releasePermit(running.remove());
+            } else {
+                running.add(limiter.acquirePermit(OTHER, 1, () -> limiter.releasePermit(running.remove())));
+            }
+        });
+
+        assertThat(permit).isNotNull();
+    }
+
+    @Test
+    void countsOnlyALongSleepAsCost() {
+        long startCpuNanos = CostlyUpdateLimiter.getThreadCpuNanos();
+        long shortSleepNanos = Duration.ofMillis(500).toNanos();
+
+        assertThat(CostlyUpdateLimiter.measureCostNanos(startCpuNanos, shortSleepNanos))
+                .isLessThan(shortSleepNanos);
+        assertThat(CostlyUpdateLimiter.measureCostNanos(startCpuNanos, 3 * shortSleepNanos))
+                .isGreaterThanOrEqualTo(3 * shortSleepNanos);
     }
 
     private static Permit occupyCores(CostlyUpdateLimiter target) {
