@@ -73,6 +73,7 @@ public final class StatementAttempt {
     private boolean isInStatementLoop;
     private boolean isRestartable;
     private boolean isRestartExpected;
+    private boolean isOutputWithheld;
     private boolean isStreaming;
     private boolean isReexecution;
 
@@ -177,6 +178,15 @@ public final class StatementAttempt {
     /** Notes that it will be undone at its end, because it has used row locks that are not reserved yet. */
     public void expectRestart() {
         isRestartExpected = true;
+    }
+
+    /** While isWithheld, its notices are held back. They are dropped if it ends so. */
+    public void setOutputWithheld(boolean isWithheld) {
+        isOutputWithheld = isWithheld;
+    }
+
+    public boolean isOutputWithheld() {
+        return isOutputWithheld;
     }
 
     public boolean isRestartExpected() {

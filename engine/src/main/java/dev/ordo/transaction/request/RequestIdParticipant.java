@@ -58,8 +58,8 @@ public final class RequestIdParticipant implements TransactionParticipant {
     /** Whether the id has committed, and the error waits for the role and the settings with which the attempt first uses a relation other than a lookup. */
     private boolean isRefusalDeferred;
 
-    /** Whether the running statement has used such a relation as its user. It may still set a role, so its end decides the error. */
-    private boolean isRefusalDue;
+    /** Null, or the running attempt if it has used such a relation as its user. It may still set a role, so its end decides the error. */
+    private @Nullable StatementAttempt undecidedAttempt;
 
     /** That of the last update that returns rows, unless it has been rolled back. */
     private @Nullable RequestResult result;
@@ -131,7 +131,7 @@ public final class RequestIdParticipant implements TransactionParticipant {
     public void checkUnused(@Nullable String requestId, RecordingTransaction current, BlockingMode mode) {
         execution = current;
         Snapshot snapshot = current.getSnapshot();
-        boolean isRoleFinal = !isRefusalDue && (current.hasReadRows() || current.getWriteCount() > 0);
+        boolean isRoleFinal = undecidedAttempt == null && (current.hasReadRows() || current.getWriteCount() > 0);
         Subject subject = requestId == null
                 ? null
                 : new Subject(requestId, client.getSessionRoleName(), snapshot.getSeqno(), isRoleFinal);
@@ -159,7 +159,8 @@ public final class RequestIdParticipant implements TransactionParticipant {
             return;
         }
         if (isRunningAsUser() && attempt.isInStatementLoop() && !attempt.isStreaming()) {
-            isRefusalDue = true;
+            undecidedAttempt = attempt;
+            attempt.setOutputWithheld(true);
         } else {
             throwDeferredRefusal();
         }
@@ -181,15 +182,17 @@ public final class RequestIdParticipant implements TransactionParticipant {
 
     @Override
     public int createSavepoint() {
-        isRefusalDue = false;
+        undecidedAttempt = null;
         return 0;
     }
 
     @Override
     public void completeAttempt() {
-        if (isRefusalDue) {
-            isRefusalDue = false;
+        StatementAttempt attempt = undecidedAttempt;
+        if (attempt != null) {
+            undecidedAttempt = null;
             throwDeferredRefusal();
+            attempt.setOutputWithheld(false);
         }
     }
 

@@ -124,7 +124,7 @@ public final class StatementExecutor {
         }
         StatementNotices notices = context.participants.find(StatementNotices.class);
         if (notices != null) {
-            notices.sendHeldNotices();
+            notices.sendHeldNotices(context.getAttempt());
         }
     }
 

@@ -26,7 +26,7 @@ final class StatementNotices implements TransactionParticipant {
 
     private final ClientContext client;
 
-    /** Held back while the statement may still move to a worker, or is about to restart. */
+    /** Held back while the statement may still move to a worker, is about to restart, or may be refused for its request id. */
     private final List<SessionEffects.Notice> heldNotices = new ArrayList<>();
 
     /** What the attempts of the statement have sent. A later attempt must begin with the same. */
@@ -72,7 +72,9 @@ final class StatementNotices implements TransactionParticipant {
             if (!sentMessages.get(raisedCount++).equals(String.valueOf(notice.getMessage()))) {
                 throw createAbort();
             }
-        } else if (attempt.getMode() == BlockingMode.NON_BLOCKING || attempt.isRestartExpected()) {
+        } else if (attempt.getMode() == BlockingMode.NON_BLOCKING
+                || attempt.isRestartExpected()
+                || attempt.isOutputWithheld()) {
             heldNotices.add(new SessionEffects.Notice(severity, notice));
             if (heldNotices.size() > MAX_HELD_COUNT) {
                 attempt.requireWorker();
@@ -105,8 +107,10 @@ final class StatementNotices implements TransactionParticipant {
         return new StatementAbort(StatementRestart.forOutdatedSnapshot().error);
     }
 
-    void sendHeldNotices() {
-        heldNotices.forEach(this::sendNotice);
+    void sendHeldNotices(StatementAttempt attempt) {
+        if (!attempt.isOutputWithheld()) {
+            heldNotices.forEach(this::sendNotice);
+        }
         heldNotices.clear();
     }
 

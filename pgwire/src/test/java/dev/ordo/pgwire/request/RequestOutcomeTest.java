@@ -167,6 +167,28 @@ class RequestOutcomeTest extends ServerFixture {
         assertThat(client.query(lookup)).contains("E:OD001").noneMatch(message -> message.startsWith("D:"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void retrySendsNoNoticeAboutItsEffects(int noticeCount) throws IOException {
+        createTenants();
+        String request = "ROLLBACK; BEGIN; " + SET_ID + """
+                DO $$ BEGIN FOR n IN 1..%d LOOP RAISE NOTICE 'bookings=%%', (SELECT count(*) FROM bookings); END LOOP; END $$;
+                SET LOCAL ROLE north; INSERT INTO bookings (passenger) VALUES ('Ada'); COMMIT""".formatted(noticeCount);
+        assertThat(client.query(request)).contains("C:COMMIT");
+
+        assertThat(client.query(request)).contains("E:OD001").doesNotContain("N:00000");
+    }
+
+    @Test
+    void lookupOfAnotherTenantSendsItsNotices() throws IOException {
+        createTenants();
+        createTenantTable();
+        String lookup = "BEGIN; " + SET_ID + "DO $$ BEGIN RAISE NOTICE '%', (SELECT count(*) FROM tenants); END $$";
+        client.queryRows(lookup + "; SET LOCAL ROLE north; INSERT INTO bookings (passenger) VALUES ('Ada'); COMMIT");
+
+        assertThat(client.query(lookup)).containsOnlyOnce("N:00000").contains("C:DO");
+    }
+
     @Test
     void retryThatEndsAfterItsLookupLearnsOfTheCommit() throws IOException {
         createTenants();
