@@ -1,6 +1,6 @@
 # A new deferrable or exclusion key has two holders
 
-Status: open
+Status: fixed
 
 Found by the review of [the fix for new unique keys](upserted-row-has-two-holders.md).
 
@@ -11,12 +11,12 @@ Cause: a lock names one key. The entries of these indexes end with their row's l
 
 Fix: from cluster version 6, a locking clause reserves the values of a deferrable key, unless one is null, and a commit that adds an entry with them meets that lock.
 
-Still open: an exclusion constraint needs locks on ranges, which the lock table does not have. A transaction that has spilled to disk passes the lock on a deferrable key, and so can abort its holder.
+The entry of an exclusion constraint is locked under its own key. The order adds to its request the key of each held or awaited entry that conflicts with it (`ExclusionLocks`), so the usual queues
+decide waits and deadlocks. A commit's new entries meet the same locks, and those of a spilled transaction are searched for each locked key.
 
 Rejected: locking the whole index of an exclusion constraint. Any two transactions that lock their own new rows of that table would then exclude each other, and with the default setting the second would fail.
 
-Workaround: take `pg_advisory_xact_lock` on the key, or lock a parent row, before the INSERT.
+Cost: while any row is locked, each written entry of a non-unique index takes one more lookup in the lock table. A locking clause on a new row with only an exclusion key now takes a commit latency.
+A request that has waited keeps its predecessor's key too. The work for one entry is bounded by 256 comparisons, beyond which it counts as a conflict and can get 40001 without one.
 
-Cost: while any row is locked, each written entry of a non-unique index takes one more lookup in the lock table.
-
-Test: `OwnRowLockTest.newDeferrableKeyHasOneHolder`. `newExclusionKeyHasTwoHolders` is expected to fail.
+Test: `OwnRowLockTest.newDeferrableKeyHasOneHolder`, `newExclusionKeyHasOneHolder` and `waiterBetweenTwoExclusionKeysAbortsNeitherHolder`; `SpilledTransactionTest.insertionHonorsTheLockOnANewKey`.

@@ -12,6 +12,7 @@ import dev.ordo.changestream.log.SlotTable;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.executor.table.RowChanges;
 import dev.ordo.statemachine.build.BuildTable;
 import dev.ordo.statemachine.catalog.CatalogCertifier;
 import dev.ordo.statemachine.certification.BufferedTransaction;
@@ -110,7 +111,11 @@ public final class StateMachine {
                 () -> record.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS
                         ? record.getVoterClocks(getOrderState().getConfiguration())
                         : Map.of(),
-                new ShortBatchEvaluator(sqlEngine, dictionary, writer));
+                new ShortBatchEvaluator(sqlEngine, dictionary, writer),
+                () -> record.getClusterVersion() < ClusterVersion.SECOND_CORRECTIONS
+                        ? _ -> null
+                        : RowChanges.of(catalogStore.load(new BufferedTransaction(writer, BlockingMode.BLOCKING)))
+                                ::findExclusionSearch);
         this.sqlEngine = sqlEngine;
         Replayer replayer = new Replayer(sqlEngine, dictionary, locks);
         this.parallelReplay = new ParallelReplay(store, replayer, dictionary, locks, conflicts, isOracleEnabled);

@@ -266,6 +266,12 @@ public final class BuildTable {
                 replacedRanges.add(range);
             }
             completedOutputs.add(materialization.sealOutput());
+            for (KeyRange range : isBounded ? build.header.replacedRanges() : List.<KeyRange>of()) {
+                Outcome conflict = rowLocks.findForbiddenEntry(commit, range.start(), completedOutputs.getLast());
+                if (conflict != null) {
+                    return conflict;
+                }
+            }
             for (Read read : expected.reads()) {
                 if (!read.isUnchanged(completedOutputs.getLast(), commit.snapshotSeqno(), BlockingMode.BLOCKING)) {
                     return new Outcome.Conflict(

@@ -27,6 +27,8 @@ final class LockQueues {
 
     final ShortBatches shortBatches = new ShortBatches();
 
+    final ExclusionLocks exclusionLocks = new ExclusionLocks();
+
     final StoredLocks storedLocks;
     private final Map<Long, LockRequest> requestsByTicket = new ConcurrentHashMap<>();
     private final LockQueueIndex queueIndex = new LockQueueIndex();
@@ -305,6 +307,7 @@ final class LockQueues {
         if (request.hasYielded) {
             countYieldedKeys(request, difference);
         }
+        exclusionLocks.countRequest(request, difference);
         rowLockBytes.addAndGet(difference * LockRequest.estimateHeapBytes(request.rowLocks));
         for (RowLock lock : request.rowLocks) {
             if (LockKeys.isTableKey(lock.key())) {

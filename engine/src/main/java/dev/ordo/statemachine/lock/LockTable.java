@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.table.ExclusionConstraint;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.sql.lock.RowLockMode;
 import dev.ordo.statemachine.certification.Write;
@@ -15,10 +16,13 @@ import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.message.RowLockRequest;
 import dev.ordo.storage.StoreWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -68,13 +72,17 @@ public final class LockTable {
     private final LongSupplier smallestHeapBytes;
     private final LongSupplier orderedTimeMillis;
     private final ShortBatches.Evaluator batchEvaluator;
+    private final Supplier<Function<byte[], ExclusionConstraint.@Nullable Search>> exclusionSearches;
 
+    /** exclusionSearches supplies {@code RowChanges.findExclusionSearch} for the state of writer. */
     public LockTable(
             StoreWriter writer,
             LongSupplier smallestHeapBytes,
             LongSupplier orderedTimeMillis,
             Supplier<Map<Integer, Long>> voterClocks,
-            ShortBatches.Evaluator batchEvaluator) {
+            ShortBatches.Evaluator batchEvaluator,
+            Supplier<Function<byte[], ExclusionConstraint.@Nullable Search>> exclusionSearches) {
+        this.exclusionSearches = exclusionSearches;
         this.writer = writer;
         this.queues = new LockQueues(writer);
         this.absentSites = new AbsentSites(writer, voterClocks);
@@ -147,6 +155,23 @@ public final class LockTable {
                 && (ownSessionId == CommitRowLocks.NO_SESSION_ID
                         ? queue.isHeldAgainst(mode)
                         : queue.hasConflictingHolder(LockModes.getStrongConflictMask(mode), ownSessionId));
+    }
+
+    /** Returns whether sessionId holds key itself. */
+    boolean isKeyHeldBy(byte[] key, long sessionId) {
+        LockQueue queue = queues.findQueue(key);
+        return queue != null && queue.hasHolder(holder -> holder.request.sessionId == sessionId);
+    }
+
+    /** Returns the locks, held or awaited by any session, that exclude the new entry of search. */
+    List<RowLock> listConflictingLocks(ExclusionConstraint.Search search) {
+        queues.exclusionLocks.addIndex(search.start, queues.getRequests());
+        return listKnownConflictingLocks(search);
+    }
+
+    /** As {@link #listConflictingLocks}, but thread-safe. After this site's start, it has none until the order has used the same index. */
+    public List<RowLock> listKnownConflictingLocks(ExclusionConstraint.Search search) {
+        return queues.exclusionLocks.listConflictingLocks(search);
     }
 
     /** Returns whether a transaction whose commit has yielded holds key, or its table. Thread-safe. */
@@ -247,18 +272,32 @@ public final class LockTable {
             long seqno, int siteId, Message.AcquireRowLocks message, Predicate<byte[]> isUncommittedKey) {
         RowLockRequest rows = message.request();
         boolean mustWait = false;
+        List<RowLock> locks = new ArrayList<>(rows.locks().size());
+        Set<ByteBuffer> addedKeys = new HashSet<>();
+        Function<byte[], ExclusionConstraint.@Nullable Search> searches = exclusionSearches.get();
         for (int index = 0; index < rows.locks().size(); index++) {
+            RowLock lock = rows.locks().get(index);
             boolean waits = !rows.nowaitIndexes().get(index);
-            if (queues.mustWaitForRow(rows.locks().get(index), message.sessionId(), waits)) {
-                if (!waits) {
-                    return RowLockCertifier.createConflict(
-                            rows.locks().get(index).key());
+            int firstIndex = locks.size();
+            ExclusionConstraint.Search search = searches.apply(lock.key());
+            if (search != null) {
+                listConflictingLocks(search).stream()
+                        .filter(conflicting -> addedKeys.add(ByteBuffer.wrap(conflicting.key())))
+                        .forEach(locks::add);
+            }
+            if (search == null || addedKeys.add(ByteBuffer.wrap(lock.key()))) {
+                locks.add(lock);
+            }
+            for (int addedIndex = firstIndex; addedIndex < locks.size(); addedIndex++) {
+                if (queues.mustWaitForRow(locks.get(addedIndex), message.sessionId(), waits)) {
+                    if (!waits) {
+                        return RowLockCertifier.createConflict(lock.key());
+                    }
+                    mustWait = true;
                 }
-                mustWait = true;
             }
         }
 
-        List<RowLock> locks = new ArrayList<>(rows.locks());
         // After a wait, the statement has other candidates.
         boolean hasAllChoices = mustWait
                 || rows.choices().isEmpty()

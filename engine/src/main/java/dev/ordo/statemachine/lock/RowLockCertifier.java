@@ -1,8 +1,10 @@
 package dev.ordo.statemachine.lock;
 
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.table.ExclusionConstraint;
 import dev.ordo.sql.executor.table.RowChanges;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.sql.lock.RowLockMode;
@@ -12,6 +14,7 @@ import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.storage.BlockingMode;
+import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Keys;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
@@ -141,6 +144,52 @@ public final class RowLockCertifier {
         return null;
     }
 
+    /** Returns the conflict if entries, the spilled writes of commit, add a deferrable or exclusion key to the index of start that another session has locked. */
+    public Outcome.@Nullable Conflict findForbiddenEntry(Message.Commit commit, byte[] start, StoreReader entries) {
+        long sessionId = commit.guards().rowLocks().sessionId();
+        if (!isIndexUsedByOther(start, sessionId)) {
+            return null;
+        }
+        RowChanges changes = RowChanges.of(catalog.get());
+        if (!changes.isDeferrableKey(start) && !changes.isExclusionKey(start)) {
+            return null;
+        }
+        byte[] indexKey = LockKeys.getTableKey(start);
+        Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        locks.listLockedKeys().stream()
+                .filter(key -> Arrays.equals(LockKeys.getTableKey(key), indexKey))
+                .forEach(keys::add);
+        for (byte[] key : keys) {
+            if (isDirectlyLockedByOther(key, sessionId) && hasExcludedEntry(entries, key, changes)) {
+                return createConflict(key);
+            }
+        }
+        return null;
+    }
+
+    /** Unlike {@link LockTable#isKeyLockedByOther}, it ignores the intentions on a whole index. */
+    private boolean isDirectlyLockedByOther(byte[] key, long sessionId) {
+        return LockKeys.isTableKey(key)
+                ? locks.isLockedByOther(new RowLock(Arrays.copyOf(key, key.length + 1), RowLockMode.UPDATE), sessionId)
+                : locks.isKeyLockedByOther(key, sessionId);
+    }
+
+    private static boolean hasExcludedEntry(StoreReader entries, byte[] lockedKey, RowChanges changes) {
+        try (Cursor cursor = entries.scan(lockedKey, KeyCodec.getPrefixEnd(lockedKey), false, BlockingMode.BLOCKING)) {
+            if (cursor.next()) {
+                return true;
+            }
+        }
+        ExclusionConstraint.Search search = changes.findExclusionSearch(lockedKey);
+        return search != null
+                && ExclusionLocks.hasConflictingEntry(
+                        search, entries, BlockingMode.BLOCKING, _ -> true, ExclusionLocks.MAX_CANDIDATE_COUNT);
+    }
+
+    private boolean isIndexUsedByOther(byte[] key, long sessionId) {
+        return locks.isKeyLockedByOther(LockKeys.getTableKey(key), sessionId);
+    }
+
     /** Returns the lock that an insertion into the table of key needs. */
     public static RowLock createInsertionLock(byte[] key) {
         return new RowLock(LockKeys.getInsertionKey(key), RowLockMode.ESCROW);
@@ -157,16 +206,28 @@ public final class RowLockCertifier {
                         .anyMatch(ancestorKey -> locks.isLockedByOther(createInsertionLock(ancestorKey), sessionId));
     }
 
-    private boolean addsLockedDeferrableKey(Write write, long sessionId) {
+    /** Returns whether write adds an entry of a deferrable key or an exclusion constraint that conflicts with a locked one. */
+    private boolean addsLockedEntry(Write write, long sessionId) {
         byte[] value = write.value();
         byte[] valuePrefix = value == null ? null : RowChanges.findValuePrefix(write.key(), value);
-        return valuePrefix != null
-                && locks.isKeyLockedByOther(valuePrefix, sessionId)
-                && RowChanges.of(catalog.get()).isDeferrableKey(write.key());
+        if (valuePrefix == null || !isIndexUsedByOther(write.key(), sessionId)) {
+            return false;
+        }
+        RowChanges changes = RowChanges.of(catalog.get());
+        if (changes.isDeferrableKey(write.key())) {
+            return locks.isKeyLockedByOther(valuePrefix, sessionId);
+        }
+        ExclusionConstraint.Search search = changes.findExclusionSearch(write.key());
+        // Beside the holder of an entry, others hold a conflicting key only to exclude a waiter.
+        return search != null
+                && !locks.isKeyHeldBy(write.key(), sessionId)
+                && (locks.isLockedByOther(new RowLock(write.key(), RowLockMode.UPDATE), sessionId)
+                        || locks.listConflictingLocks(search).stream()
+                                .anyMatch(lock -> locks.isLockedByOther(lock, sessionId)));
     }
 
     private boolean isForbidden(Write write, long sessionId) {
-        if (hasLockedAncestor(write.key(), sessionId) || addsLockedDeferrableKey(write, sessionId)) {
+        if (hasLockedAncestor(write.key(), sessionId) || addsLockedEntry(write, sessionId)) {
             return true;
         }
         if (write.value() != null

@@ -2,11 +2,13 @@ package dev.ordo.transaction.lock;
 
 import com.google.common.collect.Streams;
 import dev.ordo.sql.codec.KeyCodec;
+import dev.ordo.sql.executor.table.ExclusionConstraint;
 import dev.ordo.sql.executor.table.RowChanges;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.certification.TableWatches;
+import dev.ordo.statemachine.lock.ExclusionLocks;
 import dev.ordo.statemachine.lock.LockKeys;
 import dev.ordo.statemachine.lock.LockTable;
 import dev.ordo.statemachine.message.RowLockRequest;
@@ -86,8 +88,19 @@ record GrantedRequest(
             Read entries = new Read(Read.Kind.RANGE, lock.key(), KeyCodec.getPrefixEnd(lock.key()), 0, 0, null, true);
             return !entries.isUnchanged(latest, recording.getSnapshotSeqno(), mode);
         }
+        if (oldRow == null && newRow == null) {
+            ExclusionConstraint.Search search =
+                    RowChanges.of(recording.loadCommittedCatalog()).findExclusionSearch(lock.key());
+            return search != null
+                    && ExclusionLocks.hasConflictingEntry(
+                            search,
+                            latest,
+                            mode,
+                            key -> recording.getSnapshot().get(key, mode) == null,
+                            Integer.MAX_VALUE);
+        }
         if (oldRow == null || newRow == null) {
-            return oldRow != null || newRow != null;
+            return true;
         }
         return newRow.seqno() != oldRow.seqno()
                 && RowChanges.of(recording.loadCommittedCatalog())

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the locks that protect a row which the transaction has itself written or built. Other transactions know that row by its previous key, by
- * the table that its own replaces, or by a unique key that they insert too.
+ * the table that its own replaces, or by a unique or exclusion key that they insert too.
  */
 final class OwnRowLocks implements TransactionParticipant {
     private final RecordingTransaction transaction;
@@ -132,6 +132,7 @@ final class OwnRowLocks implements TransactionParticipant {
             }
         } else if (storageId != table.storageId() && value != null) {
             byte[] uniqueKey = IndexLayout.isUniqueEntry(value)
+                            || RowChanges.of(committed).findExclusionSearch(write.key()) != null
                     ? write.key()
                     : RowChanges.of(committed).findDeferrableKey(write.key(), value);
             if (uniqueKey == null) {

@@ -9,6 +9,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.table.ExclusionConstraint;
 import dev.ordo.sql.executor.table.RowChanges;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.sql.lock.RowLock;
@@ -330,6 +331,7 @@ final class StatementLocks implements RowLocker {
             } else if (write.value() != null && write.getStorageId() >= 0) {
                 awaitInsertion(
                         Objects.requireNonNullElse(changes.findDeferrableKey(write.key(), write.value()), write.key()));
+                awaitExclusionKeys(write.key(), changes);
             }
         });
         lockedWriteCount = recording.getWriteCount();
@@ -346,10 +348,21 @@ final class StatementLocks implements RowLocker {
         }
     }
 
+    private void awaitExclusionKeys(byte[] entryKey, RowChanges changes) {
+        ExclusionConstraint.Search search = session.table.hasRowLocks() ? changes.findExclusionSearch(entryKey) : null;
+        if (search != null) {
+            session.table.listKnownConflictingLocks(search).forEach(this::awaitHolder);
+            awaitHolder(new RowLock(entryKey, RowLockMode.UPDATE));
+        }
+    }
+
     private void awaitTableLock(byte[] key) {
-        RowLock insertion = RowLockCertifier.createInsertionLock(key);
-        if (grantedLocks.covers(insertion) || isLockedByOther(insertion)) {
-            addLock(insertion, false);
+        awaitHolder(RowLockCertifier.createInsertionLock(key));
+    }
+
+    private void awaitHolder(RowLock lock) {
+        if (grantedLocks.covers(lock) || isLockedByOther(lock)) {
+            addLock(lock, false);
         }
     }
 

@@ -31,7 +31,7 @@ final class LockTableBenchmark {
                 StoreWriter.class,
                 (_, method, arguments) ->
                         method.getReturnType() == void.class ? null : method.invoke(store, arguments));
-        LockTable table = new LockTable(writer, () -> 1L << 30, () -> 0, Map::of, null);
+        LockTable table = new LockTable(writer, () -> 1L << 30, () -> 0, Map::of, null, () -> _ -> null);
         long ticket = 0;
         for (int round = 0; round < 5; round++) {
             long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();

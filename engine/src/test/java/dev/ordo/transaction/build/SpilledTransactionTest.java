@@ -78,6 +78,31 @@ class SpilledTransactionTest {
         assertThat(cluster.getSite(3).countSystemRows(SystemKeys.BUILD)).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            UNIQUE (seat) DEFERRABLE                       | 1    | true
+            UNIQUE (seat) DEFERRABLE                       | 3000 | true
+            UNIQUE (seat) DEFERRABLE                       | 7000 | false
+            EXCLUDE USING gist (seat WITH =, legs WITH &&) | 1    | true
+            EXCLUDE USING gist (legs WITH &&)              | 3000 | true
+            EXCLUDE USING gist (legs WITH &&)              | 7000 | false
+            """)
+    void insertionHonorsTheLockOnANewKey(String constraint, int seat, boolean isConflict) {
+        client.run("CREATE TABLE claims (id int PRIMARY KEY, seat int, legs int4range, " + constraint + ")");
+        cluster.settle();
+        other.rowLockPolicy = RowLockPolicy.FAIL;
+        other.execute("INSERT INTO claims VALUES (0, $1, int4range(2 * $1 + 1, 2 * $1 + 3))", seat);
+        other.execute("SELECT FROM claims WHERE id = 0 FOR UPDATE");
+        client.execute("INSERT INTO claims SELECT n, n, int4range(2 * n, 2 * n + 2) FROM generate_series(1, 6000) n");
+
+        if (isConflict) {
+            assertThat(catchError(client::commit)).hasMessageContaining("row lock");
+        } else {
+            assertThat(client.commit()).isPositive();
+        }
+        assertThat(other.commit()).isPositive();
+    }
+
     @Test
     void diskShortagePermitsOnlyDeletions() {
         client.run(INSERT, 1);

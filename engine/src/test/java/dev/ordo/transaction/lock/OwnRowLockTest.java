@@ -3,9 +3,7 @@ package dev.ordo.transaction.lock;
 import static dev.ordo.testkit.TestClient.catchError;
 import static dev.ordo.testkit.TestClient.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.transaction.client.RowLockPolicy;
@@ -20,6 +18,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OwnRowLockTest extends ClusterLockFixture {
     private static final String INSERT = "INSERT INTO payments (order_id) VALUES (7) ON CONFLICT DO NOTHING";
     private static final String LOCK = "SELECT order_id FROM payments WHERE order_id = 7 FOR UPDATE";
+    private static final String NO_OVERLAP = "EXCLUDE USING gist (seat WITH =, legs WITH &&)";
+    private static final String INSERT_CLAIM = "INSERT INTO claims VALUES (%d, %s)";
+    private static final String LOCK_CLAIM = "SELECT id FROM claims WHERE id = $1 FOR UPDATE";
 
     @AfterEach
     void assertSitesAgree() {
@@ -211,20 +212,90 @@ class OwnRowLockTest extends ClusterLockFixture {
         }
     }
 
-    @Test
-    void newExclusionKeyHasTwoHolders() {
-        String claim = "SELECT seat FROM claims FOR UPDATE";
-        TestClient first = connect(1, RowLockPolicy.FAIL);
-        TestClient second = connect(1, RowLockPolicy.FAIL);
-        first.run("CREATE TABLE claims (seat int, EXCLUDE (seat WITH =))");
-        first.execute("INSERT INTO claims VALUES (7)");
-        second.execute("INSERT INTO claims VALUES (7)");
-        first.execute(claim);
+    @ParameterizedTest
+    @CsvSource(delimiterString = " | ", quoteCharacter = '`', textBlock = """
+            EXCLUDE (seat WITH =)                                              | 7, '[5,9)' | 8, '[1,5)'
+            EXCLUDE USING gist (seat WITH =, legs WITH &&)                     | 7, '[4,5)' | 7, '[5,9)'
+            EXCLUDE USING gist (seat WITH =, legs WITH &&) INITIALLY DEFERRED  | 7, '[0,2)' | 8, '[1,5)'
+            EXCLUDE USING gist (legs WITH &&)                                  | 8, '[2,)'  | 7, '[0,1)'
+            EXCLUDE USING gist (legs WITH &&, seat WITH <>)                    | 8, '[2,3)' | 7, '[3,4)'
+            EXCLUDE USING gist (legs WITH -|-)                                 | 7, '[5,9)' | 7, '[6,9)'
+            """)
+    void newExclusionKeyHasOneHolder(String constraint, String conflictingValues, String otherValues) {
+        createClaims(constraint);
+        TestClient holder = connect(1, RowLockPolicy.FAIL);
+        TestClient competitor = connect(2, RowLockPolicy.FAIL);
+        holder.execute(INSERT_CLAIM.formatted(1, "7, '[1,5)'"));
+        competitor.execute(INSERT_CLAIM.formatted(2, conflictingValues));
+        holder.execute(LOCK_CLAIM, 1);
 
-        ExpectedFailure.assertStillFails(
-                "the second holder",
-                () -> assertThat(catchThrowable(() -> second.execute(claim)))
-                        .as("the error of the second holder")
-                        .isNotNull());
+        assertThat(catchError(() -> competitor.execute(LOCK_CLAIM, 2))).hasMessageContaining("could not obtain lock");
+        competitor.rollback();
+        assertThat(catchError(() -> competitor.run(INSERT_CLAIM.formatted(2, conflictingValues))))
+                .hasMessageContaining("row lock");
+        competitor.execute(INSERT_CLAIM.formatted(3, otherValues));
+        assertThat(readRows(competitor.execute(LOCK_CLAIM, 3))).containsExactly("3");
+        assertThat(competitor.commit()).isPositive();
+
+        TestClient waiter = connect(3, RowLockPolicy.WAIT);
+        startLocking(waiter, INSERT_CLAIM.formatted(4, conflictingValues));
+        assertThat(holder.commit()).isPositive();
+        assertThat(catchError(() -> waiter.run(INSERT_CLAIM.formatted(4, conflictingValues)))
+                        .code())
+                .isEqualTo("23P01");
+    }
+
+    @Test
+    void exclusionKeyThatAnotherTransactionHasCommittedIsNotGranted() {
+        createClaims(NO_OVERLAP);
+        TestClient latecomer = connect(1, RowLockPolicy.FAIL);
+        latecomer.execute(INSERT_CLAIM.formatted(1, "7, '[1,5)'"));
+        connect(2, RowLockPolicy.FAIL).run(INSERT_CLAIM.formatted(2, "7, '[4,9)'"));
+
+        assertThat(catchError(() -> latecomer.execute(LOCK_CLAIM, 1)).code()).isEqualTo("40001");
+    }
+
+    /** The claim in the middle overlaps both others. */
+    @Test
+    void waiterBetweenTwoExclusionKeysAbortsNeitherHolder() {
+        createClaims(NO_OVERLAP);
+        TestClient first = connect(1, RowLockPolicy.FAIL);
+        TestClient waiter = connect(2, RowLockPolicy.WAIT);
+        first.execute(INSERT_CLAIM.formatted(1, "7, '[1,3)'"));
+        waiter.execute(INSERT_CLAIM.formatted(2, "7, '[2,6)'"));
+        first.execute(LOCK_CLAIM, 1);
+        String waitingLock = "SELECT id FROM claims WHERE id = 2 FOR UPDATE";
+        startLocking(waiter, waitingLock);
+        cluster.settle();
+        cluster.getSite(3).restartAt(cluster.getSite(3).store.getPublishedSeqno());
+        TestClient restarted = connect(3, RowLockPolicy.FAIL);
+        restarted.execute(INSERT_CLAIM.formatted(3, "7, '[5,9)'"));
+        restarted.execute(LOCK_CLAIM, 3);
+
+        assertThat(first.commit()).isPositive();
+        cluster.settle();
+        assertThat(restarted.commit()).isPositive();
+        assertThat(catchError(() -> waiter.execute(waitingLock)).code()).isEqualTo("40001");
+    }
+
+    @Test
+    void holderOfManyExclusionKeysExcludesALaterOne() {
+        createClaims(NO_OVERLAP);
+        TestClient holder = connect(1, RowLockPolicy.FAIL);
+        TestClient competitor = connect(2, RowLockPolicy.FAIL);
+        holder.execute("INSERT INTO claims SELECT n, 7, int4range(n, n + 1) FROM generate_series(1, 300) n");
+        holder.execute("SELECT FROM claims WHERE id <= 300 FOR UPDATE");
+        String insert = INSERT_CLAIM.formatted(301, "7, '[300,400)'");
+        competitor.execute(insert);
+
+        assertThat(catchError(() -> competitor.execute(LOCK_CLAIM, 301))).hasMessageContaining("could not obtain lock");
+        competitor.rollback();
+        assertThat(catchError(() -> competitor.run(insert))).hasMessageContaining("row lock");
+        competitor.run(INSERT_CLAIM.formatted(302, "8, '[300,400)'"));
+        assertThat(holder.commit()).isPositive();
+    }
+
+    private void createClaims(String constraint) {
+        runSchemaChange("CREATE TABLE claims (id int PRIMARY KEY, seat int, legs int4range, " + constraint + ")");
     }
 }

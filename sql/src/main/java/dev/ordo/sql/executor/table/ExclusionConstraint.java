@@ -105,39 +105,79 @@ public final class ExclusionConstraint extends EntryConstraint {
 
     /** Returns the key of another entry that conflicts with entryKey, or null. */
     private byte @Nullable [] findConflict(byte[] entryKey, boolean isRecorded, Execution execution) {
-        Object[] values = decodeValues(entryKey);
-        if (values == null) {
+        Search search = createSearch(entryKey, execution.getCatalog().hasVersion5Semantics());
+        if (search == null) {
             return null;
         }
-        byte[] start = IndexLayout.encodeValues(indexPrefix, index, Arrays.copyOf(values, equalityKeyCount))
-                .toByteArray();
-        Range range = isSortedByRange ? (Range) values[equalityKeyCount] : null;
-        byte[] end = range == null
-                ? KeyCodec.getPrefixEnd(start)
-                : KeyCodec.encodeBound(
-                                new ByteWriter().writeBytes(start),
-                                index.keys().get(equalityKeyCount).type(),
-                                range.upper())
-                        .toByteArray();
         KeyValueTransaction transaction = execution.getTransaction();
         byte[] conflictKey = null;
-        try (KeyValueCursor entries =
-                isRecorded ? transaction.scan(start, end, true) : transaction.scanUnrecorded(start, end, true)) {
+        try (KeyValueCursor entries = isRecorded
+                ? transaction.scan(search.start, search.end, true)
+                : transaction.scanUnrecorded(search.start, search.end, true)) {
             while ((conflictKey == null || index.isDeferrable()) && entries.next()) {
                 execution.chargeRows(1);
-                Object[] other = Arrays.equals(entries.getKey(), entryKey) ? null : decodeValues(entries.getKey());
+                Object[] other = search.decodeOther(entries.getKey());
                 if (other == null) {
                     continue;
                 }
-                conflictKey = isConflict(values, other, execution) ? entries.getKey() : conflictKey;
-                if (range != null
-                        && values.length == equalityKeyCount + 1
-                        && ((Range) other[equalityKeyCount]).lower().precedes(range.lower())) {
+                conflictKey = search.isConflict(other) ? entries.getKey() : conflictKey;
+                if (search.isLastCandidate(other)) {
                     break;
                 }
             }
         }
         return conflictKey;
+    }
+
+    /** Returns null if entryKey has a null, and so conflicts with nothing. */
+    @Nullable
+    Search createSearch(byte[] entryKey, boolean hasVersion5Semantics) {
+        Object[] values = decodeValues(entryKey);
+        return values == null ? null : new Search(entryKey, values, hasVersion5Semantics);
+    }
+
+    /** Tells which other entries conflict with one entry. All of them lie in [start, end). */
+    public final class Search {
+        public final byte[] start;
+        public final byte[] end;
+
+        private final byte[] entryKey;
+        private final Object[] values;
+        private final @Nullable Range range;
+        private final boolean hasVersion5Semantics;
+
+        private Search(byte[] entryKey, Object[] values, boolean hasVersion5Semantics) {
+            this.entryKey = entryKey;
+            this.values = values;
+            this.hasVersion5Semantics = hasVersion5Semantics;
+            this.start = IndexLayout.encodeValues(indexPrefix, index, Arrays.copyOf(values, equalityKeyCount))
+                    .toByteArray();
+            this.range = isSortedByRange ? (Range) values[equalityKeyCount] : null;
+            this.end = range == null
+                    ? KeyCodec.getPrefixEnd(start)
+                    : KeyCodec.encodeBound(
+                                    new ByteWriter().writeBytes(start),
+                                    index.keys().get(equalityKeyCount).type(),
+                                    range.upper())
+                            .toByteArray();
+        }
+
+        /** Returns the values of otherKey, or null if it has a null or is the entry itself. */
+        public Object @Nullable [] decodeOther(byte[] otherKey) {
+            return Arrays.equals(otherKey, entryKey) ? null : decodeValues(otherKey);
+        }
+
+        /** other has the values of an entry in [start, end). */
+        public boolean isConflict(Object[] other) {
+            return areConflicting(values, other, hasVersion5Semantics);
+        }
+
+        /** Returns whether a reverse scan of entries that satisfy the constraint can end after other. */
+        public boolean isLastCandidate(Object[] other) {
+            return range != null
+                    && values.length == equalityKeyCount + 1
+                    && ((Range) other[equalityKeyCount]).lower().precedes(range.lower());
+        }
     }
 
     /** Returns null if a value is null. */
@@ -155,13 +195,12 @@ public final class ExclusionConstraint extends EntryConstraint {
         return values;
     }
 
-    private boolean isConflict(Object[] left, Object[] right, Execution execution) {
+    private boolean areConflicting(Object[] left, Object[] right, boolean hasVersion5Semantics) {
         boolean isConflict = true;
         for (int i = equalityKeyCount; isConflict && i < left.length; i++) {
             isConflict = switch (exclusion.operators().get(i)) {
                 case "&&" ->
-                    (left[i] instanceof byte[] address
-                                    && !execution.getCatalog().hasVersion5Semantics())
+                    (left[i] instanceof byte[] address && !hasVersion5Semantics)
                             ? NetworkAddress.decode(address).overlaps(NetworkAddress.decode((byte[]) right[i]))
                             : Multiranges.overlaps(left[i], right[i]);
                 case "-|-" -> Multiranges.isAdjacent(left[i], right[i]);

@@ -38,6 +38,7 @@ public final class RowChanges {
 
     private final ListMultimap<Integer, byte[]> ancestorKeysByStorageId = ArrayListMultimap.create();
     private final Map<Integer, Index> deferrableKeysByStorageId = new HashMap<>();
+    private final Map<Integer, ExclusionConstraint> exclusionsByStorageId = new HashMap<>();
     private final boolean hasVersion5Semantics;
 
     private RowChanges(Catalog catalog) {
@@ -52,6 +53,10 @@ public final class RowChanges {
                 tablesByStorageId.putIfAbsent(index.storageId(), table);
                 if (index.isDeferrable() && index.exclusion() == null && !hasVersion5Semantics) {
                     deferrableKeysByStorageId.put(index.storageId(), index);
+                }
+                if (index.exclusion() != null && !hasVersion5Semantics) {
+                    exclusionsByStorageId.put(
+                            index.storageId(), new ExclusionConstraint(table, index, index.exclusion()));
                 }
             }
         }
@@ -84,6 +89,27 @@ public final class RowChanges {
     /** Returns whether key belongs to a deferrable PRIMARY KEY or UNIQUE constraint. The lock on such a key is that of its values, from cluster version 6. */
     public boolean isDeferrableKey(byte[] key) {
         return deferrableKeysByStorageId.containsKey(TableLayout.readStorageId(new ByteReader(key)));
+    }
+
+    /** Returns whether key belongs to an exclusion constraint. Its entries are locked under their own keys, from cluster version 6. */
+    public boolean isExclusionKey(byte[] key) {
+        return !exclusionsByStorageId.isEmpty()
+                && exclusionsByStorageId.containsKey(TableLayout.readStorageId(new ByteReader(key)));
+    }
+
+    /** Returns null unless key is an entry of an exclusion constraint that can conflict with others. */
+    public ExclusionConstraint.@Nullable Search findExclusionSearch(byte[] key) {
+        if (!isExclusionKey(key)) {
+            return null;
+        }
+        ByteReader in = new ByteReader(key);
+        ExclusionConstraint constraint =
+                Objects.requireNonNull(exclusionsByStorageId.get(TableLayout.readStorageId(in)));
+        try {
+            return in.position() == key.length ? null : constraint.createSearch(key, hasVersion5Semantics);
+        } catch (RuntimeException _) {
+            return null; // Another definition of a type has encoded key, so its transaction changes the schema.
+        }
     }
 
     /** Returns the key of an index entry without its row's locator, or null if entryValue cannot be that of an entry with one. It needs no catalog. */
