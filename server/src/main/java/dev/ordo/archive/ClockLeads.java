@@ -6,6 +6,7 @@ import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -54,8 +55,8 @@ final class ClockLeads {
         }
     }
 
-    /** Returns the lead of originId's clock that more than half of the running sites have proven, or zero. */
-    Duration getLead(int originId) {
+    /** Returns the lead of originId's clock that more than half of siteCount sites, and of the running ones, have proven, or zero. */
+    Duration getLead(int originId, int siteCount) {
         Map<Integer, Duration> leadsBySite = new HashMap<>();
         for (Sample sample : samples) {
             Instant originTime = sample.appliedTimesByOrigin().get(originId);
@@ -65,8 +66,8 @@ final class ClockLeads {
             leadsBySite.merge(sample.siteId(), lead, Comparators::max);
         }
         return leadsBySite.values().stream()
-                .sorted()
-                .skip(Math.max(0, leadsBySite.size() - 1) / 2)
+                .sorted(Comparator.reverseOrder())
+                .skip(Math.max(siteCount, leadsBySite.size()) / 2)
                 .findFirst()
                 .orElse(Duration.ZERO);
     }

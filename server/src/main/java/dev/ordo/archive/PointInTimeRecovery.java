@@ -61,7 +61,7 @@ public final class PointInTimeRecovery {
         long lastSeqno = switch (target) {
             case RecoveryTarget.AtSeqno(long seqno) -> seqno;
             case RecoveryTarget.AtTime(Instant time) ->
-                findFirstSeqnoAfter(time, archiveDirectories, base.getSummary().seqno() + 1, clusterId) - 1;
+                findFirstSeqnoAfter(time, archiveDirectories, base.readOrderState(), clusterId) - 1;
         };
         try (ArchiveReader archive =
                 new ArchiveReader(archiveDirectories, base.getSummary().seqno() + 1, clusterId)) {
@@ -109,8 +109,11 @@ public final class PointInTimeRecovery {
     }
 
     private static long findFirstSeqnoAfter(
-            Instant time, List<Path> archiveDirectories, long firstSeqno, @Nullable UUID clusterId) throws IOException {
+            Instant time, List<Path> archiveDirectories, OrderState baseState, @Nullable UUID clusterId)
+            throws IOException {
         TimeSearch search = new TimeSearch(time);
+        search.setSiteCount(baseState.getConfiguration().sites().size());
+        long firstSeqno = baseState.getSeqno() + 1;
         long foundSeqno = 0;
         try (ArchiveReader archive = new ArchiveReader(archiveDirectories, firstSeqno, clusterId)) {
             for (long seqno = firstSeqno; foundSeqno == 0; seqno++) {
@@ -124,7 +127,7 @@ public final class PointInTimeRecovery {
         long disputedSeqno = search.getDisputedSeqno();
         if (disputedSeqno != 0 && (foundSeqno == 0 || disputedSeqno < foundSeqno)) {
             throw new IOException(
-                    "the clocks of the running sites disagree, and none has a majority. The target is at seqno=%d by the faster half, and %s by the slower half; choose with --to-seqno"
+                    "the clocks of the running sites disagree, and neither half is a majority of all sites. The target is at seqno=%d by the faster half, and %s by the slower half; choose with --to-seqno"
                             .formatted(
                                     disputedSeqno - 1,
                                     foundSeqno == 0 ? "past the archive's end" : "at seqno=" + (foundSeqno - 1)));

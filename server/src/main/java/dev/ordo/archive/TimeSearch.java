@@ -3,6 +3,7 @@ package dev.ordo.archive;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.statemachine.message.DecodedEntry;
@@ -19,7 +20,8 @@ import java.util.TreeMap;
 
 /**
  * Finds the first entry with a transaction or lease that began after a time. It passes over such an entry if the leases
- * that follow show its origin's clock to be ahead of half of the clocks, so that a minority of clocks cannot end a recovery early.
+ * that follow show its origin's clock to be ahead of so many that the others are no majority, so that a minority of clocks cannot
+ * end a recovery early. A majority is one of all sites: most of the running ones can have wrong clocks.
  */
 final class TimeSearch {
     private static final Instant TIMESTAMP_EPOCH = Instant.ofEpochSecond(DateTimes.EPOCH_UNIX_SECONDS);
@@ -41,15 +43,16 @@ final class TimeSearch {
 
     private final Instant targetTime;
     private final ClockLeads clockLeads = new ClockLeads();
+    private int siteCount;
 
     /** In the order of their seqnos. */
     private final LinkedHashMap<Integer, Candidate> candidatesByOrigin = new LinkedHashMap<>();
 
-    /** The first candidate of each origin that only half of the clocks have refuted. */
+    /** The first candidate of each origin that no majority of the clocks has refuted. */
     private final Map<Integer, Candidate> disputesByOrigin = new HashMap<>();
 
     /** An entry that began after the target by its origin's clock, and the leases from it on. */
-    private static final class Candidate {
+    private final class Candidate {
         final long seqno;
         final Multiset<Integer> leaseSiteIds = HashMultiset.create();
 
@@ -77,20 +80,25 @@ final class TimeSearch {
         }
 
         boolean isConfirmed() {
-            return maxLeaseCount >= SAMPLED_LEASE_COUNT && !isAheadOfHalf(MAX_LINK_DELAY);
+            return maxLeaseCount >= SAMPLED_LEASE_COUNT && !lacksMajority(MAX_LINK_DELAY);
         }
 
         boolean isRefuted() {
             return maxLeaseCount >= SAMPLED_LEASE_COUNT
-                    && isAheadOfHalf(maxLeaseCount > MAX_DELAYED_LEASE_COUNT ? MAX_LINK_DELAY : MAX_LEASE_DELAY);
+                    && lacksMajority(maxLeaseCount > MAX_DELAYED_LEASE_COUNT ? MAX_LINK_DELAY : MAX_LEASE_DELAY);
         }
 
         boolean isTie() {
-            return 2 * countSitesBehind(MAX_LINK_DELAY) == leadsBySite.size();
+            return !isMajority(countSitesBehind(MAX_LINK_DELAY));
         }
 
-        private boolean isAheadOfHalf(Duration margin) {
-            return 2 * countSitesBehind(margin) >= leadsBySite.size();
+        private boolean lacksMajority(Duration margin) {
+            long behindCount = countSitesBehind(margin);
+            return behindCount > 0 && !isMajority(leadsBySite.size() - behindCount);
+        }
+
+        private boolean isMajority(long count) {
+            return 2 * count > Math.max(siteCount, leadsBySite.size());
         }
 
         private long countSitesBehind(Duration margin) {
@@ -104,8 +112,16 @@ final class TimeSearch {
         this.targetTime = targetTime;
     }
 
+    /** Sets the number of sites before the next entry, whether they run or not. Until then, only the running ones count. */
+    void setSiteCount(int siteCount) {
+        this.siteCount = siteCount;
+    }
+
     /** Takes the next entry of the order. Returns the seqno that is searched for, or 0 if that needs further entries. */
     long addEntry(DecodedEntry entry) {
+        if (entry.getEntry().body() instanceof Configuration configuration) {
+            setSiteCount(configuration.sites().size());
+        }
         for (Message message : entry.getMessages()) {
             Instant startTime = getStartTime(message);
             if (startTime.isAfter(targetTime)
@@ -141,20 +157,20 @@ final class TimeSearch {
 
     /** Deducts the proven lead of the origin's clock. That can be less than the true one, so the other sites' leases replace its own. */
     private boolean isAfterTarget(Message message, int originId) {
-        Duration lead = clockLeads.getLead(originId);
+        Duration lead = clockLeads.getLead(originId, siteCount);
         return message instanceof Message.Lease
                 ? lead.isZero()
                 : getStartTime(message).minus(lead).isAfter(targetTime);
     }
 
-    /** Returns whether a majority has since proven the lead that half of the clocks had shown, as when a site has returned. */
+    /** Returns whether a majority has since proven the lead that fewer clocks had shown, as when a site has returned. */
     private boolean isSettled(int originId, Candidate dispute) {
-        Duration lead = clockLeads.getLead(originId);
+        Duration lead = clockLeads.getLead(originId, siteCount);
         return lead.compareTo(MAX_LINK_DELAY) > 0
                 && lead.plus(MAX_LEAD_ERROR).compareTo(Collections.max(dispute.leadsBySite.values())) >= 0;
     }
 
-    /** Returns the first entry that was passed over although only half of the clocks were behind its origin's, or 0. */
+    /** Returns the first entry that was passed over although no majority of the clocks was behind its origin's, or 0. */
     long getDisputedSeqno() {
         return disputesByOrigin.values().stream()
                 .mapToLong(dispute -> dispute.seqno)

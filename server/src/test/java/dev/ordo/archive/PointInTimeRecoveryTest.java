@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -96,6 +97,35 @@ class PointInTimeRecoveryTest {
         assertThat(recovered.getSummary().seqno()).isEqualTo(100);
         assertThat(new HistoryCheck(listArchives(), CLUSTER_ID, recovered.readOrderState()).listUnconfirmedSites())
                 .isEmpty();
+    }
+
+    /** The clocks of sites 2 and 3 are wrong. Beside site 1 alone, they look the same as two right clocks beside a wrong one. */
+    @ParameterizedTest
+    @CsvSource({"10000, seqno=101 by the faster", "-4000, seqno=101 by the slower"})
+    void refusesTimeOnWhichNoMajorityOfAllSitesAgrees(long lagMillis, String rightChoice) throws IOException {
+        createBackupOfFiveSites();
+        writeSegment(1, createEntries(seqno -> 1 + seqno % 3, Set.of(2, 3), lagMillis));
+
+        assertThatThrownBy(this::recoverBackup).hasMessageContainingAll(rightChoice, "--to-seqno");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {10_000, 2000, -2000, -10_000})
+    void outvotesTwoWrongClocksOfFive(long lagMillis) throws IOException {
+        createBackupOfFiveSites();
+        writeSegment(1, createEntries(seqno -> 1 + seqno % 5, Set.of(2, 3), lagMillis));
+
+        assertThat(recoverBackup().getSummary().seqno()).isBetween(100L, 102L);
+    }
+
+    private void createBackupOfFiveSites() throws IOException {
+        membership = new Configuration(
+                1,
+                IntStream.rangeClosed(1, 5)
+                        .mapToObj(id -> new Configuration.Site(id, true, ""))
+                        .toList());
+        StoreDirectories.deleteRecursively(directory.resolve("base"));
+        createBackup();
     }
 
     /** The later backup is stamped with the present, an hour behind the sites' clocks. */
@@ -209,6 +239,10 @@ class PointInTimeRecoveryTest {
     }
 
     private List<Entry> createEntries(IntUnaryOperator siteIdBySeqno, long lagMillis) {
+        return createEntries(siteIdBySeqno, Set.of(2), lagMillis);
+    }
+
+    private List<Entry> createEntries(IntUnaryOperator siteIdBySeqno, Set<Integer> laggingSiteIds, long lagMillis) {
         MemoryStore store = new MemoryStore();
         Engine.createFoundingState(store, membership, "");
         StateMachine machine = Engine.createOfflineStateMachine(store, List.of());
@@ -217,7 +251,7 @@ class PointInTimeRecoveryTest {
         for (int seqno = 2; seqno < 400; seqno++) {
             int siteId = siteIdBySeqno.applyAsInt(seqno);
             Message lease = new Message.Lease(
-                    startMillis + seqno * 50L - (siteId == 2 ? lagMillis : 0),
+                    startMillis + seqno * 50L - (laggingSiteIds.contains(siteId) ? lagMillis : 0),
                     3,
                     seqno - 1,
                     digest,
