@@ -1,5 +1,6 @@
 package dev.ordo.archive;
 
+import com.google.common.primitives.Longs;
 import dev.ordo.log.StateFile;
 import dev.ordo.server.config.PrivateFiles;
 import dev.ordo.sql.codec.ByteReader;
@@ -14,6 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Detects that a site's archive directory is not the one that it has written to before, as below the mount point of an
  * absent volume. The site's data directory records the last segment that it has started, and its last gap.
+ * The archive records that gap too, because the data disk can be full, or be replaced.
  */
 final class ArchiveContinuity {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveContinuity.class);
@@ -21,6 +23,7 @@ final class ArchiveContinuity {
     private final Path directory;
     private final Path stateFile;
     private final Path markerFile;
+    private final Path gapFile;
     private volatile long lastMissingSeqno;
     private @Nullable ArchiveSegment lastSegment;
 
@@ -29,6 +32,7 @@ final class ArchiveContinuity {
         this.directory = directory;
         this.stateFile = dataDirectory.resolve("archive-segment");
         this.markerFile = directory.resolve("INCOMPLETE");
+        this.gapFile = directory.resolve("LAST-GAP");
         try {
             ByteReader in = new ByteReader(StateFile.read(stateFile).bytes());
             lastSegment = new ArchiveSegment(Path.of(in.readString()), in.readLong());
@@ -47,9 +51,10 @@ final class ArchiveContinuity {
         return lastMissingSeqno;
     }
 
-    /** Records the end of a gap. It becomes durable with the next segment. */
-    void recordGap(long lastSeqno) {
+    /** Records the end of a gap. Must precede the segment that follows it. */
+    void recordGap(long lastSeqno) throws IOException {
         lastMissingSeqno = lastSeqno;
+        StateFile.writePortable(gapFile, Longs.toByteArray(lastSeqno));
     }
 
     /** A full data disk does not stop the archive. */
@@ -76,11 +81,22 @@ final class ArchiveContinuity {
         if (isLost) {
             Files.write(markerFile, new byte[0]);
         }
+        readGap();
         if (isIncomplete()) {
             LOGGER.error(
                     "The archive in directory={} lacks this site's earlier files. Mount its volume. If they are lost, take a new backup and delete file={}",
                     directory,
                     markerFile);
+        }
+    }
+
+    private void readGap() {
+        try {
+            lastMissingSeqno = Math.max(
+                    lastMissingSeqno,
+                    Longs.fromByteArray(StateFile.read(gapFile).bytes()));
+        } catch (IOException exception) {
+            LOGGER.debug("No gap is recorded in the archive: {}", exception.getMessage());
         }
     }
 

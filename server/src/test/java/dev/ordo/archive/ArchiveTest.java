@@ -217,6 +217,29 @@ class ArchiveTest {
         assertThat(readViews(20)).hasSize(20);
     }
 
+    /** The data directory cannot be written, as if its disk were full. The log retains no entry. */
+    @Test
+    void reportsAGapAfterARestartWithoutItsDataDirectory() throws IOException {
+        List<Entry> entries = createEntries(1, 30, 0);
+        writeSegment(1, entries.subList(0, 10));
+        Path dataDirectory = directory.resolve("missing");
+        AppliedLog log = AppliedLog.createInMemory(20, 1 << 20);
+        lastArchiver = new Archiver(getArchive(), dataDirectory, CLUSTER_ID, 1, log, () -> 0, 1, Thread::new);
+        try (Archiver archiver = lastArchiver) {
+            await().atMost(TestSites.TIMEOUT).until(() -> archiver.getStatus().lastMissingSeqno() == 20);
+            log.appendEntries(entries.subList(20, 25));
+            waitForArchivedSeqno(25);
+        }
+
+        lastArchiver = new Archiver(getArchive(), dataDirectory, CLUSTER_ID, 1, log, () -> 0, 1, Thread::new);
+        try (Archiver archiver = lastArchiver) {
+            log.appendEntries(entries.subList(25, 30));
+            waitForArchivedSeqno(30);
+            assertThat(archiver.getStatus().lastMissingSeqno()).isEqualTo(20);
+        }
+        assertThatThrownBy(() -> readViews(30)).hasMessageContaining("no intact entry at seqno=11");
+    }
+
     /** Site 3 forces a view at seqno 11 and is abandoned at seqno 30. Site 1 then forces one at seqno 21. */
     private void writeForkedHistories() throws IOException {
         List<Entry> abandonedEntries = createEntries(1, 30, 11).stream()
