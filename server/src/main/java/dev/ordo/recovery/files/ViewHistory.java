@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -72,11 +73,9 @@ public final class ViewHistory {
         return new ViewHistory(content, "");
     }
 
-    /** Fills an empty history, as an earlier release leaves it, from the entries of log up to storedState. */
+    /** Adds the views that have ended under an earlier release, or just before a crash, from the entries of log up to storedState. */
     public void recoverFromLog(SegmentedLog log, OrderState storedState) {
-        if (!isEmpty()
-                || log.getFirstSeqno() > storedState.getSeqno()
-                || log.getNextSeqno() <= storedState.getSeqno()) {
+        if (log.getFirstSeqno() > storedState.getSeqno() || log.getNextSeqno() <= storedState.getSeqno()) {
             return;
         }
         try {
@@ -86,19 +85,29 @@ public final class ViewHistory {
                 return;
             }
             List<Entry> viewStarts = new ArrayList<>();
-            while (last.view() > first.view() && viewStarts.size() < MAX_RECOVERED_VIEW_COUNT) {
+            while (last.view() > first.view()
+                    && viewStarts.size() < MAX_RECOVERED_VIEW_COUNT
+                    && !hasViewStart(log, last)) {
                 viewStarts.add(findViewStart(log, first.seqno(), last));
                 last = readEntry(log, viewStarts.getLast().seqno() - 1);
             }
-            viewStarts.add(first);
+            if (last.view() == first.view()) {
+                viewStarts.add(first);
+            }
             recordApplied(viewStarts.reversed());
         } catch (IOException e) {
             LOG.warn("Cannot read the history of views from the log: {}", e.toString());
         }
     }
 
-    private synchronized boolean isEmpty() {
-        return lastSeqnosByView.isEmpty();
+    /** Returns whether this history has the end of the view before that of entry, and log confirms it. */
+    private synchronized boolean hasViewStart(SegmentedLog log, Entry entry) throws IOException {
+        Map.Entry<Long, Long> end = lastSeqnosByView.lowerEntry(entry.view());
+        if (end == null || end.getValue() < log.getFirstSeqno() || end.getValue() >= entry.seqno()) {
+            return false;
+        }
+        Entry start = readEntry(log, end.getValue() + 1);
+        return start.view() == entry.view() && start.getPreviousView() == end.getKey();
     }
 
     /** Returns the first entry of the view of entry. The one at earlierSeqno is of an earlier view. */
