@@ -14,6 +14,7 @@ import dev.ordo.recovery.api.RecoveryHost;
 import dev.ordo.recovery.backup.Backup;
 import dev.ordo.recovery.backup.BackupSchedule;
 import dev.ordo.recovery.backup.LastBackupFile;
+import dev.ordo.recovery.backup.OnlineBackup;
 import dev.ordo.recovery.files.Lineage;
 import dev.ordo.recovery.files.SkippedEntries;
 import dev.ordo.recovery.files.StoreDirectories;
@@ -139,11 +140,12 @@ public final class Recovery implements AutoCloseable {
         return donor.replicaLogRetention.getExtraBytes();
     }
 
-    private String callFunction(AdminFunction function, Object[] arguments) throws IOException, InterruptedException {
+    private String callFunction(AdminFunction function, Object[] arguments, Runnable interruptionCheck)
+            throws IOException, InterruptedException {
         return switch (function) {
             case VERIFY -> JSON.writeValueAsString(verifySites());
-            case BACKUP -> JSON.writeValueAsString(createBackup((String) arguments[0], false));
-            case BACKUP_STALE -> JSON.writeValueAsString(createBackup((String) arguments[0], true));
+            case BACKUP -> JSON.writeValueAsString(createBackup((String) arguments[0], false, interruptionCheck));
+            case BACKUP_STALE -> JSON.writeValueAsString(createBackup((String) arguments[0], true, interruptionCheck));
             case ADD_SITE -> membership.addSite(((Number) arguments[0]).intValue(), (String) arguments[1]);
             case REPLACE_SITE -> membership.replaceSite(((Number) arguments[0]).intValue(), (String) arguments[1]);
             case REMOVE_SITE -> membership.removeSite(((Number) arguments[0]).intValue());
@@ -241,7 +243,8 @@ public final class Recovery implements AutoCloseable {
     }
 
     /** A stale backup needs no majority, and has the commits that this site has applied. */
-    private Backup.Summary createBackup(String name, boolean isStale) throws IOException, InterruptedException {
+    private Backup.Summary createBackup(String name, boolean isStale, Runnable interruptionCheck)
+            throws IOException, InterruptedException {
         if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,99}")) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
@@ -253,9 +256,9 @@ public final class Recovery implements AutoCloseable {
                 .getFile()
                 .resolveSibling(configuration.get(Setting.BACKUP_DIRECTORY))
                 .resolve(name);
-        // One thread, because the site keeps serving.
-        Backup.Summary backup =
-                Backup.create(directory, 1, store::createCheckpoint).getSummary();
+        Backup.Summary backup = OnlineBackup.createBackup(
+                        store::createCheckpoint, directories.getCheckpoints(), directory, interruptionCheck)
+                .getSummary();
         LastBackupFile.recordBackup(directories.dataDirectory(), backup);
         return backup;
     }

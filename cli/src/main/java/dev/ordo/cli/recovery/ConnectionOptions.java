@@ -59,7 +59,7 @@ final class ConnectionOptions {
         Properties properties = new Properties();
         properties.setProperty("user", endpoint.user());
         properties.setProperty("password", endpoint.password());
-        properties.setProperty("options", "-c ordo.read_mode=stale");
+        properties.setProperty("options", "-c ordo.read_mode=stale -c statement_timeout=0");
         return DriverManager.getConnection(endpoint.url(), properties);
     }
 

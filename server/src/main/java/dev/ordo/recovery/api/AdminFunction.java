@@ -30,7 +30,9 @@ public enum AdminFunction {
 
     /** Runs the functions at a site. */
     public interface Handler {
-        String callFunction(AdminFunction function, Object[] arguments) throws IOException, InterruptedException;
+        /** interruptionCheck throws once the statement is cancelled or has timed out. */
+        String callFunction(AdminFunction function, Object[] arguments, Runnable interruptionCheck)
+                throws IOException, InterruptedException;
     }
 
     public static List<SiteFunction> defineFunctions(Handler handler) {
@@ -41,7 +43,7 @@ public enum AdminFunction {
 
     /** Returns the functions for a replica or an offline engine, where each refuses. */
     public static List<SiteFunction> defineRefusingFunctions() {
-        return defineFunctions((_, _) -> {
+        return defineFunctions((_, _, _) -> {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "this function does not run at a replica; connect to a site");
@@ -61,9 +63,9 @@ public enum AdminFunction {
     private SiteFunction defineFunction(Handler handler) {
         String name = "ordo_" + name().toLowerCase(Locale.ROOT);
         return new SiteFunction(
-                new SiteObjects.Function(name, getArgumentTypes(), Types.TEXT, true), (arguments, _) -> {
+                new SiteObjects.Function(name, getArgumentTypes(), Types.TEXT, true), (arguments, client) -> {
                     try {
-                        return handler.callFunction(this, arguments);
+                        return handler.callFunction(this, arguments, client::checkInterrupted);
                     } catch (IOException | UncheckedIOException | StorageException e) {
                         throw new SqlException(SqlState.IO_ERROR, "%s failed: %s".formatted(name, e.getMessage()));
                     } catch (InterruptedException | CancellationException _) {
