@@ -86,6 +86,28 @@ class SpillDiskFailureTest {
         }
     }
 
+    @Test
+    void migrationCommitsBesideStandbyThatCannotWriteIt(@TempDir Path directory) throws Exception {
+        try (TestSites sites = new TestSites(directory, 1, Map.of("engine.replay_oracle", "false"))) {
+            sites.startAll();
+            sites.addSite(3, ", site1, standby");
+            sites.startAll();
+            sites.execute(1, "CREATE TABLE sales AS SELECT generate_series(1, 100000) AS seat");
+            assertThat(sites.execute(3, "SELECT count(*) FROM sales")).isEqualTo("100000");
+            failBulkLoads(sites);
+
+            sites.execute(1, "BEGIN; CREATE INDEX seats ON sales (seat); COMMIT");
+
+            await().atMost(TestSites.TIMEOUT)
+                    .ignoreExceptions()
+                    .until(
+                            () -> sites.execute(3, "SELECT count(*) FROM pg_indexes WHERE indexname = 'seats'"),
+                            "1"::equals);
+            assertThat(sites.execute(3, "SELECT count(*) FROM sales WHERE seat = 7"))
+                    .isEqualTo("1");
+        }
+    }
+
     /** Until it restarts, site 3 cannot create the directory of a bulk load. Its flushes overwrite these files. */
     private static void failBulkLoads(TestSites sites) throws IOException {
         Path store = new StoreDirectories(sites.getConfiguration(3).getDataDirectory()).getStore();

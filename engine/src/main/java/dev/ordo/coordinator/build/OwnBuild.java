@@ -9,7 +9,6 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.build.BuildSeal;
 import dev.ordo.statemachine.build.BuildTable;
 import dev.ordo.statemachine.build.LocalBuild;
-import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.statemachine.message.BuildPhase;
 import dev.ordo.statemachine.message.Message;
 import java.util.ArrayDeque;
@@ -232,13 +231,14 @@ public final class OwnBuild {
 
     /**
      * A large transaction commits without such a site, as a small one does. The site applies it once its disk works. A migration
-     * passes over a replica only: a site on which its output does not fit could apply nothing further, not even a DROP.
+     * passes over a replica or a standby only: a voter on which its output does not fit could apply nothing further, not even a DROP.
      */
     private boolean hasDiskFailure(int siteId) {
         Message.ReportBuild report = reportsBySiteId.get(siteId);
         return report != null
                 && report.failure().endsWith(SqlState.IO_ERROR.code())
-                && (ReplicaTable.isReplicaId(siteId) || getLocalBuild().header.isUpload());
+                && (!site.cluster.listVoterIds().contains(siteId)
+                        || getLocalBuild().header.isUpload());
     }
 
     private boolean isReady(int siteId) {
