@@ -5,6 +5,7 @@ import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.entry.Payload;
+import dev.ordo.coordinator.Timeouts;
 import dev.ordo.statemachine.cluster.ReplicaTable;
 import dev.ordo.statemachine.message.ReplicaHeader;
 import dev.ordo.storage.Store;
@@ -33,6 +34,9 @@ public final class Follower implements AutoCloseable {
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final int FAILURE_TIMEOUTS_PER_CONNECTION_TIMEOUT = 8;
     private static final long MAX_UNAPPLIED_BYTES = 2 << 20;
+
+    /** A current upstream has applied all that was stable a lease ago, so it has what a replica received this long ago. */
+    private static final long MAX_UPSTREAM_LAG_NANOS = 3 * Timeouts.LEASE_NANOS;
 
     /** Is told why the follower has stopped for good. */
     public interface Listener {
@@ -63,6 +67,10 @@ public final class Follower implements AutoCloseable {
     private @Nullable Long missingSinceNanos;
 
     private volatile long lastSeqno;
+
+    /** When {@link #lastSeqno} was received, or later. It is written before that, and read after it. */
+    private volatile long lastEntryNanos = System.nanoTime();
+
     private volatile boolean isClosed;
 
     /**
@@ -111,9 +119,11 @@ public final class Follower implements AutoCloseable {
         String lastFailure = "";
         while (!isClosed) {
             if (link.needsCandidate(candidateId)) {
-                try (FeedChannel channel = upstreams.subscribe(candidateId, lastSeqno + 1, connectionTimeout)) {
+                long firstSeqno = lastSeqno + 1;
+                boolean mustHaveEarlierEntries = isLastEntryOld();
+                try (FeedChannel channel = upstreams.subscribe(candidateId, firstSeqno, connectionTimeout)) {
                     lastFailure = "";
-                    followUpstream(channel);
+                    followUpstream(channel, firstSeqno, mustHaveEarlierEntries);
                 } catch (IOException exception) {
                     if (!isClosed
                             && link.needsCandidate(candidateId)
@@ -137,7 +147,13 @@ public final class Follower implements AutoCloseable {
         }
     }
 
-    private void followUpstream(FeedChannel channel) throws IOException {
+    private boolean isLastEntryOld() {
+        return System.nanoTime() - lastEntryNanos > MAX_UPSTREAM_LAG_NANOS;
+    }
+
+    /** An upstream is current when it accepts a subscription, and sends entries before firstSeqno only if it lacked them then. */
+    private void followUpstream(FeedChannel channel, long firstSeqno, boolean mustHaveEarlierEntries)
+            throws IOException {
         if (!link.offerChannel(channel)) {
             return;
         }
@@ -148,7 +164,13 @@ public final class Follower implements AutoCloseable {
         try {
             while (!isClosed && link.isUpstream(channel)) {
                 switch (channel.receive(connectionTimeout)) {
-                    case FeedMessage.Entries entries -> receiveEntries(entries);
+                    case FeedMessage.Entries entries -> {
+                        receiveEntries(entries);
+                        if (!entries.entries().isEmpty()
+                                && entries.entries().getFirst().seqno() < firstSeqno) {
+                            handleLaggingUpstream(channel.getPeerId(), firstSeqno, mustHaveEarlierEntries);
+                        }
+                    }
                     case FeedMessage.Report report -> router.routeReport(report, false);
                     case FeedMessage.Redirect redirect -> {
                         upstreams.handleControlMessage(redirect);
@@ -159,6 +181,22 @@ public final class Follower implements AutoCloseable {
             }
         } finally {
             link.removeChannel(channel);
+        }
+    }
+
+    /** Two histories can have the same views, so the entries that the replica skips do not show a fork. A new subscription does. */
+    private synchronized void handleLaggingUpstream(int upstreamId, long firstSeqno, boolean mustHaveEarlierEntries)
+            throws IOException {
+        if (isClosed) {
+            return;
+        }
+        String reason = "upstream %d is current, but lacks this replica's entry with seqno=%d"
+                .formatted(upstreamId, firstSeqno - 1);
+        if (mustHaveEarlierEntries) {
+            isClosed = true;
+            listener.handleForkedOrder(reason);
+        } else if (isLastEntryOld()) {
+            throw new IOException(reason);
         }
     }
 
@@ -204,6 +242,7 @@ public final class Follower implements AutoCloseable {
     }
 
     private void recordEntry(Entry entry) {
+        lastEntryNanos = System.nanoTime();
         lastSeqno = entry.seqno();
         lastState.apply(entry);
         unappliedEntries.add(entry);

@@ -57,6 +57,12 @@ final class KeyRevocation implements AutoCloseable {
 
     private boolean isRecorded = true;
 
+    /** The generation of the last received configuration. For the receiving thread only. */
+    private long receivedGeneration;
+
+    /** The last generation whose forced configuration is known to be followed by one with other members. */
+    private volatile long changedGeneration;
+
     /** Also makes transport refuse the bulk channels of revoked keys. */
     KeyRevocation(Path directory, boolean isReplica, Store store, Transport transport, SiteThreads threads) {
         this.file = directory.resolve(FILE_NAME);
@@ -84,6 +90,15 @@ final class KeyRevocation implements AutoCloseable {
         memberSet = members.getSiteSet();
     }
 
+    /** As {@link #setMembers}, for each configuration that a replica receives. It confirms none of those that it has missed. */
+    void receiveMembers(Configuration members, long generation) {
+        if (generation == receivedGeneration && members.getSiteSet() != memberSet) {
+            changedGeneration = generation;
+        }
+        receivedGeneration = generation;
+        setMembers(members);
+    }
+
     boolean hasRevokedKey(int peerId) {
         if (peerId > Configuration.MAX_SITE_ID) {
             return removedReplicaIds.contains(peerId);
@@ -101,6 +116,7 @@ final class KeyRevocation implements AutoCloseable {
     private long selectTrustedSites(Configuration members, long generation) {
         Confirmation confirmed = confirmation;
         boolean mayBeForced = generation > 0
+                && generation != changedGeneration
                 && (confirmed == null
                         || confirmed.generation() != generation
                         || (confirmed.version() == members.version() && confirmed.siteSet() == ALL_SITES));

@@ -216,7 +216,7 @@ final class Replica implements Node, Follower.Listener {
         for (Entry entry : entries) {
             if (entry.body() instanceof Configuration members) {
                 recorder.recordMembership(members);
-                revocation.setMembers(members);
+                revocation.receiveMembers(members, Entry.getGeneration(entry.view()));
             }
             pipeline.deliverOptimistic(entry);
             pipeline.deliverUniform(entry.seqno());

@@ -451,6 +451,33 @@ class SiteFaultTest {
         executeWithRetries(64, "SELECT 1 / (count(*) = 0)::int FROM seats");
     }
 
+    /** The idle survivor would need a minute to reach the replica's seqno. */
+    @Test
+    void replicaFollowsASecondRecoveryThatIsBehindIt() throws Exception {
+        startSites(2);
+        sites.addSite(64);
+        sites.startAll();
+        sites.stopSite(2);
+        await().atMost(TestSites.TIMEOUT).ignoreExceptions().untilAsserted(() -> recoverMajority(1));
+        executeWithRetries(64, "INSERT INTO seats VALUES (1)");
+        long endSeqno = getStatus(64).appliedSeqno() + 300;
+        try (Connection connection = sites.connect(64);
+                Statement statement = connection.createStatement()) {
+            while (getStatus(64).appliedSeqno() < endSeqno) {
+                statement.execute("UPDATE seats SET id = id");
+            }
+        }
+        sites.stopSite(1);
+        sites.startSite(2);
+        await().atMost(TestSites.TIMEOUT).ignoreExceptions().untilAsserted(() -> recoverMajority(2));
+
+        waitUntil(() -> Files.exists(getDataDirectory(64).resolve("discarded")));
+
+        assertThat(getStatus(2).appliedSeqno()).isLessThan(endSeqno);
+        sites.waitForState(64, SiteState.ACTIVE);
+        executeWithRetries(64, "SELECT 1 / (count(*) = 0)::int FROM seats");
+    }
+
     @Test
     void replicaKeepsItsRowsIfTheForcedViewIsTrimmed() throws Exception {
         startSites(3);

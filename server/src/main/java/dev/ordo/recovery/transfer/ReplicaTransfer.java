@@ -1,5 +1,6 @@
 package dev.ordo.recovery.transfer;
 
+import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.recovery.files.StoreDirectories;
@@ -109,13 +110,31 @@ public final class ReplicaTransfer implements AutoCloseable {
             if (applied == null) {
                 return;
             }
-            boolean isForced = Entry.getGeneration(applied.getView()) != Entry.getGeneration(checkpoint.getView());
-            if (isForced || views.mayLackEntries(checkpoint, applied)) {
+            boolean isForced = mayBeOfOtherRecovery(checkpoint, applied);
+            // Unlike a site, a replica has no log in which it could notice that a view's number is used again.
+            boolean isForked = checkpoint.getSeqno() >= applied.getSeqno()
+                    && (checkpoint.getView() < applied.getView() || !checkpoint.mayExtend(applied));
+            if (isForced || isForked || views.mayLackEntries(checkpoint, applied)) {
                 String reason = "%s may have lost commits that this replica has applied, up to seqno=%d"
                         .formatted(isForced ? "a forced recovery" : "the sites", applied.getSeqno());
                 LOG.error("This replica keeps its rows in {}: {}", directories.getDiscarded(), reason);
                 directories.quarantineStore(reason);
             }
+        }
+
+        /** Two recoveries that know nothing of each other have the same generation, but no run of a site is a member of both. */
+        private static boolean mayBeOfOtherRecovery(OrderState checkpoint, OrderState applied) {
+            long generation = Entry.getGeneration(applied.getView());
+            return generation != Entry.getGeneration(checkpoint.getView())
+                    || (generation > 0
+                            && applied.getConfiguration().sites().stream()
+                                    .map(Configuration.Site::id)
+                                    .noneMatch(id -> checkpoint
+                                                    .getConfiguration()
+                                                    .findSite(id)
+                                                    .isPresent()
+                                            && applied.getIncarnation(id) != 0
+                                            && applied.getIncarnation(id) == checkpoint.getIncarnation(id)));
         }
 
         @Override
