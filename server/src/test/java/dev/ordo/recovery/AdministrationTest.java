@@ -336,6 +336,18 @@ class AdministrationTest {
                 .isEqualTo("1");
     }
 
+    /** Site 1 cannot tell whether the others have committed more, so it could only return a backup that may lack commits. */
+    @Test
+    void backupNeedsNoOptionWithoutAMajority() throws Exception {
+        startSites(2);
+        sites.stopSite(2);
+        sites.waitForState(1, SiteState.CUT_OFF);
+
+        ExpectedFailure.assertStillFails(
+                "majority",
+                () -> execute(sites.getConfiguration(1), "SET ordo.read_mode = stale", "SELECT ordo_backup('last')"));
+    }
+
     @Test
     void resetsAPasswordAtAllSitesAfterTheCertificatesAreRotated() throws Exception {
         startSites(2);
