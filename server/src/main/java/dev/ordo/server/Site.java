@@ -81,7 +81,9 @@ final class Site implements Node, SiteMonitor.Source {
 
     private final PgServer clientListener;
     private volatile @Nullable String storeFailure;
-    private volatile boolean areTieBreakersEnabled;
+
+    @VisibleForTesting
+    volatile boolean areTieBreakersEnabled;
 
     /**
      * Starts the site.
@@ -307,8 +309,11 @@ final class Site implements Node, SiteMonitor.Source {
                 configuration.get(Setting.CLIENT_ACCESS_RULES));
     }
 
+    /** An empty store has the version of a new cluster, whichever cluster the site joins. */
     private void enableTieBreakers() {
-        if (!areTieBreakersEnabled && engine.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS) {
+        if (!areTieBreakersEnabled
+                && engine.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS
+                && store.getPublishedSeqno() > 0) {
             areTieBreakersEnabled = true;
             protocolThread.post(Broadcast::enableTieBreakers);
         }
