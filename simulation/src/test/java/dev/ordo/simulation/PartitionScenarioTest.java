@@ -276,9 +276,30 @@ class PartitionScenarioTest {
                 })
                 .max()
                 .orElseThrow();
+        assertThat(discoveryMillis).as("discoveryMillis").isLessThan(P4_BOUND_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {7, 28})
+    void electsSequencerOfLongChainWithinBound(long seed) {
+        assertThat(measureChainWithoutSequencer(seed)).isLessThan(P4_BOUND_MILLIS);
+    }
+
+    /** Two candidates get four of the eight votes each. */
+    @Test
+    void repeatsTiedElectionOfLongChainWithinBound() {
+        long electionMillis = measureChainWithoutSequencer(79);
+
+        assertThat(electionMillis).isLessThan(4000);
         assertStillFails(
-                "discoveryMillis",
-                () -> assertThat(discoveryMillis).as("discoveryMillis").isLessThan(P4_BOUND_MILLIS));
+                "electionMillis",
+                () -> assertThat(electionMillis).as("electionMillis").isLessThan(P4_BOUND_MILLIS));
+    }
+
+    private static long measureChainWithoutSequencer(long seed) {
+        Scenario scenario = Scenario.start(seed, ClusterOptions.createDefault(9));
+        int[] siteIds = scenario.getSiteIdsExcept(scenario.cluster.findSequencerId());
+        return scenario.measureWorstLatencyMillis(createChainFault(scenario, siteIds), 5 * SECOND, siteIds);
     }
 
     @Test
@@ -294,8 +315,13 @@ class PartitionScenarioTest {
     }
 
     private static Runnable createChainFault(Scenario scenario) {
+        return createChainFault(scenario, scenario.getRunningSiteIds());
+    }
+
+    private static Runnable createChainFault(Scenario scenario, int[] siteIds) {
         List<Integer> chain = new ArrayList<>(Ints.asList(scenario.getRunningSiteIds()));
         Collections.shuffle(chain, scenario.loop.random);
+        chain.retainAll(Ints.asList(siteIds));
         return () -> {
             chain.forEach(scenario.network::isolate);
             for (int index = 1; index < chain.size(); index++) {

@@ -328,10 +328,11 @@ public final class Election {
         // A site that has just become eligible waits to hear whether better ones have too, as after a total outage.
         boolean isRankKnown = site.getNanosSince(ineligibleNanos) >= site.timeouts.candidacyDelayNanos
                 || log.isMajority(SiteSet.of(site.id));
-        if (seeksSequencer()) {
+        // An offered vote starts the next view too, which ends the wait for routes at every site.
+        if (seeksSequencer() && !awaitsRoutes()) {
             if (succession.offerVoteIfDue()) {
                 leaveView();
-            } else if (isEligible && succession.canCampaign() && !awaitsRoutes()) {
+            } else if (isEligible && succession.canCampaign()) {
                 campaign(succession.getNextView(), reason);
             }
         }
@@ -364,8 +365,18 @@ public final class Election {
     /** A site that needs relays itself lets the new routes form, since one of them may reach the sequencer. */
     private boolean awaitsRoutes() {
         return getView() == decidedView
-                && site.getNanosSince(directMajorityNanos) < site.timeouts.routeDiscoveryNanos
-                && directMajorityNanos != site.getNowNanos();
+                && directMajorityNanos != site.getNowNanos()
+                && site.getNanosSince(directMajorityNanos)
+                        < site.timeouts.routeDiscoveryNanos * (hasUnrankedDistantPeer() ? 2 : 1);
+    }
+
+    /** Returns whether routes are long, and a peer at the end of one is not known to be a candidate yet. Both ends of a chain would campaign. */
+    private boolean hasUnrankedDistantPeer() {
+        return peers.getRouteAllowanceNanos() > 0
+                && peers.select(peer -> peer.relaySiteId != 0
+                                && peer.isAlive()
+                                && !(isAvailable(peer) && peer.getStanding().isEligible()))
+                        != SiteSet.EMPTY;
     }
 
     private boolean hasDirectMajority(int siteId, long[] roundTripMicros) {
@@ -409,12 +420,13 @@ public final class Election {
                 && (standing.role() == Role.CANDIDATE || (standing.seeksSequencer() && isFirstCampaignOverdue()));
     }
 
-    /** Returns whether this is the first election since the last sequencer, and its votes have had time to arrive. */
+    /** Returns whether this is the first election since the last sequencer, or the second on long routes, and its votes have had time to arrive. */
     private boolean isFirstCampaignOverdue() {
-        return getView() == decidedView + 1
+        long allowanceNanos = peers.getRouteAllowanceNanos();
+        // The allowance assumes the longest round trip on every link. Half of it is the time of a usual route.
+        return (getView() == decidedView + 1 || (getView() == decidedView + 2 && allowanceNanos > 0))
                 && disk.isVoteDurable()
-                && site.getNanosSince(viewEnteredNanos)
-                        > site.timeouts.firstCampaignNanos + peers.getRouteAllowanceNanos();
+                && site.getNanosSince(viewEnteredNanos) > site.timeouts.firstCampaignNanos + allowanceNanos / 2;
     }
 
     /** Returns whether other sites campaign in this view too, and all of them rank lower. */

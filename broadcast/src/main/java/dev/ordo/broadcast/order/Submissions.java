@@ -178,7 +178,11 @@ public final class Submissions {
                     ? List.of(unorderedPayloads.getLast())
                     : unorderedPayloads;
             site.resubmittedPayloadCount += payloads.size();
-            payloads.forEach(payload -> send(payload, SiteSet.of(election.getSequencerId())));
+            // The followers have lost them too, and would fetch them in several round trips over that route.
+            long recipientSet = isRouteLong && !isSameView && !site.settings.relayPayloads()
+                    ? log.getRecipientSet()
+                    : SiteSet.of(election.getSequencerId());
+            payloads.forEach(payload -> send(payload, recipientSet));
         }
     }
 
