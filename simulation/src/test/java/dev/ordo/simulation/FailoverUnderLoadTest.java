@@ -25,10 +25,20 @@ class FailoverUnderLoadTest {
                 .containsOnly("");
     }
 
-    /** The burst takes 144% of that time. */
+    /** The burst takes 144% of that time, and the spare capacity after it removes the backlog. */
+    @Test
+    void refusesNothingOfABacklogThatDrains() {
+        assertThat(runBurstWithFailover(80))
+                .isNotEmpty()
+                .allMatch(answer -> answer.getWaitNanos() < 3 * SECOND / 2)
+                .extracting(Answer::sqlState)
+                .containsOnly("");
+    }
+
+    /** The burst takes 198% of that time. */
     @Test
     void sharesTheRefusalsBeyondTheCapacity() {
-        List<Answer> answers = runBurstWithFailover(80);
+        List<Answer> answers = runBurstWithFailover(110);
 
         assertThat(answers)
                 .allMatch(answer -> answer.getWaitNanos() < 3 * SECOND)

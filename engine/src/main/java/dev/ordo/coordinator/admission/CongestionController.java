@@ -166,7 +166,8 @@ final class CongestionController {
         long queueDelayNanos =
                 Math.max(payloads.minLatencyNanos() - links.getBaseLatencyNanos(), sample.majorityDelayNanos());
         long responseDelayNanos = payloads.maxWaitNanos() + queueDelayNanos;
-        if (linkDelayNanos > 0 && sample.hasManyClients()) {
+        // A shorter queue is within the target, and the backlog may be the rest of a burst.
+        if (linkDelayNanos > TARGET_DELAY_NANOS && sample.hasManyClients()) {
             overload.handleLinkBacklog(payloads.maxWaitNanos(), sample.backlogWaitNanos());
         }
         if (stallNanos > 0 && !isOverloaded()) {

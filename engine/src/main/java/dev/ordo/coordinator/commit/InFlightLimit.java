@@ -16,6 +16,9 @@ final class InFlightLimit {
 
     private static final int DEVIATION_FACTOR = 3;
 
+    /** A run of overdue batches keeps this fraction of the size in flight at its start. Only slow completions reduce the limit further. */
+    private static final double OVERDUE_FRACTION = 0.75;
+
     /** The time constant of the mean latency, and of the decay of an unused limit. */
     private static final double MEMORY_NANOS = Timeouts.LEASE_NANOS;
 
@@ -31,6 +34,7 @@ final class InFlightLimit {
     private final long initialBytes;
     private volatile long limitBytes;
     private long ceilingBytes = Long.MAX_VALUE;
+    private long minCeilingBytes;
     private double estimatedBytes;
     private double meanLatencyNanos;
     private double meanDeviationNanos;
@@ -107,7 +111,10 @@ final class InFlightLimit {
         if (estimatedBytes > initialBytes || !(hasBacklog || isOverdue)) {
             estimatedBytes += weight * (initialBytes - estimatedBytes);
         }
-        ceilingBytes = isOverdue ? Math.min(ceilingBytes, Math.max(initialBytes, inFlightBytes)) : Long.MAX_VALUE;
+        if (isOverdue && ceilingBytes == Long.MAX_VALUE) {
+            minCeilingBytes = Math.max(initialBytes, (long) (inFlightBytes * OVERDUE_FRACTION));
+        }
+        ceilingBytes = isOverdue ? Math.min(ceilingBytes, Math.max(minCeilingBytes, inFlightBytes)) : Long.MAX_VALUE;
         estimatedBytes = Math.clamp(estimatedBytes, (double) initialBytes / MIN_LIMIT_DIVISOR, (double) ceilingBytes);
         limitBytes = (long) estimatedBytes;
     }
