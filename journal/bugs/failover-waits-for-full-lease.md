@@ -8,6 +8,7 @@ Symptom: the commits of a client that moves from a dead site wait until 1.6 s af
 
 Cause: a site serves a client that was attached only there under the lease of 1.5 s. The others cannot tell a dead site from one that is cut off, so an earlier answer would let that client miss its own commit there.
 
-Not yet tried: the short lease for all clients. Each pause of 600 ms would then refuse the reads of all of them.
+Failed attempts: the short lease for all clients keeps the 800 ms. But a site that lags by 1 s then delays every client's reads by 640 ms, and a site that is cut off refuses them 0.9 s sooner.
+Five other cases of `MultiSiteClientTest` failed, so it was undone. A closed connection proves no death either, since a proxy or a firewall can close it.
 
 Test: `MultiSiteClientTest.failoverFromSilentSiteDelaysCommitBeyondShortLease` is expected to fail.

@@ -11,5 +11,7 @@ Cause: a row, and a transaction of up to 512 KB, is one message. If it occupies 
 Fix: none yet. Splitting such a message into stored parts should work, but needs a new kind of entry, and was not tried.
 
 Failed attempts: one such message at a time, with timeouts that allow for the queue, shortens the outage but does not end it.
+So does a pause after each such message. With a pause of four times its latency, leases lapsed for 2.2 to 4.0 s of 10 s instead of 4.0 to 5.6 s, in three simulations, and fewer updates committed.
+No rule of admission suffices: the first such messages leave before any site knows the capacity, and a renewal then waits behind one at its origin, one at the sequencer and one at a voter.
 
 Test: `OpenNetworkBugsTest.keepsLeasesBesideLargePayloadsOnSlowLinks`, which is expected to fail.

@@ -27,3 +27,7 @@ What remains: with [the fix for a forming bridge](bridge-forms-and-heals.md), ab
 The bridge's core is saturated: its uncompiled protocol thread takes 45% of it, waits for it as long, and stalls for up to 0.3 s on the collector. The far sites
 then see a real queue. Raising the priority of the collector, the compilers or the client loops did not help.
 `ReroutingScenarioTest.refusesNothingBehindARestartedBridge` models such a bridge, and is expected to fail.
+
+That model is beyond the bridge's capacity. It receives each payload of the four other sites three times, once for itself and twice to relay, which takes 106% of its time.
+Its random pauses also join to over a second, in which the far sites have no majority. No change of admission can pass that test: keeping half or all of the size in flight during a pause left the far sites
+refusing about as much. One relayed copy for several destinations would remove two thirds of that work. It needs a new message, and was not tried.
