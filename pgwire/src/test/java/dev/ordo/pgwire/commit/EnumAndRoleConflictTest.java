@@ -122,6 +122,11 @@ class EnumAndRoleConflictTest extends ServerFixture {
         client.queryRows("BEGIN; " + statements);
         client.queryRows("UPDATE seats SET sold = sold + pg_backend_pid()");
         otherClient.queryRows(ddl);
-        return client.query("COMMIT");
+        List<String> response = client.query("COMMIT");
+        if (response.contains("E:40001")) {
+            // A site that the replay oracle has halted answers with 40001 too.
+            assertThat(client.lastReport.get('M')).startsWith("could not serialize access");
+        }
+        return response;
     }
 }
