@@ -10,6 +10,6 @@ Cause: each group was charged a fixed size, so its hash table neither spilled no
 
 Fix: from cluster version 6, `min` and `max` are charged their largest argument. A replay's memory limit depends on that charge, hence the version.
 
-Cost: a transaction whose groups keep over 1 MiB is no longer replayed. Groups whose values grow after the table has spilled can get 53200 or 54000.
+Cost: a transaction whose groups keep over 1 MiB is no longer replayed. [A later fix](groups-retain-their-last-argument.md) covers groups that grow after the table is full.
 
 Test: `ExtremeValueMemoryTest`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.sql.InMemorySpillSpace;
 import dev.ordo.sql.TestDatabase;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,5 +26,31 @@ class ExtremeValueMemoryTest {
         database.setMemoryLimit(8 << 20);
         database.setSpillSpace(new InMemorySpillSpace(1 << 20));
         assertThat(database.query(query)).containsExactly("1000");
+    }
+
+    /** The arguments together exceed the heap. */
+    @Test
+    void groupDoesNotRetainItsLastArgument() {
+        long groupCount = Runtime.getRuntime().maxMemory() / 1_000_000 + 1;
+        String query = """
+                SELECT sum(value_count) FROM (
+                  SELECT count(repeat('x', 1000000 + n % 2)) AS value_count FROM generate_series(1, $1::int) n GROUP BY n) counts""";
+
+        assertThat(new TestDatabase().query(query, Long.toString(groupCount)))
+                .containsExactly(Long.toString(groupCount));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"min", "max"})
+    void groupsWhoseArgumentsGrowLaterSpill(String function) {
+        TestDatabase database = new TestDatabase();
+        database.setMemoryLimit(8 << 20);
+        database.setSpillSpace(new InMemorySpillSpace(1 << 20));
+        String query = """
+                SELECT count(*), sum(length(value)) FROM (
+                  SELECT %s(repeat('x', n / 1000 * 16000)) AS value FROM generate_series(0, 1999) n GROUP BY n %% 1000) extremes""";
+
+        assertThat(database.execute(query.formatted(function)).rows().getFirst())
+                .containsExactly("1000", function.equals("min") ? "0" : "16000000");
     }
 }

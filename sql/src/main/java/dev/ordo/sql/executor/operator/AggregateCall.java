@@ -73,9 +73,12 @@ public record AggregateCall(
         return function.body() instanceof FunctionBody.OrderedSet ? new OrderedSetState(this) : new State();
     }
 
-    /** Returns whether the state of a group grows with its rows. */
+    /** Returns whether the state of a group can grow with its rows. */
     boolean holdsArguments() {
-        return isDistinct || !order.isEmpty() || hasGrowingAccumulator();
+        return isDistinct
+                || !order.isEmpty()
+                || hasGrowingAccumulator()
+                || (keepsOneArgument() && function.returnType().length() < 0);
     }
 
     /** Returns whether the accumulator keeps its arguments, as array_agg and string_agg do. */
@@ -125,6 +128,11 @@ public record AggregateCall(
             for (int i = 0; i < values.length; i++) {
                 values[i] = keepArgument(arguments.get(i).evaluateTraced(frame));
             }
+            addValues(frame, memory);
+            Arrays.fill(values, null); // No charge covers them.
+        }
+
+        private void addValues(Frame frame, MemoryAccount memory) {
             callCost.chargeCall(values, frame.execution);
             if (heldRows == null) {
                 try {
