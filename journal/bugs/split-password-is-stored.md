@@ -12,8 +12,8 @@ Cause: each string was tokenized alone, so a quote or a keyword in another strin
 Fix: `DynamicCommand` joins the strings, with a placeholder for each computed value, and the whole command is examined. If a placeholder is the whole password, its
 operand is replaced, provided that it is a string, or a `text` variable that is declared with one, and has no other use.
 
-Failed attempts: none.
+Failed attempts: at first the argument of a `%I` between quotes was replaced too, and `format` then put double quotes around the verifier.
 
 Cost: in the stored body, the first of several adjacent strings has their whole text, and the others are empty. Existing bodies stay as they are.
 
-Test: `StoredPasswordTest.onlyTheVerifierIsOrdered`, `passwordInAVariableIsNotStored` and `constantWithAnotherUseKeepsItsValue`.
+Test: `StoredPasswordTest.onlyTheVerifierIsOrdered`, `passwordInAVariableIsNotStored`, `constantWithAnotherUseKeepsItsValue` and `identifierInAPasswordKeepsItsValue`.

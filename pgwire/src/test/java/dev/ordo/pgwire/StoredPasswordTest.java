@@ -86,6 +86,17 @@ class StoredPasswordTest extends ServerFixture {
     }
 
     @Test
+    void identifierInAPasswordKeepsItsValue() throws IOException {
+        client.queryRows(
+                "CREATE PROCEDURE add_clerk() LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE USER clerk PASSWORD ''%I''', 'sesame'); END $$");
+        client.queryRows("CALL add_clerk()");
+
+        try (WireClient clerk = server.openSocket()) {
+            assertThat(clerk.logIn("clerk", "sesame", Map.of())).endsWith("Z:I");
+        }
+    }
+
+    @Test
     void passwordInAVariableIsNotStored() throws IOException {
         client.queryRows(
                 "CREATE PROCEDURE add_clerk() LANGUAGE plpgsql AS $$ DECLARE secret text := 'open-sesame'; BEGIN EXECUTE format('CREATE USER clerk PASSWORD %L', secret); END $$");

@@ -169,7 +169,14 @@ final class DynamicCommand {
         List<Integer> argumentIndexes = listArgumentIndexes(templateSegments);
         for (int index = 0; index < argumentIndexes.size(); index++) {
             int argumentIndex = argumentIndexes.get(index);
+            // %I may add quotes to its argument.
             if (argumentIndex > 0
+                    && !templateSegments
+                            .get(index)
+                            .fragments()
+                            .getLast()
+                            .specifier
+                            .endsWith("I")
                     && argumentIndex < argumentEnds.size()
                     && Collections.frequency(argumentIndexes, argumentIndex) == 1) {
                 linkOperand(
