@@ -12,4 +12,6 @@ exceeds a quarter of the heap, changes the schema, or was being sent when the si
 Fix: none. It needs staging on disk, with a seqno that is set afterwards. The bound on staging was doubled instead; more would let the
 staged rows and the open transactions exhaust the heap.
 
+Failed attempts: none was built. Staging the stored chunks again at a restart would cover only that trigger, and would move the same work to the start.
+
 Test: `LargeCommitTest.unstagedLargeTransactionLeavesLittleWorkToItsCommit`, which is expected to fail.

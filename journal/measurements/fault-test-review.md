@@ -205,3 +205,21 @@ Another model, which wrote none of these changes, read them and ran nothing.
 | `SetvalRollbackTest` | The skip at ALTER SEQUENCE was undone, so its test is an expected failure | Less strict than at f7f10eb6, which added it. Its case of `RESTART` and its assertion of 40001 are not restored |
 | `PostgresComparisonTest`, `CorrectedIndexTest`, `EarlierDefinitionsTest` | The change of `to_char` was undone | Less strict than at 60fc5a97. The exclusion of floats that 0.4.0 had is back, and the difference is an expected failure |
 | `CostlyUpdateRefusalTest` | The writer's costly insert precedes the refusal | The refusal is checked more strictly. An open writer's admission after it is no longer exercised |
+
+## Fixes without a test, and checks that had not been repeated
+
+A model that wrote none of the earlier tests did these at 0133d6e3, on three cores of a busy machine. The verdicts are model-labelled.
+
+| Subject | Check | Result |
+| --- | --- | --- |
+| A failed fsync in a state transfer or the archive; a role that is replaced during a login | Each fix was removed | `StateTransferTest.oneFailedSyncEndsTheDownload`, `ArchiveTest.writesTheLastSegmentAgainBeforeItContinues` and `ConcurrentLoginTest` fail. The archive's test injects no failure |
+| `CREATE INDEX` across a finalization | Three processes from 0.3.0 (three runs) and 0.4.0 (one), with six kinds of index beside updates | All 25 statements that overlapped the finalization succeeded. Each index had the table's rows at every site |
+| The UPDATE in a trigger of COPY, with `wait` | `CopyTriggerLockTest` is new, and fails without the fix. The lock was also seen from another site | It locks and waits. A COPY cannot run again, so it gets 40001 if the holder changes the row |
+| A second skipped entry | The original reproduction, on two processes from 0.1.0 | The sites became active after each skip |
+| Procedures that commit, on partitions | 4,599 pipelined calls at three sites moved rows between partitions and updated a hot row, beside attempts to detach and attach, a pause and a SIGKILL | 298 succeeded with all of their commits, and 135 got OD004. Each call left a prefix of its commits, none after 40001, and each row was in its partition |
+| `view-change-crash` with the default window | One run of a build that sets 128 KB, with five sites and `--in-flight 1500` | The scenario arose, and the checks passed. The window keeps a burst of 30,000 out of the broadcast, so the scenario retains its 16 MB |
+| The link cap in two steps | Seeds 1 to 40 | Five fail. An expected failure now has [other seeds](../bugs/link-cap-in-two-steps.md) |
+| The stall on half of the cores | `ContentionTest.commitsAtASiteWithHalfOfItsCoresAfterAViewChange` is new | It passes, so this model of a slow apply thread does not reproduce the 5 s |
+| The two dumps | `pg_dump` and `psql` | [Both fail](../bugs/printed-view-is-refused.md), as in PostgreSQL 15. `UnrestorableViewTest` is expected to fail |
+
+The overload from reconnections at `socketTimeout=1` needs nine cold sites on 32 cores, and was not run. It still has no test.

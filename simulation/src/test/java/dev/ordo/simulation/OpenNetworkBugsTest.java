@@ -25,4 +25,19 @@ class OpenNetworkBugsTest {
         scenario.runWithCap(0.32, 4);
         assertStillFails("Answer[", scenario::assertOnlyOverloadErrors);
     }
+
+    /** About one seed in eight fails. The run ends at the first. */
+    @Test
+    void keepsLeasesUnderACapInTwoStepsWithOtherSeeds() {
+        assertStillFails("Answer[", () -> {
+            for (int seed = 8; seed < 72; seed++) {
+                SlowLinkScenario scenario = new SlowLinkScenario(seed, 5, Bottleneck.UPLINK);
+                scenario.application.startLoad(100, 4000);
+                scenario.runWithCap(0, 3);
+                scenario.runWithCap(4, 10);
+                scenario.runWithCap(0.35, 10);
+                scenario.assertOnlyOverloadErrors();
+            }
+        });
+    }
 }

@@ -325,6 +325,26 @@ class ContentionTest {
         assertThat(offerUpdates(1, Duration.ofSeconds(4)).refusalCounts).containsOnly(0);
     }
 
+    /** Site 3 has half of the others' capacity, so the backlog of a view change takes it seconds to apply. */
+    @ParameterizedTest
+    @ValueSource(ints = {300_000, 500_000})
+    void commitsAtASiteWithHalfOfItsCoresAfterAViewChange(int applyNanos) {
+        cluster.getSites().forEach(site -> site.applyNanosPerMessage = site.id == 3 ? applyNanos : applyNanos / 2);
+        offerUpdates(1, Duration.ofSeconds(1));
+        cluster.getSites().forEach(site -> site.isWithoutSequencer = true);
+        Results duringViewChange = offerUpdates(1, Duration.ofMillis(800));
+        cluster.getSites().forEach(site -> site.isWithoutSequencer = false);
+
+        Results results = offerUpdates(1, Duration.ofSeconds(3));
+        offerUpdates(1, Duration.ofSeconds(3));
+
+        assertThat(results.commitCounts[2]).isPositive();
+        assertThat(Math.max(duringViewChange.maxLatencyNanos[2], results.maxLatencyNanos[2]))
+                .isLessThan(Duration.ofSeconds(3).toNanos());
+        assertThat(cluster.getSite(3).engine.getStatistics().cutOffRefusalCount())
+                .isZero();
+    }
+
     /** While a sequencer's links fail, a few ever later commits still complete. */
     @Test
     void refusesNothingWhileCommitsTrickleBeforeAViewChange() {

@@ -58,4 +58,17 @@ class ConsumerSnapshotTest extends ServerFixture {
 
         ExpectedFailure.assertStillFails("40001", () -> assertThat(answer).contains("C:COMMIT"));
     }
+
+    /** The chunk precedes the update, which precedes the reader, which precedes the watermark. A commit would close that cycle. */
+    @Test
+    void watermarkDoesNotCommitAfterAReaderHasSeenTheChangeWithoutIt() throws IOException {
+        client.queryRows("CREATE TABLE signals (id int PRIMARY KEY)");
+        assertThat(client.queryRows("BEGIN; SELECT sold FROM seats ORDER BY id LIMIT 1024"))
+                .containsExactly("0");
+        otherClient.queryRows("UPDATE seats SET sold = 1");
+        assertThat(otherClient.queryRows("SELECT sold FROM seats WHERE NOT EXISTS (SELECT FROM signals)"))
+                .containsExactly("1");
+
+        assertThat(client.query("INSERT INTO signals VALUES (1); COMMIT")).contains("E:40001");
+    }
 }
