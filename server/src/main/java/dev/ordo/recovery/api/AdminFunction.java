@@ -65,7 +65,8 @@ public enum AdminFunction {
         return new SiteFunction(
                 new SiteObjects.Function(name, getArgumentTypes(), Types.TEXT, true), (arguments, client) -> {
                     try {
-                        return handler.callFunction(this, arguments, client::checkInterrupted);
+                        // A method reference would link this package to dev.ordo.memory.
+                        return handler.callFunction(this, arguments, () -> client.checkInterrupted());
                     } catch (IOException | UncheckedIOException | StorageException e) {
                         throw new SqlException(SqlState.IO_ERROR, "%s failed: %s".formatted(name, e.getMessage()));
                     } catch (InterruptedException | CancellationException _) {
