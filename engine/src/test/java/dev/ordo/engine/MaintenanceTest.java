@@ -59,6 +59,25 @@ class MaintenanceTest {
     }
 
     @Test
+    void diskShortagePermitsDropViewAndSetNullInRoutine() {
+        TestClient client = cluster.connect(1);
+        client.run("CREATE TABLE trips (id int PRIMARY KEY)");
+        client.run("CREATE TABLE seats (trip int REFERENCES trips ON DELETE SET NULL)");
+        client.run("CREATE VIEW sales AS SELECT 1");
+        client.run("INSERT INTO trips SELECT generate_series(1, 1000)");
+        client.run("INSERT INTO seats VALUES (1)");
+        cluster.getSite(1).diskShortage = "the disk is nearly full";
+
+        String replacement =
+                "DO $$ BEGIN DELETE FROM trips; INSERT INTO trips SELECT generate_series(1001, 2000); END $$";
+        assertThat(catchError(() -> client.run(replacement)).code()).isEqualTo("53100");
+        client.run("DO $$ BEGIN DELETE FROM trips; END $$");
+        assertThat(client.run("SELECT count(trip) FROM seats")).containsExactly("0");
+        client.run("DO $$ BEGIN DROP VIEW sales; END $$");
+        assertThat(catchError(() -> client.run("TABLE sales")).code()).isEqualTo("42P01");
+    }
+
+    @Test
     void diskShortagePermitsOnlyReadsAndDeletions() {
         TestClient client = cluster.connect(1);
         client.run("CREATE TABLE seats (id int)");

@@ -30,7 +30,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /** Sends the spilled reads and writes of a transaction to all sites, as the chunks of a build. */
-final class SpillUpload {
+public final class SpillUpload {
     private final RecordingTransaction transaction;
     private final OwnBuild build;
     private final List<Read> chunkReads = new ArrayList<>();
@@ -131,8 +131,6 @@ final class SpillUpload {
                 .filter(write -> write.value() != null)
                 .mapToLong(Write::getByteCount)
                 .sum();
-        // A large DELETE may update a few rows, as for ON DELETE SET NULL: up to one byte for each of its writes.
-        boolean mayAddRows = putBytes > transaction.getWriteCount();
         build.sendChunk(
                 step.withChecksum(RowChecksum.compute(
                                 step,
@@ -142,10 +140,15 @@ final class SpillUpload {
                                 transaction.getSnapshotSeqno(),
                                 BlockingMode.BLOCKING))
                         .encode(),
-                mayAddRows);
+                mayAddRows(putBytes, transaction));
         chunkReads.clear();
         chunkWrites.clear();
         chunkBytes = 0;
         CpuPacer.paceCurrentTask();
+    }
+
+    /** A large DELETE may update a few rows, as for ON DELETE SET NULL: up to one byte for each of its writes. */
+    public static boolean mayAddRows(long putBytes, RecordingTransaction transaction) {
+        return putBytes > transaction.getWriteCount();
     }
 }

@@ -4,6 +4,7 @@ import dev.ordo.coordinator.Cluster;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.certification.Write;
+import dev.ordo.transaction.build.SpillUpload;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.List;
 
@@ -28,9 +29,12 @@ public final class DiskFullGuard {
     private static boolean hasOnlyDeleted(RecordingTransaction transaction) {
         List<Write> writes = transaction.getResidentNetWrites();
         // DROP and TRUNCATE also write the catalog.
-        boolean deletesRange = writes.stream().anyMatch(write -> write.end() != null && write.getStorageId() >= 0);
-        return transaction.getWriteCount() > 0
-                && writes.stream()
-                        .allMatch(write -> write.value() == null || (deletesRange && write.getStorageId() < 0));
+        boolean dropsObject = writes.stream()
+                .anyMatch(write -> write.getStorageId() >= 0 ? write.end() != null : write.value() == null);
+        long putBytes = writes.stream()
+                .filter(write -> write.value() != null && !(dropsObject && write.getStorageId() < 0))
+                .mapToLong(Write::getByteCount)
+                .sum();
+        return transaction.getWriteCount() > 0 && !SpillUpload.mayAddRows(putBytes, transaction);
     }
 }
