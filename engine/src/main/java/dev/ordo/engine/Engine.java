@@ -226,6 +226,12 @@ public final class Engine implements AutoCloseable {
         return site.stateMachine.getClusterVersion();
     }
 
+    /** Refuses all statements from now on, because this site's rows are wrong. Thread-safe. */
+    public void stopServing() {
+        site.lease.revoke();
+        site.scheduler.schedule(site.submitter::close, 0);
+    }
+
     /** Returns the latest catalog, even at a cut-off site. After a change of the catalog it may read the disk. */
     public Catalog getCatalog() {
         return site.database.loadLatestCatalog(BlockingMode.BLOCKING);

@@ -98,7 +98,13 @@ public final class Recovery implements AutoCloseable {
                 transferSettings,
                 directory -> Files.getFileStore(directory).getUsableSpace());
         this.repair = new StoreRepair(
-                configuration.getSiteId(), host, directories, transport, transferSettings, this::submitCommand);
+                configuration.getSiteId(),
+                host,
+                directories,
+                transport,
+                transferSettings,
+                this::submitCommand,
+                () -> Objects.requireNonNull(engine).stopServing());
         this.donor = new Donor(new DonorSource(), directories.getCheckpoints(), transferSettings);
         this.verifier = new Verifier(configuration.getSiteId(), Command.TIMEOUT, repair);
         this.continuousVerifier = new ContinuousVerifier(

@@ -182,6 +182,25 @@ class AdministrationTest {
     }
 
     @Test
+    void outvotedSiteStopsServingWhileItCannotRecordItsQuarantine() throws Exception {
+        startSites(3);
+        loseUpdateAt(3);
+        Path obstacle = Files.createDirectory(getDirectories(3).dataDirectory().resolve("quarantine.new"));
+
+        assertThat(verifySitesAt(1)).containsExactly(Verdict.MATCH, Verdict.MATCH, Verdict.DIFFERS);
+
+        SiteConfiguration site = sites.getConfiguration(3);
+        await().atMost(TestSites.TIMEOUT)
+                .untilAsserted(() -> assertThatThrownBy(
+                                () -> execute(site, "SET ordo.read_mode = stale", "SELECT passenger FROM bookings"))
+                        .isInstanceOf(SQLException.class));
+        Files.delete(obstacle);
+        await().atMost(TestSites.TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> execute(site, "SELECT passenger FROM bookings"), "current"::equals);
+    }
+
+    @Test
     void servesNoRowThatChangedBeforeItsChecksum() throws Exception {
         startSites(1);
         loseUpdateAt(1);

@@ -33,6 +33,7 @@ public final class StoreRepair implements VerifiedSite, AutoCloseable {
     private final BulkTransport transport;
     private final TransferSettings settings;
     private final Function<Command, CompletableFuture<Long>> submitter;
+    private final Runnable serviceStopper;
     private final ExecutorService requestThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("ordo-repair").daemon().factory());
     private final AtomicBoolean isReplacing = new AtomicBoolean();
@@ -45,7 +46,8 @@ public final class StoreRepair implements VerifiedSite, AutoCloseable {
             StoreDirectories directories,
             BulkTransport transport,
             TransferSettings settings,
-            Function<Command, CompletableFuture<Long>> submitter)
+            Function<Command, CompletableFuture<Long>> submitter,
+            Runnable serviceStopper)
             throws IOException {
         this.siteId = siteId;
         this.host = host;
@@ -53,6 +55,7 @@ public final class StoreRepair implements VerifiedSite, AutoCloseable {
         this.transport = transport;
         this.settings = settings;
         this.submitter = submitter;
+        this.serviceStopper = serviceStopper;
         try {
             this.lineageSiteId =
                     directories.isQuarantined() ? siteId : Lineage.readOrigin(directories.getStore(), siteId);
@@ -138,6 +141,7 @@ public final class StoreRepair implements VerifiedSite, AutoCloseable {
 
     @Override
     public void replaceStore(String reason) {
+        serviceStopper.run(); // The restart waits for the marker, which a full disk does not take.
         if (!isReplacing.getAndSet(true) && !tryQuarantineAndRestart(reason)) {
             requestThread.execute(() -> repeatQuarantine(reason));
         }

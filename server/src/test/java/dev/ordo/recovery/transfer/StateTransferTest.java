@@ -193,7 +193,13 @@ class StateTransferTest {
             StoreDirectories directories = test.getDirectories(4);
             TestJoiner host = test.createJoiner(4);
             try (StoreRepair repair = new StoreRepair(
-                    4, host, directories, test.network.getTransport(4), SETTINGS, _ -> new CompletableFuture<>())) {
+                    4,
+                    host,
+                    directories,
+                    test.network.getTransport(4),
+                    SETTINGS,
+                    _ -> new CompletableFuture<>(),
+                    () -> {})) {
                 faults.runWithFault(directories.dataDirectory(), () -> {
                     repair.replaceStore("its rows differ");
                     host.waitForRestartRequest();
