@@ -13,6 +13,6 @@ Fix: it keeps an `OrderState`, and also checks each payload's incarnation and co
 
 Failed attempts: none.
 
-Cost: none known. If the site's log no longer reaches the replica's seqno, the replica copies a checkpoint without keeping its rows, as before.
+Cost: none known. A replica [behind a trimmed log](replica-misses-second-recovery.md) and one [ahead of the survivor](replica-ahead-of-second-recovery-stalls.md) were fixed later.
 
 Test: `SiteFaultTest.replicaKeepsItsRowsIfTwoRecoveriesHaveTheSameView`.

@@ -1,6 +1,7 @@
 package dev.ordo.server;
 
 import dev.ordo.broadcast.entry.Configuration;
+import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.LogPosition;
 import dev.ordo.broadcast.entry.OrderState;
 import dev.ordo.broadcast.entry.SiteSet;
@@ -43,6 +44,8 @@ final class KeyRevocation implements AutoCloseable {
     /** That the configuration with version, in the generation of a view, was the cluster's latest at time. It trusts siteSet. */
     private record Confirmation(long version, long generation, long siteSet, Instant time) {}
 
+    private record ForcedRecovery(long generation, long siteSet) {}
+
     private final Path file;
     private final boolean isReplica;
     private final Store store;
@@ -57,11 +60,8 @@ final class KeyRevocation implements AutoCloseable {
 
     private boolean isRecorded = true;
 
-    /** The generation of the last received configuration. For the receiving thread only. */
-    private long receivedGeneration;
-
-    /** The last generation whose forced configuration is known to be followed by one with other members. */
-    private volatile long changedGeneration;
+    /** The last forced recovery that this run of a replica has received. Its sites are empty until its configuration follows. */
+    private volatile ForcedRecovery forcedRecovery = new ForcedRecovery(0, ALL_SITES);
 
     /** Also makes transport refuse the bulk channels of revoked keys. */
     KeyRevocation(Path directory, boolean isReplica, Store store, Transport transport, SiteThreads threads) {
@@ -90,13 +90,17 @@ final class KeyRevocation implements AutoCloseable {
         memberSet = members.getSiteSet();
     }
 
-    /** As {@link #setMembers}, for each configuration that a replica receives. It confirms none of those that it has missed. */
-    void receiveMembers(Configuration members, long generation) {
-        if (generation == receivedGeneration && members.getSiteSet() != memberSet) {
-            changedGeneration = generation;
+    /** Takes each entry that a replica receives, from one thread at a time. */
+    void receiveEntry(Entry entry) {
+        long generation = LogPosition.getGeneration(entry.view());
+        if (generation != LogPosition.getGeneration(entry.getPreviousView())) {
+            forcedRecovery = new ForcedRecovery(generation, SiteSet.EMPTY);
+        } else if (entry.body() instanceof Configuration members) {
+            if (forcedRecovery.siteSet() == SiteSet.EMPTY) {
+                forcedRecovery = new ForcedRecovery(generation, members.getSiteSet());
+            }
+            setMembers(members);
         }
-        receivedGeneration = generation;
-        setMembers(members);
     }
 
     boolean hasRevokedKey(int peerId) {
@@ -114,13 +118,21 @@ final class KeyRevocation implements AutoCloseable {
 
     /** A replica has to follow a second forced recovery, at any site that the first has dropped. A change of the members ends that. */
     private long selectTrustedSites(Configuration members, long generation) {
+        return isReplica && generation > 0 && mayBeForced(members, generation) ? ALL_SITES : members.getSiteSet();
+    }
+
+    private boolean mayBeForced(Configuration members, long generation) {
         Confirmation confirmed = confirmation;
-        boolean mayBeForced = generation > 0
-                && generation != changedGeneration
-                && (confirmed == null
-                        || confirmed.generation() != generation
-                        || (confirmed.version() == members.version() && confirmed.siteSet() == ALL_SITES));
-        return isReplica && mayBeForced ? ALL_SITES : members.getSiteSet();
+        ForcedRecovery recovery = forcedRecovery;
+        if (confirmed != null && confirmed.generation() == generation) {
+            return confirmed.version() == members.version() && confirmed.siteSet() == ALL_SITES;
+        } else if (recovery.generation() == generation) {
+            return recovery.siteSet() == members.getSiteSet();
+        }
+        // The replica has copied its rows. Each recovery raises the version by one, and adds no site.
+        return confirmed == null
+                ? members.version() <= generation
+                : (members.getSiteSet() & ~confirmed.siteSet()) == SiteSet.EMPTY;
     }
 
     private void confirmConfiguration(Configuration members, long generation, Instant now) {

@@ -216,8 +216,8 @@ final class Replica implements Node, Follower.Listener {
         for (Entry entry : entries) {
             if (entry.body() instanceof Configuration members) {
                 recorder.recordMembership(members);
-                revocation.receiveMembers(members, Entry.getGeneration(entry.view()));
             }
+            revocation.receiveEntry(entry);
             pipeline.deliverOptimistic(entry);
             pipeline.deliverUniform(entry.seqno());
         }

@@ -10,19 +10,24 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaTrustTest {
     private static final int REPLICA_ID = 64;
 
-    @Test
-    void refusesADroppedSiteAfterMissingARecoveryAndAChangeOfTheMembers(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesADroppedSiteAfterMissingARecoveryAndAChangeOfTheMembers(boolean isEmpty, @TempDir Path directory)
+            throws Exception {
         try (TestSites sites = new TestSites(directory, 2, Map.of())) {
             sites.startAll();
             sites.addSite(REPLICA_ID);
-            sites.startAll();
-            sites.stopSite(REPLICA_ID);
+            if (!isEmpty) {
+                sites.startAll();
+                sites.stopSite(REPLICA_ID);
+            }
             sites.stopSite(2);
             await().atMost(TestSites.TIMEOUT).ignoreExceptions().untilAsserted(() -> {
                 try (Connection connection = sites.connect(1);
@@ -35,7 +40,6 @@ class ReplicaTrustTest {
             sites.addSite(3);
 
             Path file = sites.getConfiguration(REPLICA_ID).getDataDirectory().resolve(KeyRevocation.FILE_NAME);
-            Files.deleteIfExists(file);
             sites.startSite(REPLICA_ID);
             sites.waitForState(REPLICA_ID, SiteState.ACTIVE);
             await().atMost(TestSites.TIMEOUT).until(() -> Files.exists(file));
