@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 
 /**
  * Passes a client's cancel request to the site of its session. A proxy can send that new connection to any site. Thread-safe.
@@ -43,7 +44,8 @@ public final class CancelForwarder {
         }
     }
 
-    private record PendingResponse(long requestId, int type, CompletableFuture<Boolean> confirmation) {}
+    private record PendingResponse(
+            long requestId, int type, BooleanSupplier isConnectionOpen, CompletableFuture<Boolean> confirmation) {}
 
     private final Cluster cluster;
     private final Scheduler scheduler;
@@ -61,16 +63,21 @@ public final class CancelForwarder {
         localHandler = handler;
     }
 
-    /** Returns whether the site or replica with siteId has handled the request in time. That tells nothing about the key. The future never fails. */
-    public CompletableFuture<Boolean> forwardRequest(int siteId, int processId, int secretKey) {
+    /**
+     * Returns whether the site or replica with siteId has handled the request in time. That tells nothing about the key. The future never fails.
+     *
+     * @param isConnectionOpen whether the request's client still waits. A proxy can close that connection, such as while this site is paused
+     */
+    public CompletableFuture<Boolean> forwardRequest(
+            int siteId, int processId, int secretKey, BooleanSupplier isConnectionOpen) {
         if (pendingResponses.size() >= MAX_PENDING_COUNT
                 || !(ReplicaTable.isReplicaId(siteId)
                         || cluster.getSites().stream().anyMatch(site -> site.id() == siteId))) {
             return CompletableFuture.completedFuture(false);
         }
         Request request = new Request(processId, secretKey);
-        PendingResponse pending =
-                new PendingResponse(lastRequestId.incrementAndGet(), DEADLINE_TYPE, new CompletableFuture<>());
+        PendingResponse pending = new PendingResponse(
+                lastRequestId.incrementAndGet(), DEADLINE_TYPE, isConnectionOpen, new CompletableFuture<>());
         PendingResponse earlier = pendingResponses.putIfAbsent(request, pending);
         if (earlier != null) {
             return earlier.confirmation;
@@ -109,14 +116,15 @@ public final class CancelForwarder {
             localHandler.accept(request.processId, request.secretKey);
             cluster.sendToPeer(sourceSiteId, request.encode(CONFIRMATION_TYPE, requestId, 0));
         } else if (pending != null && pending.requestId == requestId && pending.type == type) {
-            if (type == DEADLINE_TYPE) {
-                PendingResponse next = new PendingResponse(requestId, CONFIRMATION_TYPE, pending.confirmation);
+            if (type == DEADLINE_TYPE && pending.isConnectionOpen.getAsBoolean()) {
+                PendingResponse next = new PendingResponse(
+                        requestId, CONFIRMATION_TYPE, pending.isConnectionOpen, pending.confirmation);
                 pendingResponses.put(request, next);
                 scheduleTimeout(request, next);
                 cluster.sendToPeer(sourceSiteId, request.encode(EXECUTION_TYPE, requestId, deadlineNanos));
             } else {
                 pendingResponses.remove(request);
-                pending.confirmation.complete(true);
+                pending.confirmation.complete(type == CONFIRMATION_TYPE);
             }
         }
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,14 +24,28 @@ class CancelForwarderTest {
         List<List<Integer>> requests = new ArrayList<>();
         getForwarder(2).setLocalHandler((processId, secretKey) -> requests.add(List.of(processId, secretKey)));
 
-        assertThat(cluster.await(getForwarder(1).forwardRequest(2, 2_000_007, -42)))
+        assertThat(cluster.await(getForwarder(1).forwardRequest(2, 2_000_007, -42, () -> true)))
                 .isTrue();
         assertThat(requests).containsExactly(List.of(2_000_007, -42));
     }
 
     @Test
+    void requestWhoseConnectionHasClosedCancelsNothing() {
+        List<Integer> processIds = new ArrayList<>();
+        getForwarder(2).setLocalHandler((processId, _) -> processIds.add(processId));
+        AtomicBoolean isConnectionOpen = new AtomicBoolean(true);
+        CompletableFuture<Boolean> result = getForwarder(1).forwardRequest(2, 2_000_007, -42, isConnectionOpen::get);
+        isConnectionOpen.set(false);
+
+        assertThat(cluster.await(result)).isFalse();
+        cluster.runFor(Duration.ofSeconds(3));
+        assertThat(processIds).isEmpty();
+    }
+
+    @Test
     void requestForAnUnknownSiteIsDropped() {
-        assertThat(getForwarder(1).forwardRequest(-9, -9_000_007, 42)).isCompletedWithValue(false);
+        assertThat(getForwarder(1).forwardRequest(-9, -9_000_007, 42, () -> true))
+                .isCompletedWithValue(false);
     }
 
     @ParameterizedTest
@@ -39,7 +54,7 @@ class CancelForwarderTest {
         for (int delayMillis = 100; delayMillis < 5000; delayMillis += 200) {
             Queue<byte[]> messages = new ArrayDeque<>();
             List<CancelForwarder> forwarders = List.of(createForwarder(messages), createForwarder(messages));
-            CompletableFuture<Boolean> result = forwarders.get(0).forwardRequest(2, 2_000_007, -42);
+            CompletableFuture<Boolean> result = forwarders.get(0).forwardRequest(2, 2_000_007, -42, () -> true);
             forwarders.get(1).setLocalHandler((_, _) -> assertThat(result).isNotDone());
 
             for (int index = 0; !messages.isEmpty(); index++) {
@@ -55,10 +70,11 @@ class CancelForwarderTest {
         Queue<byte[]> requests = new ArrayDeque<>();
         Queue<byte[]> responses = new ArrayDeque<>();
         CancelForwarder sender = createForwarder(requests);
-        assertThat(cluster.await(sender.forwardRequest(2, 2_000_007, -42))).isFalse();
+        assertThat(cluster.await(sender.forwardRequest(2, 2_000_007, -42, () -> true)))
+                .isFalse();
         createForwarder(responses).handlePeerMessage(1, requests.remove());
 
-        CompletableFuture<Boolean> nextResult = sender.forwardRequest(2, 2_000_007, -42);
+        CompletableFuture<Boolean> nextResult = sender.forwardRequest(2, 2_000_007, -42, () -> true);
         sender.handlePeerMessage(2, responses.remove());
         assertThat(nextResult).isNotDone();
         assertThat(requests).hasSize(1);

@@ -15,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the connections of one {@link PgServer} share. Thread-safe. */
@@ -105,10 +106,10 @@ final class ServerState {
     }
 
     /** Handles a cancel request for a session of any site. The future never fails. */
-    CompletableFuture<?> cancelStatement(int processId, int secretKey) {
+    CompletableFuture<?> cancelStatement(int processId, int secretKey, BooleanSupplier isConnectionOpen) {
         int siteId = processId / PROCESS_IDS_PER_SITE;
         if (siteId != sessionFactory.getSiteId()) {
-            return sessionFactory.getCancelForwarder().forwardRequest(siteId, processId, secretKey);
+            return sessionFactory.getCancelForwarder().forwardRequest(siteId, processId, secretKey, isConnectionOpen);
         }
         cancelLocalStatement(processId, secretKey);
         return CompletableFuture.completedFuture(true);

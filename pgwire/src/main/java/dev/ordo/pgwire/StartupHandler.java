@@ -102,7 +102,7 @@ final class StartupHandler extends ConnectionHandler {
             case GSS_ENCRYPTION_REQUEST -> negotiateEncryption(null);
             case CANCEL_REQUEST -> {
                 // A driver sends its next statement once this connection has closed.
-                var _ = server.cancelStatement(reader.readInt(), reader.readInt())
+                var _ = server.cancelStatement(reader.readInt(), reader.readInt(), channel::isOpen)
                         .thenRunAsync(this::close, channel.eventLoop());
                 isClosing = true;
             }
