@@ -1,5 +1,6 @@
 package dev.ordo.pgwire.copy;
 
+import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -139,6 +140,21 @@ class CopyTest extends ServerFixture {
                     .isEqualTo(30_000);
         }
         assertThat(readNotes()).isEqualTo(expectedRows);
+    }
+
+    /** PgBouncer gives a server connection the value that was reported to each client. */
+    @Test
+    void restoringTheReportedDateStyleChoosesNoOrder() throws Exception {
+        client.queryRows("ALTER TABLE notes ALTER body TYPE date USING NULL");
+        try (Connection connection = server.connectJdbc("")) {
+            String reportedStyle = connection.unwrap(PGConnection.class).getParameterStatus("DateStyle");
+            client.query("SET DateStyle = 'ISO, DMY'; SET DateStyle = '%s'".formatted(reportedStyle));
+        }
+        List<String> responses = copyIn("CSV", "1,04.03.2024\n");
+
+        assertStillFails(
+                "ambiguous date",
+                () -> assertThat(responses).as("ambiguous date").contains("E:22007"));
     }
 
     @ParameterizedTest
