@@ -33,6 +33,13 @@ public final class NonReplayableSteps implements TransactionParticipant {
         return steps != null && !steps.deniedStatements.isEmpty();
     }
 
+    /** Returns whether transaction has a step that calls a site function without replay, and that a re-execution may keep. */
+    public static boolean hasSiteFunctionStatement(RecordingTransaction transaction) {
+        NonReplayableSteps steps = transaction.participants.find(NonReplayableSteps.class);
+        return steps != null
+                && steps.siteFunctionStatements.keySet().stream().anyMatch(step -> step.statement() == null);
+    }
+
     /** Notes the statement of the last step, with its inputs if a re-execution can repeat it. */
     public void addStatement(String text, @Nullable CapturedStatement inputs) {
         textsByStep.put(transaction.getSteps().getLast(), text);

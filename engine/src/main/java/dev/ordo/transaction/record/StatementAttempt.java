@@ -7,6 +7,7 @@ import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.trace.StatementTrace;
 import dev.ordo.statemachine.certification.BufferedTransaction;
@@ -16,6 +17,7 @@ import dev.ordo.statemachine.message.CapturedValues;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.retry.StatementAbort;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -293,6 +295,14 @@ public final class StatementAttempt {
 
     public boolean isReexecution() {
         return isReexecution;
+    }
+
+    /** Call it before a use of the session or the site. A re-execution aborts, because later statements may have changed those. */
+    public void checkSessionUseAllowed(String name) {
+        if (isReexecution) {
+            throw new StatementAbort(
+                    new SqlException(SqlState.SERIALIZATION_FAILURE, "its first execution did not use " + name));
+        }
     }
 
     /** Makes it draw the random values of undone again. */

@@ -329,6 +329,7 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
 
     @Override
     public long getCurrentSequenceValue(@Nullable Sequence sequence) {
+        getAttempt().checkSessionUseAllowed("currval or lastval");
         return getSequences().getCurrentValue(sequence, getAttempt());
     }
 
@@ -339,6 +340,7 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
 
     @Override
     public void setCurrentSequenceValue(Sequence sequence, long value) {
+        getAttempt().checkSessionUseAllowed("setval");
         getSequences().setCurrentValue(sequence, value, getAttempt());
     }
 
@@ -470,6 +472,7 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
 
     @Override
     public List<@Nullable Object[]> readSiteRelation(String name) {
+        getAttempt().checkSessionUseAllowed(name);
         getAttempt().disableReplay("it reads " + name);
         getAttempt().requireWorker();
         return environment.siteCalls().readRelation(name, this);
@@ -477,6 +480,7 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
 
     @Override
     public @Nullable Object callSiteFunction(String name, Object[] arguments) {
+        getAttempt().checkSessionUseAllowed(name);
         LockParticipant locks = participants.find(LockParticipant.class);
         if (locks != null) {
             locks.acquireDeferredLocks();

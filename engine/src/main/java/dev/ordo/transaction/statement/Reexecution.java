@@ -53,7 +53,9 @@ public final class Reexecution {
 
     /** Returns whether a schema change is bound to abort transaction, because replay cannot check all of its steps. */
     public static boolean isNeededToCommit(RecordingTransaction transaction, OriginContext context, BlockingMode mode) {
-        if (!NonReplayableSteps.hasDeniedStatement(transaction) && !hasNameLookups(context)) {
+        if (!NonReplayableSteps.hasDeniedStatement(transaction)
+                && !NonReplayableSteps.hasSiteFunctionStatement(transaction)
+                && !hasNameLookups(context)) {
             return false;
         }
         try (Snapshot latest = transaction.database.store.acquireSnapshot()) {

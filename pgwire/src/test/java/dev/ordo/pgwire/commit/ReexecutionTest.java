@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReexecutionTest extends ServerFixture {
     @ParameterizedTest
@@ -55,5 +56,41 @@ class ReexecutionTest extends ServerFixture {
         otherClient.queryRows(statement);
 
         assertThat(client.query("COMMIT")).contains(expected);
+    }
+
+    /** The session has its state at COMMIT by then, and not that of the statement. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "current_setting('app.tenant')",
+                "(SELECT max(application_name) FROM pg_stat_activity)",
+                "currval('tenants')",
+                "lastval()"
+            })
+    void repeatedStatementDoesNotReadLaterSessionState(String expression) throws IOException {
+        client.queryRows("""
+                CREATE SEQUENCE tenants; CREATE TABLE audit (tenant text);
+                CREATE FUNCTION book_seat() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+                    IF EXISTS (SELECT FROM seats WHERE id = 2) THEN INSERT INTO audit VALUES (%s);
+                    ELSE INSERT INTO seats VALUES (2, 0); END IF; END $$""".formatted(expression));
+        client.queryRows("SELECT nextval('tenants'); SET app.tenant = '1'; SET application_name = '1'");
+        client.queryRows("BEGIN; SELECT FROM pg_class WHERE relname = ''");
+        client.queryRows("SELECT book_seat()");
+        client.queryRows("SET app.tenant = '2'; SET application_name = '2'; SELECT nextval('tenants')");
+        otherClient.queryRows("INSERT INTO seats VALUES (2, 0); CREATE TABLE notes (id int)");
+
+        assertThat(client.query("COMMIT")).contains("E:40001");
+        assertThat(client.queryRows("TABLE audit")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ordo.request_id", "app.tenant"})
+    void saleAfterSetConfigSurvivesANewIndex(String settingName) throws IOException {
+        client.queryRows("BEGIN; SELECT set_config('%s', 'order-1', true)".formatted(settingName));
+        client.queryRows("INSERT INTO seats VALUES (2, 7)");
+        otherClient.queryRows("CREATE INDEX ON seats (sold)");
+
+        assertThat(client.query("COMMIT")).contains("C:COMMIT");
+        assertThat(client.queryRows("SELECT id FROM seats WHERE sold = 7")).containsExactly("2");
     }
 }
