@@ -49,6 +49,10 @@ public final class RequestIdParticipant implements TransactionParticipant {
     private @Nullable Subject checked;
 
     private final RoleLookups roleLookups;
+
+    /** Null unless the id also belongs to a role other than the user. */
+    private @Nullable String ownerRoleName;
+
     private long settingsHash;
     private List<Integer> lookupOids = List.of();
 
@@ -64,6 +68,8 @@ public final class RequestIdParticipant implements TransactionParticipant {
     /** That of the last update that returns rows, unless it has been rolled back. */
     private @Nullable RequestResult result;
 
+    private @Nullable String resultRoleName;
+
     public RequestIdParticipant(
             LocalDatabase database, OrphanedRequests orphanedRequests, ClientContext client, long beginSeqno) {
         this.firstSeqno = beginSeqno;
@@ -77,10 +83,11 @@ public final class RequestIdParticipant implements TransactionParticipant {
     public void markUsed(String requestId, RecordingTransaction current, BlockingMode mode) {
         Snapshot snapshot = current.getSnapshot();
         usedRequestId = requestId;
+        String roleName = resolveRoleName(current);
+        ownerRoleName = roleName.equals(client.getUserName()) ? null : roleName;
         if (database.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS) {
-            settingsHash = computeSettingsHash(database.loadCatalog(snapshot, mode));
-            roleLookups.recordRole(client.getSessionRoleName(), current);
-            lookupOids = isRunningAsUser() ? List.of() : roleLookups.listLookupOids(current);
+            settingsHash = computeSettingsHash(database.loadCatalog(snapshot, mode), roleName);
+            lookupOids = ownerRoleName == null ? List.of() : roleLookups.listLookupOids(current, roleName);
         }
         SqlException refusal = checked == null || checked.snapshotSeqno() == snapshot.getSeqno()
                 ? null
@@ -90,9 +97,21 @@ public final class RequestIdParticipant implements TransactionParticipant {
         }
     }
 
+    /** Returns the session's role. If that is its user again, as after a pool's RESET ROLE, it returns the role that has made all writes and the result. */
+    private String resolveRoleName(RecordingTransaction current) {
+        String roleName = client.getSessionRoleName();
+        if (database.getClusterVersion() < ClusterVersion.SECOND_CORRECTIONS) {
+            return roleName;
+        }
+        roleLookups.recordRole(roleName, current);
+        String writerName = isRunningAsUser() ? roleLookups.findFormerWriter(current) : null;
+        return writerName != null && (result == null || writerName.equals(resultRoleName)) ? writerName : roleName;
+    }
+
     /** Notes the result of an update that returns rows. */
     public void recordResult(int stepIndex, BufferedResult rows) {
         result = RequestResult.of(stepIndex, rows);
+        resultRoleName = client.getSessionRoleName();
     }
 
     @Override
@@ -117,9 +136,7 @@ public final class RequestIdParticipant implements TransactionParticipant {
             commit.setRequestId(
                     usedRequestId,
                     RequestTable.createRequestKey(client.getUserName(), usedRequestId),
-                    isRunningAsUser()
-                            ? null
-                            : RequestTable.createRequestKey(client.getSessionRoleName(), usedRequestId));
+                    ownerRoleName == null ? null : RequestTable.createRequestKey(ownerRoleName, usedRequestId));
         }
     }
 
@@ -134,7 +151,7 @@ public final class RequestIdParticipant implements TransactionParticipant {
         boolean isRoleFinal = undecidedAttempt == null && (current.hasReadRows() || current.getWriteCount() > 0);
         Subject subject = requestId == null
                 ? null
-                : new Subject(requestId, client.getSessionRoleName(), snapshot.getSeqno(), isRoleFinal);
+                : new Subject(requestId, resolveRoleName(current), snapshot.getSeqno(), isRoleFinal);
         SqlException refusal = subject == null || subject.equals(checked) ? null : findRefusal(subject, snapshot, mode);
         if (refusal != null) {
             throw refusal;
@@ -229,8 +246,8 @@ public final class RequestIdParticipant implements TransactionParticipant {
                         name.equals(subject.roleName())));
             }
         }
-        SqlException refusal =
-                RequestTable.findRefusal(snapshot, keys, attemptSeqno, () -> computeSettingsHash(catalog), mode);
+        SqlException refusal = RequestTable.findRefusal(
+                snapshot, keys, attemptSeqno, () -> computeSettingsHash(catalog, subject.roleName()), mode);
         if (refusal != null
                 && keys.stream()
                         .map(key -> RequestTable.findScopedCommit(snapshot, key, mode))
@@ -252,9 +269,9 @@ public final class RequestIdParticipant implements TransactionParticipant {
     }
 
     /** Returns {@link StoredResult#settingsHash}. Policies commonly take the tenant from a custom setting. */
-    private long computeSettingsHash(Catalog catalog) {
+    private long computeSettingsHash(Catalog catalog, String roleName) {
         SortedMap<String, String> settings = client.listCustomSettings();
-        Role role = catalog.findRole(client.getSessionRoleName());
+        Role role = catalog.findRole(roleName);
         if (settings.isEmpty()
                 || role == null
                 || catalog.getObjects(Table.class).stream()

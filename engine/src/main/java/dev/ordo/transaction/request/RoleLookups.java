@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The relations that a transaction has used before it set its role, as a pool does that reads its tenant's role from a table. Unless the
@@ -21,6 +22,14 @@ final class RoleLookups {
 
     /** The objects that it had used when it set roleName. */
     private List<Integer> earlierOids = List.of();
+
+    /** The number of its writes when it set roleName. */
+    private int earlierWriteCount;
+
+    /** Null, or the role that made the first writes, once another has followed it. */
+    private @Nullable FormerRole firstWriter;
+
+    private record FormerRole(String name, List<Integer> earlierOids, int finalWriteCount) {}
 
     RoleLookups(String roleName) {
         this.roleName = roleName;
@@ -36,20 +45,34 @@ final class RoleLookups {
     /** Call it before execution uses further objects as currentRoleName. */
     void recordRole(String currentRoleName, RecordingTransaction execution) {
         if (!currentRoleName.equals(roleName)) {
+            if (earlierWriteCount == 0 && execution.getWriteCount() > 0) {
+                firstWriter = new FormerRole(roleName, earlierOids, execution.getWriteCount());
+            }
+            earlierWriteCount = execution.getWriteCount();
             roleName = currentRoleName;
             earlierOids = List.copyOf(execution.usedCatalog.getUsedObjectOids());
         }
     }
 
-    /** Returns the {@link StoredResult#lookupOids} of execution, which is about to commit. */
-    List<Integer> listLookupOids(RecordingTransaction execution) {
-        if (earlierOids.isEmpty() || execution.hasStructuralWrites()) {
+    /** Returns the role that has made all writes of execution, if another has been recorded since; otherwise null. */
+    @Nullable
+    String findFormerWriter(RecordingTransaction execution) {
+        return firstWriter != null && firstWriter.finalWriteCount() == execution.getWriteCount()
+                ? firstWriter.name()
+                : null;
+    }
+
+    /** Returns the {@link StoredResult#lookupOids} of execution, which is about to commit as ownerName: its present role or {@link #findFormerWriter}. */
+    List<Integer> listLookupOids(RecordingTransaction execution, String ownerName) {
+        List<Integer> oids =
+                firstWriter == null || ownerName.equals(roleName) ? earlierOids : firstWriter.earlierOids();
+        if (oids.isEmpty() || execution.hasStructuralWrites()) {
             return List.of();
         }
         Catalog catalog = execution.loadCommittedCatalog();
         Set<Integer> writtenStorageIds = new HashSet<>();
         execution.visitWrites(0, write -> writtenStorageIds.add(write.getStorageId()));
-        return listRelationOids(earlierOids, catalog).stream()
+        return listRelationOids(oids, catalog).stream()
                 .filter(oid -> !(catalog.findObject(oid) instanceof Table table)
                         || Partitions.listTree(catalog, table).stream()
                                 .noneMatch(member -> writtenStorageIds.contains(member.storageId())))

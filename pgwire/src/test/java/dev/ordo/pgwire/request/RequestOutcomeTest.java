@@ -198,6 +198,44 @@ class RequestOutcomeTest extends ServerFixture {
         assertThat(client.query(lookup + "; COMMIT")).contains("E:OD001");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "SELECT name FROM tenants; "})
+    void roleMayBeResetBeforeTheCommit(String lookup) throws IOException {
+        createTenants();
+        createTenantTable();
+        String request = "ROLLBACK; BEGIN; " + SET_ID + lookup
+                + "SET ROLE %s; INSERT INTO bookings (passenger) VALUES ('Ada') RETURNING passenger; RESET ROLE; "
+                + lookup + "COMMIT";
+        assertThat(client.query(request.formatted("north"))).contains("C:COMMIT");
+        assertThat(client.query(request.formatted("south"))).contains("E:42501");
+        assertThat(client.query(request.formatted("north"))).contains("E:OD001");
+        assertThat(client.lastReport).containsEntry('D', "result=Ada");
+    }
+
+    @Test
+    void concurrentTenantThatHasResetItsRoleDoesNotGetTheOthersOutcome() throws IOException {
+        createTenants();
+        String request =
+                "BEGIN; " + SET_ID + "SET ROLE %s; INSERT INTO bookings (passenger) VALUES ('Ada'); RESET ROLE";
+        client.queryRows(request.formatted("north"));
+        otherClient.queryRows(request.formatted("south"));
+        client.queryRows("COMMIT");
+
+        assertThat(otherClient.query("COMMIT")).contains("E:42501");
+    }
+
+    @Test
+    void roleDoesNotSeeTheResultOfAWriteAfterItsReset() throws IOException {
+        createTenants();
+        String request = "ROLLBACK; BEGIN; " + SET_ID
+                + "SET ROLE north; INSERT INTO bookings (passenger) VALUES ('Ada'); RESET ROLE; " + SELL
+                + " RETURNING sold; COMMIT";
+        assertThat(client.query(request)).contains("C:COMMIT");
+
+        assertThat(client.query(request)).contains("E:OD001");
+        assertThat(client.lastReport).doesNotContainKey('D');
+    }
+
     @Test
     void roleAfterALookupInAWrittenTableGetsAnotherTenantsOutcome() throws IOException {
         createTenants();
