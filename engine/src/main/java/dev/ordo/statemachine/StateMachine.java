@@ -457,7 +457,11 @@ public final class StateMachine {
                 return new Outcome.Answer(locks.change(getOrderState().getSeqno(), originSiteId, change));
             }
             case Message.AcquireLock request -> {
-                return locks.acquire(getOrderState().getSeqno(), originSiteId, request);
+                return locks.acquire(
+                        getOrderState().getSeqno(),
+                        originSiteId,
+                        request,
+                        record.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS);
             }
             case Message.AcquireNextLock next -> {
                 return locks.isGranted(next.precedingTicket())

@@ -91,6 +91,14 @@ final class LockQueues {
         return advisoryRequestCount.get();
     }
 
+    /** Returns the number of advisory locks that sessionId holds or awaits, or maxCount if that is less. */
+    long countAdvisoryRequests(long sessionId, int maxCount) {
+        return requestsBySession.get(sessionId).stream()
+                .filter(request -> request.advisoryLockId != null)
+                .limit(maxCount)
+                .count();
+    }
+
     /** Thread-safe. */
     boolean hasTableLocks() {
         return tableLockCount.get() > 0;

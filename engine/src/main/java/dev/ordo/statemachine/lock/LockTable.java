@@ -48,13 +48,16 @@ public final class LockTable {
         void handleWaitEnd(long ticket, WaitEnd cause, long seqno);
     }
 
-    /** Bounds the memory, and the work of one message. */
+    /** Bounds the memory, and the work of one message. From cluster version 6, sessions with few locks may exceed it. */
     private static final int MAX_ADVISORY_REQUEST_COUNT = 20_000;
 
     /** The last requests are left to the sessions that hold few locks. */
     private static final int RESERVED_ADVISORY_REQUEST_COUNT = 1000;
 
     private static final int MAX_LOCK_COUNT_IN_RESERVE = 8;
+
+    /** Each advisory request needs this much of the smallest heap, about 16 times its size, unless it is its session's only one. */
+    private static final int HEAP_BYTES_PER_ADVISORY_REQUEST = 8 << 10;
 
     /** Row locks take at most this fraction of the smallest heap. Large requests leave half of that to the others. */
     private static final int ROW_LOCK_HEAP_DIVISOR = 8;
@@ -235,9 +238,19 @@ public final class LockTable {
         }
     }
 
-    /** Answers whether the request is granted at once. */
-    public Outcome acquire(long seqno, int siteId, Message.AcquireLock message) {
-        if (queues.getAdvisoryRequestCount() >= MAX_ADVISORY_REQUEST_COUNT) {
+    /** No number of other sessions can take a session's first lock from it. Each site limits its sessions by its heap. */
+    private boolean isWithinSessionShare(long sessionId) {
+        long ownCount = queues.countAdvisoryRequests(sessionId, MAX_LOCK_COUNT_IN_RESERVE);
+        return ownCount == 0
+                || (ownCount < MAX_LOCK_COUNT_IN_RESERVE
+                        && queues.getAdvisoryRequestCount()
+                                < smallestHeapBytes.getAsLong() / HEAP_BYTES_PER_ADVISORY_REQUEST);
+    }
+
+    /** Answers whether the request is granted at once. With hasSessionShares, a session with few locks may exceed the cluster's limit. */
+    public Outcome acquire(long seqno, int siteId, Message.AcquireLock message, boolean hasSessionShares) {
+        if (queues.getAdvisoryRequestCount() >= MAX_ADVISORY_REQUEST_COUNT
+                && !(hasSessionShares && isWithinSessionShare(message.sessionId()))) {
             return new Outcome.Failed(new SqlException(
                     SqlState.OUT_OF_MEMORY,
                     "the cluster's sessions hold or await maxAdvisoryLockCount=%d locks"

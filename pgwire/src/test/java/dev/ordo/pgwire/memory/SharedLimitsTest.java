@@ -6,7 +6,6 @@ import com.google.common.io.Closer;
 import dev.ordo.pgwire.PendingLogins;
 import dev.ordo.pgwire.testkit.ServerFixture;
 import dev.ordo.pgwire.testkit.WireClient;
-import dev.ordo.sql.ExpectedFailure;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
@@ -76,9 +75,12 @@ class SharedLimitsTest extends ServerFixture {
                 session.queryRows("SELECT count(pg_advisory_lock_shared(-id)) FROM generate_series(1, 8) id");
             }
 
-            List<String> answer = otherClient.query("SELECT pg_try_advisory_xact_lock(0)");
-
-            ExpectedFailure.assertStillFails("E:53200", () -> assertThat(answer).doesNotContain("E:53200"));
+            assertThat(otherClient.queryRows("SELECT pg_try_advisory_xact_lock(0)"))
+                    .containsExactly("t");
+            assertThat(otherClient.queryRows(
+                            "SELECT bool_and(pg_try_advisory_lock(-id)) FROM generate_series(11, 18) id"))
+                    .containsExactly("t");
+            assertThat(otherClient.query("SELECT pg_try_advisory_xact_lock(0)")).contains("E:53200");
         }
     }
 }
