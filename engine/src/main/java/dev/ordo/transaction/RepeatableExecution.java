@@ -29,15 +29,19 @@ final class RepeatableExecution implements RepeatableWork {
             return Futures.DONE;
         }
         hasAwaitedTurn = true;
+        // The other statement may be waiting for these locks, and their holder may have had side effects.
+        if (state.context.session.holdsLocks()
+                && !state.services.schemaChangeQueue().recordPassedTurn()) {
+            return Futures.DONE;
+        }
         CompletableFuture<Void> turnEnd = state.services.schemaChangeQueue().awaitOtherSitesTurn();
         return turnEnd.isDone() ? turnEnd : state.gate.countWait(turnEnd);
     }
 
-    /** The other statement may be waiting for the transaction's locks, and large work must not lose to it. */
+    /** Large work must not lose to the other statement. */
     private boolean mayYield(RecordingTransaction current) {
         BuildParticipant builds = current.participants.find(BuildParticipant.class);
         return state.context.client.getRowLockPolicy() != RowLockPolicy.OFF
-                && !state.context.session.holdsLocks()
                 && (builds == null || !builds.isUsed())
                 && !current.isLarge()
                 && current.findSpill() == null;

@@ -198,10 +198,11 @@ public final class RowIntents {
     }
 
     private TurnQueue openTurnQueue(byte[] key) {
+        long turnNanos = CatalogKeys.isVersionKey(key) ? TurnQueue.SCHEMA_CHANGE_TURN_NANOS : TurnQueue.ROW_TURN_NANOS;
         return Objects.requireNonNull(updateIntent(
                         key,
                         intent -> turnKeys.add(ByteBuffer.wrap(key))
-                                ? intent.withTurns(new TurnQueue(siteId, scheduler.getNanoTime()))
+                                ? intent.withTurns(new TurnQueue(siteId, turnNanos, scheduler.getNanoTime()))
                                 : intent)
                 .turns());
     }

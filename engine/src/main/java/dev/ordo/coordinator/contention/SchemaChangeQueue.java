@@ -28,6 +28,11 @@ public final class SchemaChangeQueue {
     /** A schema change without a ticket yields for this long, which leaves its commit time to answer. */
     private static final long MAX_UNQUEUED_YIELD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Another site starves once the schema changes of this one have met its turns for this long, without a pause of {@link #MAX_STARVATION_GAP_NANOS}. */
+    private static final long STARVATION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long MAX_STARVATION_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** Ends the retries against schema changes that neither queue nor yield. */
     private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -43,6 +48,10 @@ public final class SchemaChangeQueue {
 
     private long ticketCount;
     private CompletableFuture<?> turnRequest = Futures.DONE;
+
+    // The current series of calls of recordPassedTurn that have met another site's turn.
+    private long firstPassedTurnNanos;
+    private @Nullable Long lastPassedTurnNanos;
 
     public SchemaChangeQueue(Scheduler scheduler, Submitter submitter, RowIntents intents) {
         this.scheduler = scheduler;
@@ -61,6 +70,21 @@ public final class SchemaChangeQueue {
         CompletableFuture<Void> end = new CompletableFuture<>();
         pollTurn(scheduler.getNanoTime() + MAX_UNQUEUED_YIELD_NANOS, end);
         return end;
+    }
+
+    /** Notes that a schema change that rarely yields is about to commit, and returns whether such changes starve the site that has the turn. */
+    public boolean recordPassedTurn() {
+        if (!intents.isReservedForOtherSite(VERSION_KEY)) {
+            return false;
+        }
+        synchronized (tickets) {
+            long nowNanos = scheduler.getNanoTime();
+            if (lastPassedTurnNanos == null || nowNanos - lastPassedTurnNanos > MAX_STARVATION_GAP_NANOS) {
+                firstPassedTurnNanos = nowNanos;
+            }
+            lastPassedTurnNanos = nowNanos;
+            return nowNanos - firstPassedTurnNanos >= STARVATION_NANOS;
+        }
     }
 
     private void pollTurn(long deadlineNanos, CompletableFuture<Void> end) {

@@ -20,7 +20,10 @@ final class TurnQueue {
     /** Aborts further apart than this come from too few clients to use a turn at once. */
     private static final long MAX_ABORT_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    static final long ROW_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** A site runs one schema change at a time, and the attempt in flight at its request still loses. So this must cover two commit latencies. */
+    static final long SCHEMA_CHANGE_TURN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A row's early aborts are answered this far apart, which still leaves an attempt for every turn. */
     private static final long ANSWER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
@@ -28,6 +31,7 @@ final class TurnQueue {
     private static final long MAX_ANSWER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final int siteId;
+    private final long turnNanos;
     private final ArrayDeque<Integer> waitingSiteIds = new ArrayDeque<>();
     private long turnStartNanos;
 
@@ -39,8 +43,9 @@ final class TurnQueue {
     /** The earliest time for the answer to the next early abort. */
     private long nextAnswerNanos;
 
-    TurnQueue(int siteId, long nowNanos) {
+    TurnQueue(int siteId, long turnNanos, long nowNanos) {
         this.siteId = siteId;
+        this.turnNanos = turnNanos;
         this.nextAnswerNanos = nowNanos;
     }
 
@@ -94,7 +99,7 @@ final class TurnQueue {
 
     /** Ends the turn if it has timed out, and returns whether the row is still contended. */
     synchronized boolean tick(long nowNanos) {
-        if (!waitingSiteIds.isEmpty() && nowNanos - turnStartNanos > TURN_NANOS) {
+        if (!waitingSiteIds.isEmpty() && nowNanos - turnStartNanos > turnNanos) {
             waitingSiteIds.remove();
             turnStartNanos = nowNanos;
         }

@@ -89,6 +89,25 @@ class SchemaChangeFairnessTest {
         assertThat(result).isCompletedWithValue(List.of());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {COMMENT, COMMENT_SCRIPT, SETVAL})
+    void commitsBesideBlocksWithLocksWithinTheAnswerTimeout(String query) {
+        CompletableFuture<List<SqlState>> result = startQueryBesideBlocks(query, "LOCK seats IN SHARE MODE; ");
+        cluster.runFor(Duration.ofSeconds(3));
+
+        assertThat(result).isCompletedWithValue(List.of());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 300, 400})
+    void turnOutlastsTwoAttemptsOfADistantSite(int delayMillis) {
+        CompletableFuture<List<SqlState>> result = startQueryBesideBlocks(SETVAL, "");
+        cluster.getSite(3).submitDelayNanos = Duration.ofMillis(delayMillis).toNanos();
+        cluster.runFor(Duration.ofSeconds(3));
+
+        assertThat(result).isCompletedWithValue(List.of());
+    }
+
     @Test
     void setvalBesideBlocksThatDoNotYieldAnswersLate() {
         CompletableFuture<List<SqlState>> result = startStarvedQuery(SETVAL);
