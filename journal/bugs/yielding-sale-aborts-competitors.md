@@ -15,6 +15,9 @@ Still open: a yielding commit, or one that waits for it, gets 40001 if a row tha
 optimistic commit. Avoiding it would need locks on the rows that it has read, behind which all their writers would wait, or reads that wait for it. The commit could instead never yield after
 such a read, but then most programs' sales would abort the worker after its side effects, which is the worse failure.
 
+Rejected: making the writers of those rows yield too. One that has read what the sale writes then fails in its place, although it would have read the sale's rows without the yielding.
+Committing the sale at once and serializing the worker before it is wrong: a reader in between would see the sale without the worker's writes, which is no prefix of that order.
+
 Cost: such a competitor waits for up to 1.5 s instead of failing.
 
 Test: `ShortBatchTest.competitorOfAYieldingSaleFollowsIt`. `yieldingSaleFailsIfARowThatItHasReadChanges` is expected to fail.

@@ -2,6 +2,7 @@ package dev.ordo.transaction.lock;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ordo.broadcast.entry.View;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
@@ -11,6 +12,7 @@ import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.retry.StatementSuspension;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -36,6 +38,15 @@ abstract class ClusterLockFixture {
         client.rowLockPolicy = policy;
         cluster.await(client.getTransaction().awaitReady());
         return client;
+    }
+
+    /** Ends the row locks of site 1, because it is cut off or else because their holders idle beyond a timeout of 5 s. */
+    void loseLocks(boolean isCutOff) {
+        if (isCutOff) {
+            cluster.getSite(1).setCutOff(true);
+            cluster.orderEntry(new View(0, 2, List.of(2, 3), View.Reason.MEMBERS_CHANGED));
+        }
+        cluster.runFor(Duration.ofSeconds(7));
     }
 
     /** Sends the lock request of query. Executing query then awaits its answer. */
