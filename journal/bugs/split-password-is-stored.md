@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by reading [the fix for bodies](routine-body-stores-password.md) at da82c549.
+Found by reading [the fix for bodies](routine-body-stores-password.md), and by the independent test of clients at da82c549.
 
 Symptom: the catalog, the log and the change stream had the password of `EXECUTE 'CREATE USER clerk PASSWORD ''open' || '-sesame'''`. So they had after
 `'CREATE USER "' || name || '" PASSWORD ...'`, and for a constant that `%L` or `quote_literal` inserted.

@@ -43,6 +43,8 @@ class StoredPasswordTest extends ServerFixture {
                 "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE USER %2$I PASSWORD ''%1$s''', 'open-sesame', name); END $$ / CALL add_clerk('clerk')",
                 "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ DECLARE secret text := 'open-sesame'; BEGIN EXECUTE format('CREATE USER clerk PASSWORD %L', secret); END $$ / CALL add_clerk('clerk')",
                 "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ DECLARE n int; secret CONSTANT varchar DEFAULT 'open-sesame'; BEGIN EXECUTE 'CREATE USER clerk PASSWORD ''' || secret || ''''; END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE USER %1$I PASSWORD ''open-sesame''; GRANT SELECT ON seats TO %1$I', name); END $$ / CALL add_clerk('clerk')",
+                "CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'DO $d$ BEGIN CREATE USER ' || name || ' PASSWORD ''open-sesame''; END $d$'; END $$ / CALL add_clerk('clerk')",
                 "CREATE PROCEDURE install() LANGUAGE plpgsql AS $$ BEGIN CREATE PROCEDURE add_clerk() LANGUAGE sql AS $f$ CREATE USER clerk PASSWORD 'open-sesame' $f$; END $$ / CALL install() / CALL add_clerk()",
                 "CREATE PROCEDURE add_clerk(secret text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE USER clerk PASSWORD ''%s''', secret); END $$ / CALL add_clerk('open-sesame')",
                 "CREATE PROCEDURE add_clerk(secret text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE replace('CREATE USER clerk PASSWORD ''?''', '?', secret); END $$ / CALL add_clerk('open-sesame')",

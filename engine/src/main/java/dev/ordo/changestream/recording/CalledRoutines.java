@@ -5,7 +5,9 @@ import com.google.common.collect.Multimaps;
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.StoredTree;
+import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.parser.Lexer;
 import dev.ordo.sql.parser.Token;
@@ -18,10 +20,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds out whether a change of routines can alter the results of an expression. */
+/** Finds out whether a change of routines or views can alter the results of an expression. */
 final class CalledRoutines {
     private record Call(@Nullable String schemaName, String name, int argumentCount) {}
 
@@ -29,7 +32,7 @@ final class CalledRoutines {
 
     private CalledRoutines() {}
 
-    /** Returns whether the routines that expression may call, directly or not, have other code in newCatalog than in oldCatalog. */
+    /** Returns whether the routines and views that expression may use, directly or not, have other code in newCatalog than in oldCatalog. */
     static boolean hasChangedRoutine(StoredTree expression, Catalog oldCatalog, Catalog newCatalog) {
         return !describeCalls(expression, oldCatalog).equals(describeCalls(expression, newCatalog));
     }
@@ -37,27 +40,32 @@ final class CalledRoutines {
     private static List<List<?>> describeCalls(StoredTree expression, Catalog catalog) {
         List<List<?>> descriptions = new ArrayList<>();
         Set<Integer> visitedOids = new HashSet<>();
-        Queue<Routine> pending = new ArrayDeque<>(listCalls(expression, catalog));
-        for (Routine routine; (routine = pending.poll()) != null; ) {
-            if (visitedOids.add(routine.oid())) {
-                descriptions.add(describeCode(routine));
-                routine.listTrees().forEach(tree -> pending.addAll(listCalls(tree, catalog)));
-                pending.addAll(listNamedRoutines(routine, catalog));
+        Queue<SchemaObject> pending = new ArrayDeque<>(listCalls(expression, catalog));
+        for (SchemaObject object; (object = pending.poll()) != null; ) {
+            if (visitedOids.add(object.oid())) {
+                object.listTrees().forEach(tree -> pending.addAll(listCalls(tree, catalog)));
+                if (object instanceof Routine routine) {
+                    descriptions.add(describeCode(routine));
+                    pending.addAll(listNamedObjects(routine, catalog));
+                } else {
+                    descriptions.add(object.listTrees());
+                }
             }
         }
         return descriptions;
     }
 
-    private static List<Routine> listCalls(StoredTree tree, Catalog catalog) {
+    /** Returns the routines and the views that tree uses. */
+    private static List<SchemaObject> listCalls(StoredTree tree, Catalog catalog) {
         return tree.getDependencies().stream()
-                .flatMap(dependency -> catalog.findObject(dependency.oid()) instanceof Routine routine
-                        ? Stream.of(routine)
-                        : Stream.empty())
+                .map(dependency -> catalog.findObject(dependency.oid()))
+                .filter(object -> object instanceof Routine || object instanceof View)
+                .map(SchemaObject.class::cast)
                 .toList();
     }
 
-    /** A quoted body is bound only when it runs, and with EXECUTE it can call any routine that one of its strings names. */
-    private static List<Routine> listNamedRoutines(Routine caller, Catalog catalog) {
+    /** A quoted body is bound only when it runs, and with EXECUTE it can use any routine or view that one of its strings names. */
+    private static List<SchemaObject> listNamedObjects(Routine caller, Catalog catalog) {
         String body = caller.body();
         List<Token> tokens;
         try {
@@ -68,10 +76,15 @@ final class CalledRoutines {
         boolean hasDynamicSql = tokens.stream().anyMatch(token -> token.is("execute"));
         ListMultimap<String, Call> callsByName = Multimaps.index(parseCalls(tokens), Call::name);
         String text = body.toLowerCase(Locale.ROOT);
-        return catalog.getObjects(Routine.class).stream()
-                .filter(routine -> callsByName.get(routine.name()).stream()
-                                .anyMatch(call -> mayDenote(call, routine, caller, catalog))
-                        || (hasDynamicSql && text.contains(routine.name().toLowerCase(Locale.ROOT))))
+        Set<String> labels =
+                tokens.stream().filter(Token::isLabel).map(Token::text).collect(Collectors.toSet());
+        return Stream.<SchemaObject>concat(
+                        catalog.getObjects(Routine.class).stream(), catalog.getObjects(View.class).stream())
+                .filter(object -> (object instanceof Routine routine
+                                ? callsByName.get(routine.name()).stream()
+                                        .anyMatch(call -> mayDenote(call, routine, caller, catalog))
+                                : labels.contains(object.name()))
+                        || (hasDynamicSql && text.contains(object.name().toLowerCase(Locale.ROOT))))
                 .toList();
     }
 

@@ -66,7 +66,9 @@ final class PublicationReads {
     /** Returns whether the change may be a {@link Hazard} of a table whose own definition stays. */
     private static boolean mayAffectOtherTables(CatalogObject oldObject, CatalogObject newObject) {
         return switch (oldObject) {
-            case Table _, Sequence _, View _, Role _, Comment _, Publication _, SchemaChange _ -> false;
+            case Table _, Sequence _, Role _, Comment _, Publication _, SchemaChange _ -> false;
+            case View view ->
+                !view.query().equals(((View) newObject).query()) || !view.name().equals(((View) newObject).name());
             case Schema schema -> !schema.name().equals(((Schema) newObject).name());
             default -> true;
         };
