@@ -25,13 +25,21 @@ final class RecordingClient {
     private final TransactionGenerator generator;
     private final String name;
     private final Map<String, String> settings;
+    private final boolean hasTinyThresholds;
     private final boolean isStrict;
     private final boolean isRoaming;
     private final Map<Integer, SqlSession> sessionsBySite = new HashMap<>();
     private int site;
     private int successCount;
 
-    RecordingClient(TestCluster sites, String schemaName, int index, Choices choices, List<Feature> features) {
+    RecordingClient(
+            TestCluster sites,
+            String schemaName,
+            int index,
+            Choices choices,
+            List<Feature> features,
+            boolean hasTinyThresholds) {
+        this.hasTinyThresholds = hasTinyThresholds;
         this.sites = sites;
         this.choices = choices;
         generator = new TransactionGenerator(choices, features);
@@ -158,11 +166,17 @@ final class RecordingClient {
         return response;
     }
 
-    private static boolean isViolationAtCommit(Transaction transaction, String sqlState) {
+    private boolean isViolationAtCommit(Transaction transaction, String sqlState) {
         boolean altersTable = transaction.requests.stream()
                 .flatMap(List::stream)
                 .anyMatch(statement -> statement.sql().startsWith("ALTER TABLE"));
-        return sqlState.equals("23505") || (altersTable && sqlState.startsWith("23"));
+        // Only then does a build check the default partition beside a new one, up to the commit.
+        boolean checksDefaultPartition = hasTinyThresholds
+                && transaction.errorMessage.contains("violates partition constraint")
+                && transaction.requests.stream()
+                        .flatMap(List::stream)
+                        .anyMatch(statement -> statement.sql().matches("CREATE TABLE .* PARTITION OF .*"));
+        return checksDefaultPartition || sqlState.equals("23505") || (altersTable && sqlState.startsWith("23"));
     }
 
     private static Response readResponse(SqlSession session, Transaction transaction) throws IOException {

@@ -36,7 +36,7 @@ final class SchemaRun {
     private final List<Future<List<Transaction>>> runningClients = new ArrayList<>();
     private final List<List<Transaction>> clientHistories = new ArrayList<>();
 
-    SchemaRun(TestCluster sites, String name, CommitOrder order, SplittableRandom random) {
+    SchemaRun(TestCluster sites, String name, CommitOrder order, SplittableRandom random, boolean hasTinyThresholds) {
         this.sites = sites;
         this.name = name;
         this.order = order;
@@ -54,8 +54,8 @@ final class SchemaRun {
                 candidates.stream().filter(_ -> choices.isChosen(60)).toList();
         for (int index = 0; index < CLIENT_COUNT; index++) {
             var clientChoices = new Choices(random.split(), name, index * MARKERS_PER_CLIENT);
-            clients.add(
-                    new RecordingClient(sites, name, index, clientChoices, features.isEmpty() ? candidates : features));
+            clients.add(new RecordingClient(
+                    sites, name, index, clientChoices, features.isEmpty() ? candidates : features, hasTinyThresholds));
         }
     }
 

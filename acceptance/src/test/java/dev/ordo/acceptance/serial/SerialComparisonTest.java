@@ -62,17 +62,19 @@ class SerialComparisonTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void matchesSerialExecutionOnPostgres(long seed) throws Exception {
-        compareWithPostgres(sites, executor, seed);
+        compareWithPostgres(sites, executor, seed, false);
     }
 
-    static void compareWithPostgres(TestCluster sites, ExecutorService executor, long seed) throws Exception {
+    static void compareWithPostgres(TestCluster sites, ExecutorService executor, long seed, boolean hasTinyThresholds)
+            throws Exception {
         URI database;
         try (Connection postgres = PostgresServer.connectToNewDatabase()) {
             database = URI.create(postgres.getMetaData().getURL().substring("jdbc:".length()));
             Jdbc.execute(postgres, CACHE_INVALIDATION_TRIGGER);
         }
         boolean isEvenSeed = seed % 2 == 0;
-        List<SchemaRun> runs = createSchemas(sites, seed, isEvenSeed ? CommitOrder.COUNTER : CommitOrder.CHANGE_STREAM);
+        List<SchemaRun> runs = createSchemas(
+                sites, seed, isEvenSeed ? CommitOrder.COUNTER : CommitOrder.CHANGE_STREAM, hasTinyThresholds);
         var isStopping = new AtomicBoolean();
         runs.forEach(run -> run.startClients(executor, isStopping::get));
         RandomFaults.injectFaults(
@@ -94,11 +96,13 @@ class SerialComparisonTest {
     }
 
     /** Returns when every site has the schemas. */
-    private static List<SchemaRun> createSchemas(TestCluster sites, long seed, CommitOrder order) throws Exception {
+    private static List<SchemaRun> createSchemas(
+            TestCluster sites, long seed, CommitOrder order, boolean hasTinyThresholds) throws Exception {
         var random = new SplittableRandom(seed);
         var runs = new ArrayList<SchemaRun>();
         for (int index = 0; index < SCHEMA_COUNT; index++) {
-            runs.add(new SchemaRun(sites, "seed_%d_%d".formatted(seed, index), order, random.split()));
+            runs.add(new SchemaRun(
+                    sites, "seed_%d_%d".formatted(seed, index), order, random.split(), hasTinyThresholds));
             runs.getLast().createSchema();
         }
         for (int site : sites.getCluster().getNodeIds()) {

@@ -38,6 +38,6 @@ class TinyThresholdComparisonTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void matchesSerialExecutionOnPostgres(long seed) throws Exception {
-        SerialComparisonTest.compareWithPostgres(sites, executor, seed);
+        SerialComparisonTest.compareWithPostgres(sites, executor, seed, true);
     }
 }
