@@ -122,7 +122,7 @@ public final class StateMachine {
         this.evaluators = new SqlEvaluators(sqlEngine, replayer, parallelReplay, dictionary, record::getClusterVersion);
 
         this.chunks = new ChunkTable(writer);
-        this.watches = new TableWatches(writer);
+        this.watches = new TableWatches(writer, record::getClusterVersion);
         this.builds = new BuildTable(store, sqlEngine, record);
         this.catalog = new CatalogCertifier(writer, catalogStore);
         this.changes = new ChangeCapture(writer, record, catalogStore);

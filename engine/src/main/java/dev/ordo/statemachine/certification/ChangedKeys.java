@@ -1,15 +1,13 @@
 package dev.ordo.statemachine.certification;
 
+import dev.ordo.bulk.KeyRange;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreReader;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up one transaction's watched ranges in the change logs of a state. It reads each log once. */
@@ -24,7 +22,7 @@ public final class ChangedKeys {
     private final StoreReader state;
     private final BlockingMode mode;
     private final int maxKeyCount;
-    private final Map<LogSuffix, Optional<NavigableSet<byte[]>>> keysBySuffix = new HashMap<>();
+    private final Map<LogSuffix, Optional<TableWatches.LoggedWrites>> keysBySuffix = new HashMap<>();
     private int examinedKeyCount;
 
     public ChangedKeys(StoreReader state, BlockingMode mode) {
@@ -51,22 +49,22 @@ public final class ChangedKeys {
 
     /** Returns the keys in range that were written or deleted after afterSeqno, or null if the log cannot tell. */
     public @Nullable Set<byte[]> findKeys(Read range, long afterSeqno) {
+        KeyRange readRange = new KeyRange(range.key(), Objects.requireNonNull(range.end()));
         return keysBySuffix
                 .computeIfAbsent(new LogSuffix(TableWatches.getStorageId(range.key()), afterSeqno), this::readKeys)
-                .map(keys -> keys.subSet(range.key(), range.end()))
+                .filter(writes -> writes.ranges().stream().noneMatch(readRange::overlaps))
+                .map(writes -> writes.keys().subSet(range.key(), range.end()))
                 .orElse(null);
     }
 
-    private Optional<NavigableSet<byte[]>> readKeys(LogSuffix suffix) {
-        List<byte[]> logged = TableWatches.readLog(
+    private Optional<TableWatches.LoggedWrites> readKeys(LogSuffix suffix) {
+        TableWatches.LoggedWrites logged = TableWatches.readLog(
                 state, suffix.storageId(), suffix.afterSeqno(), maxKeyCount - examinedKeyCount, mode);
         if (logged == null) {
             examinedKeyCount = MAX_KEY_COUNT;
             return Optional.empty();
         }
-        examinedKeyCount += logged.size();
-        NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-        keys.addAll(logged);
-        return Optional.of(keys);
+        examinedKeyCount += logged.entryCount();
+        return Optional.of(logged);
     }
 }

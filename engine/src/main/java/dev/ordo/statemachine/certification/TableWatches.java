@@ -1,9 +1,11 @@
 package dev.ordo.statemachine.certification;
 
+import dev.ordo.bulk.KeyRange;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.executor.table.TableLayout;
 import dev.ordo.statemachine.keyspace.SystemKeys;
+import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.statemachine.version.FormatVersions;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
@@ -11,13 +13,16 @@ import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 public final class TableWatches {
     private static final int FORMAT_VERSION = 1;
     private static final long DURATION_MILLIS = TimeUnit.MINUTES.toMillis(2);
+
+    /** In a row of the log, it precedes the start and the end of a replaced range. No key is empty. */
+    private static final byte[] RANGE_MARKER = {};
+
+    /** What was written in a table or index: single keys, and ranges in which any key may have changed. */
+    record LoggedWrites(NavigableSet<byte[]> keys, List<KeyRange> ranges, int entryCount) {}
 
     /** The log has every write after startSeqno. expiryMillis is in ordered time. */
     private record Watch(long startSeqno, long renewalSeqno, long expiryMillis) {
@@ -51,11 +62,13 @@ public final class TableWatches {
     }
 
     private final StoreWriter writer;
+    private final IntSupplier clusterVersion;
     private final Map<Integer, Watch> watchesByStorageId = new HashMap<>();
     private long entrySeqno;
     private int entryLogRowCount;
 
-    public TableWatches(StoreWriter writer) {
+    public TableWatches(StoreWriter writer, IntSupplier clusterVersion) {
+        this.clusterVersion = clusterVersion;
         this.writer = writer;
         byte[] prefix = SystemKeys.begin(SystemKeys.TABLE_WATCH).toByteArray();
         try (Cursor rows =
@@ -79,24 +92,31 @@ public final class TableWatches {
         return watch == null || watch.needsRenewal(orderedTimeMillis);
     }
 
-    /** Returns the keys of storageId that were written after afterSeqno, or null if they are unknown or exceed maxKeyCount. */
-    static @Nullable List<byte[]> readLog(
+    /** Returns the writes to storageId after afterSeqno, or null if they are unknown or exceed maxKeyCount. */
+    static @Nullable LoggedWrites readLog(
             StoreReader state, int storageId, long afterSeqno, int maxKeyCount, BlockingMode mode) {
         Watch watch = readWatch(state, storageId, mode);
         if (watch == null || watch.startSeqno() > afterSeqno) {
             return null;
         }
-        List<byte[]> keys = new ArrayList<>();
+        NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        List<KeyRange> ranges = new ArrayList<>();
+        int entryCount = 0;
         byte[] start = beginLogKey(storageId, afterSeqno + 1).toByteArray();
         try (Cursor rows =
                 state.scan(start, beginLogKey(storageId, Long.MAX_VALUE).toByteArray(), false, mode)) {
-            while (keys.size() <= maxKeyCount && rows.next()) {
-                for (ByteReader in = new ByteReader(rows.getValue()); in.hasRemaining(); ) {
-                    keys.add(in.readSizedBytes());
+            while (entryCount <= maxKeyCount && rows.next()) {
+                for (ByteReader in = new ByteReader(rows.getValue()); in.hasRemaining(); entryCount++) {
+                    byte[] key = in.readSizedBytes();
+                    if (Arrays.equals(key, RANGE_MARKER)) {
+                        ranges.add(new KeyRange(in.readSizedBytes(), in.readSizedBytes()));
+                    } else {
+                        keys.add(key);
+                    }
                 }
             }
         }
-        return keys.size() <= maxKeyCount ? keys : null;
+        return entryCount <= maxKeyCount ? new LoggedWrites(keys, ranges, entryCount) : null;
     }
 
     public void beginEntry(long seqno) {
@@ -138,6 +158,12 @@ public final class TableWatches {
                 keysByStorageId
                         .computeIfAbsent(storageId, _ -> new ByteWriter())
                         .writeSizedBytes(write.key());
+            } else if (clusterVersion.getAsInt() >= ClusterVersion.SECOND_CORRECTIONS) {
+                keysByStorageId
+                        .computeIfAbsent(storageId, _ -> new ByteWriter())
+                        .writeSizedBytes(RANGE_MARKER)
+                        .writeSizedBytes(write.key())
+                        .writeSizedBytes(write.end());
             } else {
                 keysByStorageId.remove(storageId);
                 endWatch(storageId);
