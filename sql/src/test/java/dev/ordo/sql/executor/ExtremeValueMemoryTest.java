@@ -48,9 +48,9 @@ class ExtremeValueMemoryTest {
         database.setSpillSpace(new InMemorySpillSpace(1 << 20));
         String query = """
                 SELECT count(*), sum(length(value)) FROM (
-                  SELECT %s(repeat('x', n / 1000 * 16000)) AS value FROM generate_series(0, 1999) n GROUP BY n %% 1000) extremes""";
+                  SELECT %s(repeat('x', n / 1000 * 16000)) AS value FROM generate_series(0, 1999) n GROUP BY n %% 1000) extremes""".formatted(function);
 
-        assertThat(database.execute(query.formatted(function)).rows().getFirst())
+        assertThat(database.execute(query).rows().getFirst())
                 .containsExactly("1000", function.equals("min") ? "0" : "16000000");
     }
 }
