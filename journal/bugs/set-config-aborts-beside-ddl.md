@@ -8,10 +8,10 @@ Symptom: after the guide's `SELECT set_config('ordo.request_id', $1, true)`, an 
 
 Cause: that step prevents a replay, but only steps outside the replayable subset started a re-execution.
 
-Fix: a step that calls a site function starts one too.
+Fix: a step that calls a site function starts one too, if an object that the transaction uses has changed.
 
-Failed attempts: none.
+Failed attempt: starting one after any DDL [exposed more transactions to its faults](discarded-reexecution-leaves-traces.md).
 
-Cost: after any concurrent DDL, such a transaction runs its other statements once more at COMMIT.
+Cost: such a transaction runs its other statements once more at COMMIT.
 
 Test: `ReexecutionTest.saleAfterSetConfigSurvivesANewIndex`.

@@ -168,7 +168,12 @@ final class CommitPreparation {
             if (state.hasWrites()
                     && Reexecution.isNeededToCommit(requireNonNull(state.recording), state.context, mode)) {
                 requireWorker(mode);
-                state.tryReexecute();
+                try {
+                    state.tryReexecute();
+                } catch (SqlException e) {
+                    // The first execution may still commit, such as one that holds the locks of its rows.
+                    LOGGER.debug("The re-execution has failed, so the first execution is certified", e);
+                }
             }
             RecordingTransaction current = requireNonNull(state.recording);
             state.executor.closeStreamingResults();

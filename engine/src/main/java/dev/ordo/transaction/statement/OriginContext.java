@@ -419,6 +419,9 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
 
     @Override
     public void sendNotice(String severity, SqlException notice) {
+        if (!getAttempt().hasQueriedCatalog()) { // DDL may report that it now has nothing to do.
+            getAttempt().checkSessionUseAllowed("a notice");
+        }
         getNotices().raiseNotice(severity, notice, getAttempt());
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ProcedureProgress;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.certification.Read;
@@ -24,6 +25,7 @@ import dev.ordo.transaction.record.QueryResult;
 import dev.ordo.transaction.record.RecordedStep;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,14 +55,21 @@ public final class Reexecution {
 
     /** Returns whether a schema change is bound to abort transaction, because replay cannot check all of its steps. */
     public static boolean isNeededToCommit(RecordingTransaction transaction, OriginContext context, BlockingMode mode) {
-        if (!NonReplayableSteps.hasDeniedStatement(transaction)
-                && !NonReplayableSteps.hasSiteFunctionStatement(transaction)
-                && !hasNameLookups(context)) {
+        boolean repeatsAfterAnyChange = NonReplayableSteps.hasDeniedStatement(transaction) || hasNameLookups(context);
+        if (!repeatsAfterAnyChange && !NonReplayableSteps.hasSiteFunctionStatement(transaction)) {
             return false;
         }
         try (Snapshot latest = transaction.database.store.acquireSnapshot()) {
-            return !Read.isCatalogUnchanged(latest, transaction.getSnapshotSeqno(), mode);
+            return !Read.isCatalogUnchanged(latest, transaction.getSnapshotSeqno(), mode)
+                    && (repeatsAfterAnyChange || hasChangedObject(transaction, latest, mode));
         }
+    }
+
+    private static boolean hasChangedObject(RecordingTransaction transaction, Snapshot latest, BlockingMode mode) {
+        Catalog used = transaction.database.loadCatalog(transaction.getSnapshot(), mode);
+        Catalog current = transaction.database.loadCatalog(latest, mode);
+        return transaction.usedCatalog.getUsedObjectOids().stream()
+                .anyMatch(oid -> !Objects.equals(used.findObject(oid), current.findObject(oid)));
     }
 
     /** Returns the replacement of the original execution, which has then ended, or null if there is none. It may block. */
@@ -79,6 +88,7 @@ public final class Reexecution {
         RecordingTransaction unused = replacement;
         ProcedureProgress progress = context.findProcedureProgress();
         ProcedureProgress.Boundary originalEnd = progress == null ? null : progress.end;
+        Runnable sequenceRestoration = context.session.getSequences().saveValues();
         try {
             for (int index = 0; index < original.getStepCount(); index++) {
                 if (index <= original.getReceivedStepCount()) {
@@ -103,8 +113,11 @@ public final class Reexecution {
                             e)
                     .withHint("Retry the transaction.");
         } finally {
-            if (progress != null && unused.equals(replacement)) {
-                progress.end = originalEnd;
+            if (unused.equals(replacement)) {
+                sequenceRestoration.run();
+                if (progress != null) {
+                    progress.end = originalEnd;
+                }
             }
             unused.releaseSnapshot();
             unused.releaseResources();

@@ -36,7 +36,10 @@ public final class TransactionSavepoint {
             int[] marks = recording.participants.equals(executionParticipants) ? executionMarks : NO_MARKS;
             recording.participants.rollbackTo(stepCount, marks, cause);
         }
-        context.participants.rollbackTo(stepCount, transactionMarks, cause);
+        // The steps of the first execution outlast a failed re-execution.
+        boolean keepsSteps =
+                cause != RollbackCause.SAVEPOINT && context.getAttempt().isReexecution();
+        context.participants.rollbackTo(keepsSteps ? Integer.MAX_VALUE : stepCount, transactionMarks, cause);
         context.restoreConstraintModes(constraintModes);
     }
 }

@@ -13,6 +13,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReexecutionTest extends ServerFixture {
+    private static final String DENIED_QUERY = "SELECT initcap('outside the replayable subset')";
+    private static final String CLAIM = "SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+
     @ParameterizedTest
     @CsvSource({"other, C:COMMIT", "notes, E:40001"})
     void catalogReaderSurvivesOnlyDdlThatKeepsItsResult(String tableName, String expected) throws IOException {
@@ -92,5 +95,59 @@ class ReexecutionTest extends ServerFixture {
 
         assertThat(client.query("COMMIT")).contains("C:COMMIT");
         assertThat(client.queryRows("SELECT id FROM seats WHERE sold = 7")).containsExactly("2");
+    }
+
+    @Test
+    void discardedReexecutionKeepsCurrval() throws IOException {
+        createJobs();
+        client.queryRows("BEGIN; " + DENIED_QUERY + "; INSERT INTO runs (job) VALUES (7)");
+        client.queryRows(CLAIM);
+        List<String> lastId = client.queryRows("INSERT INTO runs (job) VALUES (8) RETURNING id");
+        otherClient.queryRows("INSERT INTO jobs VALUES (1); CREATE TABLE notes (id int)");
+
+        assertThat(client.queryRows("COMMIT; SELECT lastval()")).isEqualTo(lastId);
+    }
+
+    @Test
+    void workerCommitsAlthoughItsReexecutionFails() throws IOException {
+        createJobs();
+        String request =
+                "BEGIN; SET LOCAL ordo.request_id = 'run-1'; %s; INSERT INTO runs (job) SELECT id FROM (%s) AS claimed RETURNING job"
+                        .formatted(DENIED_QUERY, CLAIM);
+        client.queryRows("INSERT INTO runs (job) VALUES (1)");
+        client.queryRows(request);
+        otherClient.queryRows("INSERT INTO jobs VALUES (1); CREATE TABLE notes (id int)");
+
+        assertThat(client.query("COMMIT")).contains("C:COMMIT");
+        assertThat(client.query(request)).contains("E:OD001");
+        assertThat(client.lastReport.get('D')).contains("result=10");
+    }
+
+    @Test
+    void loserOfAKeyGetsAUniqueViolationBesideDdl() throws IOException {
+        client.queryRows("BEGIN; SELECT set_config('app.tenant', '1', true)");
+        client.queryRows("INSERT INTO seats VALUES (2, 7)");
+        otherClient.queryRows("INSERT INTO seats VALUES (2, 8); CREATE TABLE notes (id int)");
+
+        assertThat(client.query("COMMIT")).contains("E:23505");
+    }
+
+    @Test
+    void repeatedStatementSendsNoNewNotice() throws IOException {
+        client.queryRows("""
+                CREATE FUNCTION sell_seat() RETURNS void LANGUAGE plpgsql AS $$ DECLARE total int; BEGIN
+                    UPDATE seats SET sold = sold + 1 RETURNING sold INTO total;
+                    IF total > 5 THEN RAISE WARNING 'above the quota'; END IF; END $$""");
+        client.queryRows("BEGIN; " + DENIED_QUERY);
+        client.queryRows("SELECT sell_seat()");
+        otherClient.queryRows("UPDATE seats SET sold = 10; CREATE TABLE notes (id int)");
+
+        assertThat(client.query("COMMIT")).containsExactly("E:40001", "Z:I");
+    }
+
+    private void createJobs() throws IOException {
+        client.queryRows("""
+                CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (10), (11);
+                CREATE TABLE runs (id serial, job int UNIQUE)""");
     }
 }
