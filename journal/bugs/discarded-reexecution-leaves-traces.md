@@ -7,13 +7,13 @@ Found by the independent test of the fixes of SQL at d6af23b4, as four cases. Re
 
 Symptom: beside any DDL, a worker with a full `SKIP LOCKED` batch got 40001, and the loser of a unique key got 40001 instead of 23505. COMMIT sent the notices of a second execution, and `currval` returned an earlier draw.
 
-Cause: an error of the re-execution ended the transaction, although its first execution could commit. Nothing restored the session.
+Cause: an error of the re-execution ended the transaction, although its first execution could commit. Nothing restored the session, and its deferred checks read rows that the first execution had not used.
 
-Fix: after an error, the first execution is certified, and keeps the result of its request id. The sequence values of the session are restored. A new notice ends the re-execution, unless DDL raises it.
+Fix: after an error, the first execution is certified, and keeps the result of its request id. The sequence values of the session and the deferred checks are restored. A new notice ends the re-execution, unless DDL raises it.
 A step that calls a site function starts a re-execution only if an object that the transaction uses has changed.
 
 Failed attempts: none.
 
 Cost: a statement that would now raise a notice gives 40001, as in a replay.
 
-Test: `ReexecutionTest`: `workerCommitsAlthoughItsReexecutionFails`, `loserOfAKeyGetsAUniqueViolationBesideDdl`, `repeatedStatementSendsNoNewNotice` and `discardedReexecutionKeepsCurrval`.
+Test: `ReexecutionTest`: `workerCommitsAlthoughItsReexecutionFails`, `discardedReexecutionLeavesNoDeferredCheck`, `loserOfAKeyGetsAUniqueViolationBesideDdl`, `repeatedStatementSendsNoNewNotice` and `discardedReexecutionKeepsCurrval`.

@@ -97,6 +97,16 @@ public final class DeferredConstraints {
         }
     }
 
+    /** Returns an action that forgets the checks which are added after this call. */
+    public Runnable saveChecks() {
+        Set<CheckKey> savedKeys = Set.copyOf(checks.keySet());
+        Set<ByteBuffer> savedKeyChecks = Set.copyOf(keyChecks);
+        return () -> {
+            checks.keySet().retainAll(savedKeys);
+            keyChecks.retainAll(savedKeyChecks);
+        };
+    }
+
     /** Implements SET CONSTRAINTS for constraintOids, or for all constraints if the list is empty. */
     public void setMode(List<Integer> constraintOids, boolean isDeferred) {
         hasForcedChecks |= !isDeferred;

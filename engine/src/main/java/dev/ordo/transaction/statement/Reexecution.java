@@ -89,6 +89,7 @@ public final class Reexecution {
         ProcedureProgress progress = context.findProcedureProgress();
         ProcedureProgress.Boundary originalEnd = progress == null ? null : progress.end;
         Runnable sequenceRestoration = context.session.getSequences().saveValues();
+        Runnable checkRestoration = context.getDeferredConstraints().saveChecks();
         try {
             for (int index = 0; index < original.getStepCount(); index++) {
                 if (index <= original.getReceivedStepCount()) {
@@ -115,6 +116,7 @@ public final class Reexecution {
         } finally {
             if (unused.equals(replacement)) {
                 sequenceRestoration.run();
+                checkRestoration.run();
                 if (progress != null) {
                     progress.end = originalEnd;
                 }

@@ -124,6 +124,17 @@ class ReexecutionTest extends ServerFixture {
     }
 
     @Test
+    void discardedReexecutionLeavesNoDeferredCheck() throws IOException {
+        createJobs();
+        client.queryRows("ALTER TABLE runs ADD FOREIGN KEY (job) REFERENCES jobs DEFERRABLE INITIALLY DEFERRED");
+        client.queryRows("BEGIN; " + DENIED_QUERY);
+        client.queryRows("INSERT INTO runs (job) SELECT id FROM (%s) AS claimed RETURNING job".formatted(CLAIM));
+        otherClient.queryRows("INSERT INTO jobs VALUES (1); CREATE TABLE notes (id int)");
+
+        assertThat(client.queryRows("COMMIT; SELECT job FROM runs")).containsExactly("10");
+    }
+
+    @Test
     void loserOfAKeyGetsAUniqueViolationBesideDdl() throws IOException {
         client.queryRows("BEGIN; SELECT set_config('app.tenant', '1', true)");
         client.queryRows("INSERT INTO seats VALUES (2, 7)");
