@@ -2,15 +2,22 @@
 
 ## Open
 
+- [`FOR UPDATE` does not exclude on a table with an escrow column](escrow-row-has-two-holders.md)
+- [A "char" that is not ASCII becomes empty](non-ascii-char-becomes-empty.md)
 - [A bridge that has just restarted stalls the sites behind it](restarted-bridge.md)
+- [A cast of a float to text ignores extra_float_digits](float-cast-ignores-extra-float-digits.md)
 - [A change of an enum or a role aborts transactions that do not use it](enum-or-role-change-aborts-unrelated-transactions.md)
-- [A client with many sessions can use up the advisory locks](many-sessions-use-up-advisory-locks.md)
+- [A computed pattern keeps a migration from committing](costly-pattern-keeps-migration-from-committing.md)
 - [A constant that a routine turns into a password is stored](constant-for-a-password-is-stored.md)
 - [A contended `setval` gets its answer after a minute](contended-setval-answers-late.md)
 - [A former owner's grants and a captured call survive an upgrade from 0.2.0](damage-of-release-0-2-0-survives-upgrade.md)
-- [A new deferrable or exclusion key has two holders](deferrable-key-has-two-holders.md)
+- [A holder that idles or is cut off loses its row locks](idle-holder-loses-row-locks.md)
+- [A long query builds a hash table that does not pay](long-query-builds-costly-hash-table.md)
+- [A migration that exceeds a replica's heap ends it at each start](migration-exhausts-small-replica.md)
 - [A new job aborts a worker whose SKIP LOCKED batch is short](new-job-aborts-short-batch.md)
 - [A relative update aborts if it calls a function outside the replayable subset](relative-update-outside-replay-aborts.md)
+- [A relative update fails beside a row lock](relative-update-fails-beside-row-lock.md)
+- [A replica that copies from a site of 0.4.0 keeps a needless backup](replica-keeps-store-beside-earlier-donor.md)
 - [A restart beside an absent voter stops commits for 10 s](restart-beside-absent-voter-stalls-commits.md)
 - [A restarted site answers late after it reports ready](restarted-site-loses-lease.md)
 - [A restored memory snapshot of a stopped site skips the wait for absent voters](memory-snapshot-skips-the-wait.md)
@@ -19,12 +26,13 @@
 - [A tenant whose role is read from a table gets OD001 for another's commit](late-role-gets-other-tenants-outcome.md)
 - [A text request id commits again after its retention](expired-request-id-commits-again.md)
 - [A trigger from a dump or an earlier release has no author](restored-trigger-has-no-author.md)
-- [A value that was drawn after `setval` repeats if another session alters the sequence](altered-sequence-repeats-undone-value.md)
 - [A view of 0.3.0 has lost the table of a star](earlier-view-loses-star-qualifier.md)
 - [After a burst, one or two sites refuse all of its excess](few-sites-refuse-a-burst.md)
 - [After a failover, a client's first commit waits for the full lease of its dead site](failover-waits-for-full-lease.md)
 - [An outdated unique index stalls the writers of a large table](outdated-unique-index-stalls-writers.md)
 - [An unstaged large commit delays others](unstaged-large-commit-delays-others.md)
+- [Behind PgBouncer, one client's date order ends the check of another's COPY](pgbouncer-chooses-date-order.md)
+- [Beyond the cores' capacity, a sales opening times out in the clients' pools](sales-opening-queues-in-pools.md)
 - [Debezium's incremental snapshot fails on a hot row](debezium-incremental-snapshot-is-empty.md)
 - [One large message on slow links ends leases](large-message-on-slow-links-ends-leases.md)
 - [The finalization from 0.3.0 stops all commits on a large schema](finalization-stalls-large-schema.md)
@@ -32,17 +40,24 @@
 - [The key of a current site or replica is trusted fully](members-key-is-trusted-fully.md)
 - [The routes of a long chain form slowly](long-chain-forms-slowly.md)
 - [to_char of a float has other digits than in PostgreSQL](to-char-of-float-has-other-digits.md)
+- [Transactions wait for each other's memory](transactions-wait-for-each-others-memory.md)
+- [Two kinds of view do not restore from a dump](printed-view-is-refused.md)
+- [Without a majority, a backup needs an option, and a scheduled one fails](backup-without-majority-needs-option.md)
 
 ## Stated limits
 
 [The promises](../../docs/promises.md#limits) describe each precisely.
 
+- [`recover-majority` gives up the commits that the survivor lacks](forced-recovery-gives-up-commits.md)
 - [A cut-off site serves unmarked reads during its lease](lease-outlives-partition.md)
+- [A directory of `ordo init` that is used again can start a second history](reused-founding-directory-loses-commits.md)
+- [A disk that reports an fsync which it has not done can lose a commit](false-fsync-loses-commit.md)
 - [A forced recovery beside a live majority splits the cluster](forced-recovery-splits-cluster.md)
 - [A generated key column stops a subscriber](generated-key-stops-subscriber.md)
 - [A range reservation in two statements repeats values](two-statement-reservation-repeats-values.md)
 - [A rollback without a witness loses a commit](rollback-without-witness-loses-commit.md)
 - [A row that changes in memory is served](memory-error-changes-row.md)
+- [A site that runs on two copies of its disk can form two histories](cloned-site-forms-two-histories.md)
 - [Confirmed transactions are sent again after a failure](change-stream-repeats-confirmed.md)
 - [The same error at a majority outvotes the correct site](same-error-at-majority-outvotes-correct-site.md)
 
@@ -113,6 +128,7 @@
 - [A CHECK with a pattern in an array never committed beside many updates](pattern-in-array-exceeds-commit-work.md)
 - [A clean shutdown stalled a pipelining client](shutdown-stalls-pipelined-client.md)
 - [A client that disconnected during a lock wait kept its other locks](disconnected-waiter-keeps-locks.md)
+- [A client with many sessions can use up the advisory locks](many-sessions-use-up-advisory-locks.md)
 - [A clock that leads by under 0.4 s made a restore omit commits](slightly-fast-clock-shortens-restore.md)
 - [A column merged by USING lost its scale](using-column-loses-scale.md)
 - [A COMMIT in a called procedure ended its caller's loop](nested-commit-ends-outer-loop.md)
@@ -147,6 +163,7 @@
 - [A deferred NOT VALID key fails on an older orphan](deferred-not-valid-key-fails-on-orphan.md)
 - [A DELETE before a TRUNCATE stopped a subscriber](truncate-after-delete-stops-subscriber.md)
 - [A DELETE beside REPLICA IDENTITY FULL exhausted every heap](published-delete-crashes-all-sites.md)
+- [A discarded re-execution failed its transaction, sent notices and moved `currval`](discarded-reexecution-leaves-traces.md)
 - [A division ran before the condition that guards it](division-precedes-its-guard.md)
 - [A dropped table sends an enum label under its former name](dropped-table-mixes-labels.md)
 - [A dump and its restore removed a leading U+FEFF](dump-round-trip-strips-bom.md)
@@ -176,6 +193,7 @@
 - [A function's result was exempt like an escrow column](function-result-escapes-certification.md)
 - [A function's whole row showed its column aliases](whole-row-of-function-shows-aliases.md)
 - [A generated request id of a sold-out sale resolved as committed](sold-out-resolves-as-committed.md)
+- [A hung backup volume ignored cancellation and delayed a stop by 31 s](hung-backup-volume-blocks-statement.md)
 - [A joined volatile subquery ran for each row](rows-random-window-recomputed-in-join.md)
 - [A joiner could apply an entry that the sites had skipped](joiner-applies-skipped-entry.md)
 - [A kill during a log write stops a bare majority for 60 s](kill-during-log-write-stops-majority.md)
@@ -210,8 +228,8 @@
 - [A loop of SKIP LOCKED claims got 53000 at an idle site](skip-locked-loop-reports-overload.md)
 - [A MAXVALUE below a reserved block is refused](maxvalue-below-reserved-block-is-refused.md)
 - [A migration can need an intermediate schema at a subscriber](migration-needs-intermediate-schema.md)
-- [A migration in a DO block omitted unrelated reads](do-block-migration-loses-update.md)
 - [A migration in a DO block omitted unrelated reads under load](do-block-migration-under-load-loses-updates.md)
+- [A migration in a DO block omitted unrelated reads](do-block-migration-loses-update.md)
 - [A migration of 60 tables never committed](migration-of-many-tables-never-commits.md)
 - [A migration that added and filled two columns stopped a subscriber](backfill-migration-stops-subscriber.md)
 - [A migration that dropped or replaced a unique index stopped a subscriber](replaced-index-stops-subscriber.md)
@@ -224,6 +242,8 @@
 - [A name that was received as a regclass value was not certified](received-object-name-is-not-certified.md)
 - [A new built-in function captured a call in an indexed routine](new-builtin-captures-indexed-call.md)
 - [A new column captured a BEGIN ATOMIC body's parameter](new-column-captures-body-parameter.md)
+- [A new column with a literal that depends on the session did not stop the stream](session-dependent-literal-does-not-stop.md)
+- [A new deferrable or exclusion key has two holders](deferrable-key-has-two-holders.md)
 - [A new enum label failed a staged COPY](staged-copy-fails-beside-new-enum-label.md)
 - [A new partition's rows were not streamed if its parent was published meanwhile](new-partition-beside-publication-is-not-streamed.md)
 - [A non-ASCII ORDO_PASSWORD was replaced in the C locale](init-replaces-non-ascii-password.md)
@@ -231,6 +251,7 @@
 - [A parameter with two uses took the first type](accepted-parameter-with-inconsistent-types.md)
 - [A partition could drop its inherited generation expression](partition-drops-inherited-expression.md)
 - [A password in a routine's body was stored in plaintext](routine-body-stores-password.md)
+- [A password that an EXECUTE assembled from constants was stored](split-password-is-stored.md)
 - [A peer with slow links and a longer log blocks the resumption after an outage](slow-peer-blocks-resumption.md)
 - [A peer's damaged log record blocks a rejoin](damaged-log-record-blocks-rejoin.md)
 - [A pipeline skipped sequence values](pipeline-skips-sequence-values.md)
@@ -253,6 +274,7 @@
 - [A range reservation got no answer for 14 s](range-reservation-has-no-answer.md)
 - [A range reservation in one statement included values of other sites](range-reservation-falls-back-to-setval.md)
 - [A range reservation repeated sequence values](range-reservation-repeats-values.md)
+- [A re-execution at COMMIT read the session's later settings](reexecution-reads-later-session-state.md)
 - [A re-execution changes a row that a locking portal has returned](reexecuted-portal-is-not-serializable.md)
 - [A read after the answer `committed` lacked that commit](resolved-commit-is-invisible.md)
 - [A read of an escrow column through a MATERIALIZED query conflicted](materialized-query-hides-escrow-read.md)
@@ -287,12 +309,16 @@
 - [A replica halted at each start after two recoveries with the same view number](replica-halts-after-two-recoveries.md)
 - [A replica stays on a link that is too slow for small rows](replica-stays-at-slow-upstream.md)
 - [A replica stays with an upstream that receives nothing from it](replica-stays-after-one-way-failure.md)
+- [A replica that had missed a forced recovery kept trusting the dropped sites](absent-replica-trusts-dropped-sites.md)
+- [A replica that had missed a second forced recovery deleted the commits of the first](replica-misses-second-recovery.md)
 - [A replica that is ahead of a forced recovery hangs](replica-ahead-after-recovery.md)
 - [A replica that is removed during its copy still receives all rows](removed-replica-keeps-copying.md)
+- [A replica that was ahead of a second forced recovery served nobody](replica-ahead-of-second-recovery-stalls.md)
 - [A replica with a full disk stayed ready](full-replica-stays-ready.md)
 - [A replica without its store dialed only the sites of its settings](replica-forgets-sites.md)
 - [A replica's backup lacked commits after a stop on a full disk](replica-backup-after-failed-flush-lacks-commits.md)
 - [A reset of an unseen escrow row became a difference](escrow-reset-becomes-difference.md)
+- [A restart ended the warning of an archive's gap](archive-gap-is-forgotten.md)
 - [A restart erases the evidence of a reverted volume](restart-erases-rollback-evidence.md)
 - [A restarted sequencer ordered a payload of its previous run out of turn](new-epoch-orders-payload-of-previous-run.md)
 - [A restarted statement could deadlock on an inherited lock](inherited-lock-deadlocks.md)
@@ -315,6 +341,7 @@
 - [A restored view returned one row of nulls](dump-leaves-placeholder-view.md)
 - [A retry behind a lock saw its own commit](request-retry-after-lock-sees-own-commit.md)
 - [A retry got 23505 on its first attempt's row](request-retry-gets-unique-violation.md)
+- [A retry sends a notice about its own commit before OD001](retry-sends-notice-about-own-commit.md)
 - [A RETURN body depended on its caller's settings](body-depends-on-caller-settings.md)
 - [A RETURN body needed its caller's USAGE on schemas](body-needs-callers-schema-usage.md)
 - [A RETURN body reached a SECURITY DEFINER function without USAGE](body-calls-definer-without-usage.md)
@@ -329,6 +356,7 @@
 - [A role that was renamed before the upgrade lost its request ids](request-id-orphaned-by-earlier-release.md)
 - [A role's default locked it out of the sites of 0.3.0](role-default-locks-out-earlier-release.md)
 - [A rollback of setval repeats later sequence values](rollback-of-setval-repeats-values.md)
+- [A rollback to 0.4.0 left holes in the history of views](rollback-leaves-holes-in-view-history.md)
 - [A rollback took sequence values back](sequence-values-repeat-after-rollback.md)
 - [A rolled-back site skips the wait for absent voters](rolled-back-site-skips-the-wait.md)
 - [A routine caused the side effects of rows that it never fetched](routine-computes-unfetched-rows.md)
@@ -336,6 +364,7 @@
 - [A routine with its own search path reported that of its caller](routine-reports-callers-search-path.md)
 - [A row that had moved to another key had two holders](moved-row-has-two-holders.md)
 - [A row with a long text form killed each site that streamed it](wide-text-row-crashes-stream-sites.md)
+- [A sale that calls `set_config` aborted beside DDL on its table](set-config-aborts-beside-ddl.md)
 - [A scan of a transaction's spilled wide rows ended its site](scan-of-spilled-wide-rows-crashes-site.md)
 - [A scan read the rows of a dropped table once a compaction had run](compacted-range-deletion-is-scanned.md)
 - [A schema change waited without a bound beside other schema changes](ddl-starves-beside-other-ddl.md)
@@ -349,6 +378,7 @@
 - [A site served its diverged state after an internal error in replay](local-replay-error-serves-diverged-state.md)
 - [A site that catches up on large rows exhausts its heap](large-rows-backlog-check.md)
 - [A site that has missed a large row never rejoins over slow links](large-row-stops-lagging-site.md)
+- [A site that resumed from a pause forwarded a closed cancel request](paused-site-forwards-closed-cancel.md)
 - [A site that returned behind trimmed logs deleted the only copy of a lost commit](returning-holder-drops-lost-commits.md)
 - [A site that returned to its readable store discarded its saved log](readable-store-discards-saved-log.md)
 - [A site that was down during the upgrade from 0.1.0 ran under neither release](upgrade-halts-site-that-was-down.md)
@@ -411,6 +441,7 @@
 - [A type change on 730 small partitions exhausted the heap](type-change-on-many-partitions-exhausts-heap.md)
 - [A unique index of 0.1.0 on AT TIME ZONE 'MSK' accepted a duplicate](unique-msk-index-accepts-duplicate.md)
 - [A value that was drawn after `setval` repeats after a crash](sequence-value-repeats-after-crash.md)
+- [A value that was drawn after `setval` repeats if another session alters the sequence](altered-sequence-repeats-undone-value.md)
 - [A view of 0.1.0 failed after the upgrade](upgrade-breaks-star-view.md)
 - [A view of 0.1.0 that groups by a primary key was not restored](upgraded-grouping-view-is-not-restored.md)
 - [A view of a whole row depended on every column](rows-whole-row-view-after-column-change.md)
@@ -464,8 +495,9 @@
 - [An early abort showed the values of a transaction that never committed](early-abort-exposes-lost-transaction.md)
 - [An empty "char" stopped a binary subscriber](empty-char-stops-binary-subscriber.md)
 - [An empty pid file made every `ordo cluster` command fail](empty-pid-file-blocks-cluster.md)
-- [An enum parameter stored the wrong label](enum-parameter-uses-wrong-labels.md)
+- [An empty site counted tie breakers before the finalization](empty-site-counts-tie-breakers.md)
 - [An enum parameter stored the wrong label after a lock wait](enum-parameter-after-lock-stores-wrong-label.md)
+- [An enum parameter stored the wrong label](enum-parameter-uses-wrong-labels.md)
 - [An enum parameter was committed under another label](enum-parameter-escapes-certification.md)
 - [An escrow checkout that took a lock after its read overwrote sales](escrow-sale-lost-after-lock-wait.md)
 - [An escrow checkout with a subquery got 40001](escrow-read-with-subquery-aborts.md)
@@ -492,6 +524,7 @@
 - [An offline backup was refused just after keep-store](kept-store-refuses-offline-backup.md)
 - [An operator ran before the condition that guards it](operator-precedes-its-guard.md)
 - [An outdated clean stop file loses a commit](outdated-clean-stop-file-loses-commit.md)
+- [An outvoted site served its wrong rows while its disk was full](outvoted-site-serves-on-full-disk.md)
 - [An overloaded site refused the holder of an advisory lock](overload-refuses-advisory-holder.md)
 - [An oversized row in a build ended all sites, also after a restart](oversized-row-in-build-halts-cluster.md)
 - [An unprepared query failed beside ADD COLUMN](unprepared-query-fails-beside-add-column.md)
@@ -505,6 +538,7 @@
 - [asyncpg's `fetchval()` aborted on a hot row](fetchval-aborts-on-hot-row.md)
 - [ATTACH PARTITION committed beside a new partition for its rows, and a restarted site diverged](attach-ignores-new-partition-of-ancestor.md)
 - [Behind HAProxy, cancel requests were lost after a site had returned](cancel-is-lost-after-failback.md)
+- [Below the disk's reserve, a routine could not drop a view or cascade to SET NULL](routine-delete-fails-below-reserve.md)
 - [Beside a dead voter, updates filled a needed disk and stopped the order](absent-voter-counts-as-free-disk.md)
 - [Beside a dropped table, a subscriber filled the wrong column](unrelated-drop-fills-wrong-column.md)
 - [Beside a dropped table, a subscriber stored the wrong enum label](unrelated-drop-stores-wrong-label.md)
@@ -563,6 +597,7 @@
 - [FOR UPDATE gave an inserted key to two sessions](upserted-row-has-two-holders.md)
 - [FOR UPDATE with a fetch size returned deleted rows](fetch-size-locks-changed-rows.md)
 - [Four more migrations stopped a subscriber with a duplicate key](net-change-order-stops-subscriber.md)
+- [GROUP BY with any aggregate of wide values ended a site](groups-retain-their-last-argument.md)
 - [GROUP BY with min or max of wide values ended a site](extremes-of-wide-values-exhaust-heap.md)
 - [Harmless DDL stopped the stream](harmless-ddl-stops-stream.md)
 - [Held results were sent before 40003, although replay replaced them](unknown-outcome-returns-superseded-rows.md)
@@ -589,6 +624,7 @@
 - [Mixed releases decided one replay differently](mixed-releases-replay-diverges.md)
 - [Moved data directories stop the cluster](moved-directories-stop-the-cluster.md)
 - [Net changes stopped a subscriber with a partial or expression index](altered-table-order-stops-subscriber.md)
+- [New code that a generated column reached through a view did not stop the stream](function-behind-view-does-not-stop.md)
 - [nextval decreased after an undone ALTER SEQUENCE](sequence-decreases-after-undone-alter.md)
 - [nextval got 40001 beside range reservations](nextval-fails-beside-setval.md)
 - [nextval repeated values after ALTER SEQUENCE](altered-sequence-repeats-values.md)
@@ -615,6 +651,7 @@
 - [One site's full disk refuses the updates of its replicas](full-upstream-refuses-replica-updates.md)
 - [One slow clock of two running sites moved a restore's target without a bound](slow-clock-outvotes-restore-target.md)
 - [One stalled upload blocked all large messages](stalled-upload-blocks-large-messages.md)
+- [One standby's full disk aborted every migration](full-standby-aborts-migrations.md)
 - [One statement saw two results of a subquery](subquery-is-evaluated-by-two-plans.md)
 - [One text of 150 KB kept a migration with regexp_replace from committing](global-search-ends-build.md)
 - [One transaction sent an enum label under both of its names](label-sent-under-both-names.md)
@@ -663,6 +700,7 @@
 - [Session and slot functions ignored SECURITY DEFINER](site-functions-ignore-function-owner.md)
 - [SET (a, b) = (SELECT ...) ran its subquery for each column](rows-multiple-column-assignment-repeats-subquery.md)
 - [SET CONSTRAINTS with a name missed the partitions](set-constraints-misses-partitions.md)
+- [SET EXPRESSION made a partition key's column generated](partition-key-becomes-generated.md)
 - [SET ROLE missed the client's own commit](set-role-misses-own-commit.md)
 - [SET ROLE outlived the revocation of the membership](set-role-outlives-revocation.md)
 - [Shifted unique values stopped a subscriber if their type changed too](swap-with-type-change-stops-subscriber.md)
@@ -691,6 +729,7 @@
 - [The key of a removed site or replica stayed valid](removed-sites-key-stays-valid.md)
 - [The last site quarantines the only copy](last-site-quarantines-only-copy.md)
 - [The LIMIT of a locking cursor counts skipped rows](locking-cursor-limit-counts-changed-rows.md)
+- [The limit on costly updates refused what the cores could carry](costly-update-limit-refuses-falsely.md)
 - [The outcome of a build depended on each site's cache of plans](build-commit-depends-on-plan-cache.md)
 - [The outcome of a build depended on each site's cache of regular expressions](build-commit-depends-on-regex-cache.md)
 - [The owner of a partitioned table ran its code as the owner of a partition](partition-runs-code-as-another-owner.md)
@@ -711,7 +750,9 @@
 - [Two archives did not fill each other's damage](archives-do-not-fill-each-other.md)
 - [Two corrections changed the results of functions that an index had stored](corrected-function-outdates-its-index.md)
 - [Two kinds of read under a lock were not compared](lock-holder-reads-outdated-row.md)
+- [Two spilled updates of disjoint ranges got 40001](disjoint-spilled-updates-conflict.md)
 - [Two volatile keys of equal text got one value](equal-volatile-group-keys-are-merged.md)
+- [Two wrong clocks of five moved a restore while two sites were down](wrong-clocks-outvote-running-site.md)
 - [Under an empty `search_path`, an owner stored any value in a generated column](empty-search-path-stores-generated-value.md)
 - [Under an overload of costly updates, all were answered late and none was refused](costly-updates-all-answer-late.md)
 - [Undoing ALTER SEQUENCE ... CACHE took values back](sequence-repeats-after-undone-alter.md)
