@@ -5,6 +5,7 @@ import static dev.ordo.simulation.EventLoop.SECOND;
 import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.broadcast.entry.View;
 import dev.ordo.broadcast.entry.View.Reason;
 import dev.ordo.broadcast.site.BroadcastSettings;
 import dev.ordo.broadcast.site.Ordering;
@@ -103,6 +104,26 @@ class TimestampOrderTest {
                 () -> scenario.cluster.checker.getConfiguration().findSite(9).isEmpty());
         awaitPhase(scenario, 2);
         assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP);
+    }
+
+    @Test
+    void keepsMembersWhenSequencerPausesBelowFailureTimeout() {
+        Scenario scenario = startScenario();
+        for (int pauseMillis : new int[] {200, 340, 360, 380, 390}) {
+            int sequencerId = scenario.cluster.findSequencerId();
+            long pauseSeqno = scenario.cluster.checker.getLastSeqno();
+            scenario.cluster.getSite(sequencerId).pausedUntilNanos =
+                    scenario.loop.getNowNanos() + pauseMillis * MILLISECOND;
+            scenario.loop.runFor(2 * SECOND);
+
+            assertThat(scenario.cluster.checker.getOrder())
+                    .as("pauseMillis=%d", pauseMillis)
+                    .filteredOn(entry -> entry.seqno() > pauseSeqno && entry.body() instanceof View)
+                    .map(entry -> (View) entry.body())
+                    .noneMatch(view -> view.sequencerSiteId() == sequencerId
+                            && view.memberSiteIds().size() < 9);
+            awaitPhase(scenario, 1);
+        }
     }
 
     private static void runSeeds(int seedCount, Function<SimulatedCluster, Application> applicationFactory) {

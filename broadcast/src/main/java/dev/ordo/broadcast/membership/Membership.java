@@ -130,13 +130,15 @@ public final class Membership {
 
     public void runTimers() {
         voterChanges.recordPresence(election.getRole() == Role.SEQUENCER);
-        if (!sequencer.isOrdering()) {
+        if (election.getRole() != Role.SEQUENCER) {
             return;
         }
+        // Also while it orders nothing: a fault ends a phase of timestamp order, and the failure timeout starts only
+        // then.
         long currentMemberSet = findMembers();
         if (currentMemberSet == memberSet && !hasOrderedNonMemberPayload()) {
             membersUnchangedNanos = site.getNowNanos();
-        } else if (!site.isRecent(membersUnchangedNanos)) {
+        } else if (sequencer.isOrdering() && !site.isRecent(membersUnchangedNanos)) {
             recordViewEntry(currentMemberSet);
             membersUnchangedNanos = site.getNowNanos();
             sequencer.order(
