@@ -281,7 +281,10 @@ final class TransactionProcessor {
     }
 
     private Outcome replay(Message.Commit commit, ChangedReads changedReads) {
-
+        SqlException refusal = catalog.findRoleRefusal(commit);
+        if (refusal != null) {
+            return new Outcome.Failed(refusal);
+        }
         SqlEvaluator.ReplayResult result = evaluators.getEvaluator().replayTransaction(commit, changedReads, writer);
         if (result.outcome() instanceof Outcome.Replayed replayed
                 && !CatalogKeys.isVersionKey(replayed.conflictKey())) {

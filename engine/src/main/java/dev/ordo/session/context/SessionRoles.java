@@ -1,8 +1,8 @@
 package dev.ordo.session.context;
 
-import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.RoleBindings;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.util.HashMap;
@@ -10,26 +10,26 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Binds a session's role names to OIDs, so that a later role with the same name never applies to the session. */
+/** Maintains the {@link RoleBindings} of a session. */
 final class SessionRoles {
-    private final String userName;
-
     /** The user, and each role of a successful SET ROLE: a rollback can make any of them current again. */
     private final Map<String, Integer> oidsByName = new HashMap<>(2);
+
+    private final RoleBindings bindings;
 
     // The arguments of the last successful check.
     private @Nullable Catalog checkedCatalog;
     private String checkedRoleName = "";
 
     SessionRoles(Role user) {
-        this.userName = user.name();
-        oidsByName.put(userName, user.oid());
+        oidsByName.put(user.name(), user.oid());
+        bindings = new RoleBindings(user.name(), oidsByName);
     }
 
     /** Throws unless the user may SET ROLE to roleName. */
     void authorizeRole(Catalog catalog, String roleName) {
         int oid = catalog.getRole(roleName).oid();
-        if (!canActAs(catalog, oid)) {
+        if (!bindings.canActAs(catalog, oid)) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"%s\"".formatted(roleName));
         }
@@ -41,34 +41,13 @@ final class SessionRoles {
         return Set.copyOf(oidsByName.keySet());
     }
 
-    /** Throws 42704 if catalog no longer has the user or the current role under its name, and 42501 if the user has lost that role. */
+    /** As {@link RoleBindings#checkRole}. */
     @SuppressWarnings("ReferenceEquality") // Catalogs are cached by version.
     void checkRole(Catalog catalog, String roleName) {
         if (catalog != checkedCatalog || !roleName.equals(checkedRoleName)) {
-            if (!canActAs(catalog, getBoundRole(catalog, roleName).oid())) {
-                throw new SqlException(
-                                SqlState.INSUFFICIENT_PRIVILEGE,
-                                "user \"%s\" is no longer a member of the session's role \"%s\""
-                                        .formatted(userName, roleName))
-                        .withHint("Run RESET ROLE.");
-            }
+            bindings.checkRole(catalog, roleName);
             checkedCatalog = catalog;
             checkedRoleName = roleName;
         }
-    }
-
-    private boolean canActAs(Catalog catalog, int roleOid) {
-        return new AccessControl(catalog, getBoundRole(catalog, userName)).canActAs(roleOid);
-    }
-
-    private Role getBoundRole(Catalog catalog, String name) {
-        Role role = catalog.findRole(name);
-        if (role == null || role.oid() != oidsByName.getOrDefault(name, Role.PUBLIC_OID)) {
-            throw new SqlException(
-                            SqlState.UNDEFINED_OBJECT,
-                            "role \"%s\" of this session has been dropped or renamed".formatted(name))
-                    .withHint(name.equals(userName) ? "Connect again." : "Run RESET ROLE.");
-        }
-        return role;
     }
 }

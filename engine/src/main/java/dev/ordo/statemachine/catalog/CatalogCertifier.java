@@ -10,6 +10,7 @@ import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.CatalogVersion;
 import dev.ordo.sql.catalog.CertificationKeys;
 import dev.ordo.sql.catalog.IdAllocator;
+import dev.ordo.sql.catalog.RoleBindings;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.table.RowChanges;
@@ -21,6 +22,7 @@ import dev.ordo.statemachine.keyspace.SystemKeys;
 import dev.ordo.statemachine.message.CatalogSection;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.statemachine.message.Outcome;
+import dev.ordo.statemachine.message.RoleSection;
 import dev.ordo.statemachine.message.Step;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.StoreWriter;
@@ -84,6 +86,21 @@ public final class CatalogCertifier {
         return commit.chunkCount() == 0
                 && commit.steps().stream().allMatch(step -> step.invocation() != null && !hasChangedTable(step, seqno))
                 && !log.hasInvalidated(List.of(CertificationKeys.SHARED_OBJECTS), seqno);
+    }
+
+    /** Returns null, or the error of commit if its user may no longer act as a role that its replay would use. */
+    public @Nullable SqlException findRoleRefusal(Message.Commit commit) {
+        RoleBindings roles = log.getLastSeqno() > commit.snapshotSeqno() ? RoleSection.findIn(commit) : null;
+        if (roles == null) {
+            return null;
+        }
+        Catalog catalog = loadCatalog();
+        try {
+            roles.oidsByName().keySet().forEach(roleName -> roles.checkRole(catalog, roleName));
+            return null;
+        } catch (SqlException e) {
+            return e;
+        }
     }
 
     private boolean hasChangedTable(Step step, long seqno) {

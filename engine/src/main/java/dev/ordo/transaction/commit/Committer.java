@@ -16,6 +16,7 @@ import dev.ordo.transaction.readset.CatalogReads;
 import dev.ordo.transaction.readset.CatalogUse;
 import dev.ordo.transaction.readset.RangeValidation;
 import dev.ordo.transaction.readset.ReadSetCheck;
+import dev.ordo.transaction.readset.RoleUse;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import java.util.ArrayDeque;
@@ -126,6 +127,7 @@ public final class Committer {
         if (CatalogUse.isSupported(transaction)) {
             catalogUse.addSection(transaction, steps, commit);
         }
+        RoleUse.addSection(transaction, client.context().getUserName(), commit);
         return steps;
     }
 }
