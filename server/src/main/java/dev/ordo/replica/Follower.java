@@ -165,7 +165,7 @@ public final class Follower implements AutoCloseable {
             while (!isClosed && link.isUpstream(channel)) {
                 switch (channel.receive(connectionTimeout)) {
                     case FeedMessage.Entries entries -> {
-                        receiveEntries(entries);
+                        receiveEntries(channel, entries);
                         if (!entries.entries().isEmpty()
                                 && entries.entries().getFirst().seqno() < firstSeqno) {
                             handleLaggingUpstream(channel.getPeerId(), firstSeqno, mustHaveEarlierEntries);
@@ -201,11 +201,11 @@ public final class Follower implements AutoCloseable {
     }
 
     /** Waits while the pipeline is full. That time does not count as the upstream's silence. */
-    private void receiveEntries(FeedMessage.Entries message) {
+    private void receiveEntries(FeedChannel channel, FeedMessage.Entries message) {
         for (List<Entry> entries = message.entries(); !isClosed; entries = List.of()) {
             link.sendUnsentPayloads();
             link.recordUpstreamState(message.isCurrent());
-            if (deliverEntries(entries) < MAX_UNAPPLIED_BYTES) {
+            if (deliverEntries(channel, entries) < MAX_UNAPPLIED_BYTES) {
                 return;
             }
             link.recordFullPipeline();
@@ -214,7 +214,7 @@ public final class Follower implements AutoCloseable {
     }
 
     /** Delivers those of entries that no earlier upstream has sent, and returns the size of the unapplied entries. */
-    private synchronized long deliverEntries(List<Entry> entries) {
+    private synchronized long deliverEntries(FeedChannel channel, List<Entry> entries) {
         if (isClosed) {
             return 0;
         }
@@ -232,6 +232,9 @@ public final class Follower implements AutoCloseable {
             }
             recordEntry(entry);
             newEntries.add(entry);
+        }
+        if (!newEntries.isEmpty()) {
+            link.recordDelivery(channel);
         }
         pipeline.accept(newEntries);
         long publishedSeqno = store.getPublishedSeqno();

@@ -42,11 +42,14 @@ public final class UpstreamLink {
     /** The same for the replicas that follow this one, oldest first, each with the time of its arrival. */
     private final SequencedMap<ByteBuffer, Long> forwardedPayloads = new LinkedHashMap<>();
 
-    /** The payloads of both kinds that wait for room in the buffer of {@link #channel}, in their order. */
+    /** The payloads of both kinds that wait for {@link #hasSameHistory} or for room in the buffer of {@link #channel}, in their order. */
     private final Deque<UnsentPayload> unsentPayloads = new ArrayDeque<>();
 
     private volatile @Nullable FeedChannel channel;
     private volatile long lastHealthyNanos;
+
+    /** Whether {@link #channel} has delivered this replica's last entry, and so has every commit that a payload can have read. */
+    private boolean hasSameHistory;
 
     /** What the upstream said in its last complete message. */
     private volatile boolean isUpstreamCurrent;
@@ -136,6 +139,7 @@ public final class UpstreamLink {
         readingSinceNanos = nanoClock.getAsLong();
         recordUpstreamState(true);
         channel = candidate;
+        hasSameHistory = false;
         if (previous != null) {
             previous.close();
         }
@@ -144,6 +148,12 @@ public final class UpstreamLink {
         expireForwardedPayloads();
         forwardedPayloads.keySet().forEach(payload -> sendPayload(payload.array()));
         return true;
+    }
+
+    /** Notes that source has sent entries which continue this replica's order. Call it before they are applied. */
+    synchronized void recordDelivery(FeedChannel source) {
+        hasSameHistory = isUpstream(source);
+        sendUnsentPayloads();
     }
 
     synchronized void removeChannel(FeedChannel failed) {
@@ -225,7 +235,7 @@ public final class UpstreamLink {
         FeedChannel current = channel;
         while (current != null && !unsentPayloads.isEmpty()) {
             UnsentPayload first = unsentPayloads.element();
-            if (!hasExpired(first.queuedNanos()) && !current.offerFrame(first.frame())) {
+            if (!hasExpired(first.queuedNanos()) && !(hasSameHistory && current.offerFrame(first.frame()))) {
                 return;
             }
             unsentPayloads.remove();

@@ -43,8 +43,28 @@ class UpstreamLinkTest {
         }
         link.confirmForwardedPayload(new byte[] {1});
         List<Integer> payloadIds = new ArrayList<>();
-        link.offerChannel(new FeedChannel(new RecordingChannel(1, payloadIds)));
+        followUpstream(link, new FeedChannel(new RecordingChannel(1, payloadIds)));
         assertThat(payloadIds).containsExactly(2, 3);
+    }
+
+    @Test
+    void submitsOnlyToTheUpstreamThatHasDeliveredTheLastEntry() {
+        UpstreamLink link = new UpstreamLink(1, Duration.ofHours(1));
+        FeedChannel previous = createChannel(2);
+        followUpstream(link, previous);
+        link.submitOwnPayload(new byte[] {1});
+        List<Integer> payloadIds = new ArrayList<>();
+        FeedChannel next = new FeedChannel(new RecordingChannel(1, payloadIds));
+
+        assertThat(link.offerChannel(next)).isTrue();
+        link.forwardPayload(new byte[] {2});
+        assertThat(payloadIds).isEmpty();
+        link.recordDelivery(next);
+        link.recordDelivery(previous);
+        link.submitOwnPayload(new byte[] {3});
+        assertThat(payloadIds).containsExactly(1, 2);
+        link.recordDelivery(next);
+        assertThat(payloadIds).containsExactly(1, 2, 3);
     }
 
     @Test
@@ -53,7 +73,7 @@ class UpstreamLinkTest {
         BulkChannel recorder = new RecordingChannel(1, payloadIds);
         AtomicBoolean isFull = new AtomicBoolean(true);
         UpstreamLink link = new UpstreamLink(1, Duration.ofHours(1));
-        link.offerChannel(new FeedChannel(Reflection.newProxy(BulkChannel.class, (_, method, arguments) -> {
+        followUpstream(link, new FeedChannel(Reflection.newProxy(BulkChannel.class, (_, method, arguments) -> {
             if (method.getName().equals("send") && isFull.get()) {
                 throw new IOException("the buffer is full");
             }
@@ -122,6 +142,11 @@ class UpstreamLinkTest {
             link.recordUpstreamState(true);
         }
         assertThat(link.needsCandidate(2)).isFalse();
+    }
+
+    private static void followUpstream(UpstreamLink link, FeedChannel channel) {
+        link.offerChannel(channel);
+        link.recordDelivery(channel);
     }
 
     private UpstreamLink leaveSlowUpstream() {
