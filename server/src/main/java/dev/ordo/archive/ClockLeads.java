@@ -23,7 +23,7 @@ final class ClockLeads {
     private static final int REMEMBERED_SEQNO_COUNT = 1024;
 
     /** A lease's time is rounded down to this. */
-    private static final Duration LEASE_TIME_PRECISION = Duration.ofMillis(1);
+    static final Duration LEASE_TIME_PRECISION = Duration.ofMillis(1);
 
     /** A lease, and the latest time of each origin in the entries that its site had applied. */
     private record Sample(int siteId, Instant time, Map<Integer, Instant> appliedTimesByOrigin) {}

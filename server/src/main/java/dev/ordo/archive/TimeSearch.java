@@ -59,6 +59,9 @@ final class TimeSearch {
         /** The least that the origin's clock has been ahead of each site's. */
         final Map<Integer, Duration> leadsBySite = new HashMap<>();
 
+        /** For each site that has applied this entry: whether its clock has since been behind a time that it had applied. */
+        final Map<Integer, Boolean> lagProofsBySite = new HashMap<>();
+
         /** The latest time of the origin's clock, at the seqno of each of its entries. */
         final NavigableMap<Long, Instant> originTimesBySeqno = new TreeMap<>();
 
@@ -70,13 +73,18 @@ final class TimeSearch {
         }
 
         /** An entry is stable after a round trip to a majority, which outlasts the link delay of the leases of that majority. */
-        void addLease(int siteId, Instant time, long stableSeqno) {
+        void addLease(int siteId, Instant time, long stableSeqno, long digestSeqno) {
             Map.Entry<Long, Instant> stable = originTimesBySeqno.floorEntry(stableSeqno);
             if (stable == null) {
                 return;
             }
             maxLeaseCount = Math.max(maxLeaseCount, leaseSiteIds.add(siteId, 1) + 1);
             leadsBySite.merge(siteId, Duration.between(time, stable.getValue()), Comparators::min);
+            Map.Entry<Long, Instant> applied = originTimesBySeqno.floorEntry(digestSeqno);
+            if (applied != null) {
+                boolean provesLag = applied.getValue().isAfter(time.plus(ClockLeads.LEASE_TIME_PRECISION));
+                lagProofsBySite.merge(siteId, provesLag, Boolean::logicalOr);
+            }
         }
 
         boolean isConfirmed() {
@@ -89,12 +97,21 @@ final class TimeSearch {
         }
 
         boolean isTie() {
-            return !isMajority(countSitesBehind(MAX_LINK_DELAY));
+            return countDissentingSites(MAX_LINK_DELAY) > 0 && !isMajority(countSitesBehind(MAX_LINK_DELAY));
         }
 
         private boolean lacksMajority(Duration margin) {
-            long behindCount = countSitesBehind(margin);
-            return behindCount > 0 && !isMajority(leadsBySite.size() - behindCount);
+            long dissentingCount = countDissentingSites(margin);
+            return 2 * countSitesBehind(margin) > leadsBySite.size()
+                    || (dissentingCount > 0 && !isMajority(leadsBySite.size() - dissentingCount));
+        }
+
+        /** Counts the sites that are behind, except those whose link delay explains it. */
+        private long countDissentingSites(Duration margin) {
+            return leadsBySite.entrySet().stream()
+                    .filter(lead -> lead.getValue().compareTo(margin) > 0)
+                    .filter(lead -> lagProofsBySite.getOrDefault(lead.getKey(), true))
+                    .count();
         }
 
         private boolean isMajority(long count) {
@@ -142,7 +159,7 @@ final class TimeSearch {
                 candidatesByOrigin
                         .values()
                         .forEach(candidate -> candidate.addLease(
-                                entry.getOriginId(), startTime, entry.getEntry().stableSeqno()));
+                                entry.getOriginId(), startTime, entry.getEntry().stableSeqno(), lease.digestSeqno()));
             }
         }
         candidatesByOrigin.forEach((originId, candidate) -> {

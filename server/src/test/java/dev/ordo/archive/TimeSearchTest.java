@@ -81,6 +81,25 @@ class TimeSearchTest {
         assertThat(trueMillisBySeqno.get(foundSeqno)).isEqualTo(offsetMillis == 0 ? 10_110 : 10_100);
     }
 
+    /** Sites 1 and 2 are a majority of the voters, site 3 is far from them, and the standbys are down. */
+    @ParameterizedTest
+    @CsvSource({"4, 200, 0, false", "5, 400, 0, false", "5, 200, 2000, true", "5, 1000, 5000, true"})
+    void tellsALongLinkFromASlowClock(int siteCount, int linkDelayMillis, long lagMillis, boolean isDisputed) {
+        TimeSearch search = new TimeSearch(Instant.ofEpochMilli(START_MILLIS + 2000 * 50));
+        search.setSiteCount(siteCount);
+        long foundSeqno = 0;
+        for (int seqno = 1000; foundSeqno == 0 && seqno < 2300; seqno++) {
+            int siteId = 1 + seqno % 3;
+            int delayMillis = siteId == 3 ? linkDelayMillis : 0;
+            long clockMillis = START_MILLIS + seqno * 50L - delayMillis - (siteId == 3 ? lagMillis : 0);
+            Message lease = new Message.Lease(clockMillis, 3, seqno - 1 - 2 * delayMillis / 50, 0, false, false, 0);
+            foundSeqno = search.addEntry(createEntry(seqno, seqno - 1, siteId, lease));
+        }
+
+        assertThat(search.getDisputedSeqno()).isEqualTo(isDisputed ? 2001 : 0);
+        assertThat(foundSeqno == 2001).as("foundSeqno=%d", foundSeqno).isEqualTo(!isDisputed);
+    }
+
     private static DecodedEntry createEntry(long seqno, long stableSeqno, int siteId, Message message) {
         byte[] batch = MessageCodec.encodeBatch(seqno, MessageCodec.encodeMessage(message));
         return new DecodedEntry(new Entry(seqno, 0, stableSeqno, new Payload(siteId, 1, seqno, false, batch)));
