@@ -87,6 +87,24 @@ class StoredPasswordTest extends ServerFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"signup.secret", "md5(signup.secret)", "signup.secret::text"})
+    void computedPasswordChangesNoLaterCommand(String password) throws IOException {
+        client.queryRows("""
+                CREATE FUNCTION add_clerk() RETURNS text LANGUAGE plpgsql AS $$
+                DECLARE signup record; action text := 'created'; first_text text; second_text text;
+                BEGIN
+                  SELECT 'open-sesame'::text AS secret INTO signup;
+                  EXECUTE format('CREATE USER clerk PASSWORD %%L', %1$s);
+                  EXECUTE format('SELECT %%L', 'user') INTO first_text;
+                  EXECUTE format('ALTER USER clerk PASSWORD %%L', %1$s);
+                  EXECUTE format('SELECT %%L', action) INTO second_text;
+                  RETURN first_text || ' ' || second_text;
+                END $$""".formatted(password));
+
+        assertThat(client.queryRows("SELECT add_clerk()")).containsExactly("user created");
+    }
+
     @Test
     void identifierInAPasswordKeepsItsValue() throws IOException {
         client.queryRows(

@@ -45,16 +45,16 @@ final class DynamicCommand {
     }
 
     private final List<Token> tokens;
-    private final int nestingDepth;
+    private final int commandIndex;
     private final int endIndex;
     private final List<Segment> segments = new ArrayList<>();
     private final Map<String, Token> operandsByPlaceholder = new LinkedHashMap<>();
     private List<Fragment> openFragments = new ArrayList<>();
 
-    /** The expression starts at startIndex. nestingDepth keeps its placeholders apart from those of an enclosing command. */
-    DynamicCommand(List<Token> tokens, int startIndex, int nestingDepth) {
+    /** The expression starts at startIndex. commandIndex keeps its placeholders apart from those of every other command of the routine. */
+    DynamicCommand(List<Token> tokens, int startIndex, int commandIndex) {
         this.tokens = tokens;
-        this.nestingDepth = nestingDepth;
+        this.commandIndex = commandIndex;
         this.endIndex = findEnd(startIndex, ";", "using", "into", "loop");
         addExpression(startIndex, endIndex, false);
         segments.add(new Segment(openFragments, ""));
@@ -209,7 +209,7 @@ final class DynamicCommand {
 
     /** The line breaks end a comment, as the computed value may. */
     private String addPlaceholder(boolean isQuoted) {
-        String name = "\n" + PLACEHOLDER_MARK + nestingDepth + "_" + segments.size() + "\n";
+        String name = "\n" + PLACEHOLDER_MARK + commandIndex + "_" + segments.size() + "\n";
         String placeholder = isQuoted ? "'" + name + "'" : name;
         segments.add(new Segment(openFragments, placeholder));
         openFragments = new ArrayList<>();

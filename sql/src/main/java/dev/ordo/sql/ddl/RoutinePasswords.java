@@ -25,6 +25,8 @@ final class RoutinePasswords {
     /** The whole passwords that have a placeholder of a {@link DynamicCommand}. */
     private final Set<String> passwordPlaceholders = new HashSet<>();
 
+    private int commandCount;
+
     private RoutinePasswords(DdlContext context) {
         this.context = context;
     }
@@ -61,7 +63,7 @@ final class RoutinePasswords {
             Token previous = tokens.get(index - 1);
             Token token = tokens.get(index);
             if (previous.is("execute") && nestingDepth < MAX_NESTING_DEPTH) {
-                DynamicCommand command = new DynamicCommand(tokens, index, nestingDepth);
+                DynamicCommand command = new DynamicCommand(tokens, index, commandCount++);
                 replaceInCommand(command, nestingDepth + 1, newTexts, passwordVariables);
                 index = command.getEndIndex();
                 isInRoleStatement = false;
