@@ -11,7 +11,11 @@ import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A built-in function with the name of a user's routine gives no index wrong keys. */
 class HiddenRoutineTest {
@@ -83,6 +87,45 @@ class HiddenRoutineTest {
             return client.run("TABLE ordo_outdated_definitions").isEmpty();
         });
         assertThat(catchError(() -> client.run(INSERT_STATION)).code()).isEqualTo("23505");
+    }
+
+    @Test
+    void finalizationRebuildsAnIndexThatReachesTheBuiltinFunctionThroughAView() {
+        VirtualCluster cluster = new VirtualCluster(1, 5);
+        TestClient client = createStations(cluster);
+        client.run("CREATE VIEW known_names AS SELECT search_key('Zürich') AS key");
+        client.run(
+                "CREATE FUNCTION get_key(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT key || $1 FROM public.known_names;'");
+        client.run("CREATE TABLE stops (name text)");
+        client.run("CREATE UNIQUE INDEX stop_key ON stops (get_key(name))");
+        String insertion = "INSERT INTO public.stops VALUES ('HB')";
+        client.searchPath = List.of();
+        client.run(insertion);
+        client.searchPath = List.of("public");
+
+        cluster.finalizeUpgrade();
+        await().atMost(Duration.ofMinutes(2)).pollInSameThread().until(() -> {
+            cluster.runFor(Duration.ofMillis(100));
+            return client.run("TABLE ordo_outdated_definitions").isEmpty();
+        });
+        assertThat(catchError(() -> client.run(insertion)).code()).isEqualTo("23505");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            quoteCharacter = '"',
+            value = {"regexp_replace(name, 'a|ab', ''); stop_key", "lower(name);"})
+    void indexIsOutdatedIfAViewOfItsRoutineHasACorrectedCall(String key, @Nullable String outdatedName) {
+        TestClient client = new VirtualCluster(1, 5).connect(1);
+        client.run("CREATE VIEW known_names AS SELECT " + key + " AS key FROM (VALUES ('abc')) AS names (name)");
+        client.run(
+                "CREATE FUNCTION get_key(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT key || $1 FROM known_names;'");
+        client.run("CREATE TABLE stops (name text)");
+        client.run("CREATE INDEX stop_key ON stops (get_key(name))");
+
+        assertThat(client.run("SELECT object_name FROM ordo_outdated_definitions"))
+                .isEqualTo(Stream.ofNullable(outdatedName).toList());
     }
 
     @Test

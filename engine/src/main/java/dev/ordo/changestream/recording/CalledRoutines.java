@@ -4,6 +4,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.ReachableRoutines;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.StoredTree;
@@ -15,10 +16,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,29 +37,13 @@ final class CalledRoutines {
     }
 
     private static List<List<?>> describeCalls(StoredTree expression, Catalog catalog) {
-        List<List<?>> descriptions = new ArrayList<>();
-        Set<Integer> visitedOids = new HashSet<>();
-        Queue<SchemaObject> pending = new ArrayDeque<>(listCalls(expression, catalog));
-        for (SchemaObject object; (object = pending.poll()) != null; ) {
-            if (visitedOids.add(object.oid())) {
-                object.listTrees().forEach(tree -> pending.addAll(listCalls(tree, catalog)));
-                if (object instanceof Routine routine) {
-                    descriptions.add(describeCode(routine));
-                    pending.addAll(listNamedObjects(routine, catalog));
-                } else {
-                    descriptions.add(object.listTrees());
-                }
-            }
-        }
-        return descriptions;
-    }
-
-    /** Returns the routines and the views that tree uses. */
-    private static List<SchemaObject> listCalls(StoredTree tree, Catalog catalog) {
-        return tree.getDependencies().stream()
-                .map(dependency -> catalog.findObject(dependency.oid()))
-                .filter(object -> object instanceof Routine || object instanceof View)
-                .map(SchemaObject.class::cast)
+        return ReachableRoutines.listFrom(
+                        ReachableRoutines.listDependencies(List.of(expression), catalog),
+                        object -> object instanceof Routine || object instanceof View,
+                        object -> object instanceof Routine routine ? listNamedObjects(routine, catalog) : List.of(),
+                        catalog)
+                .stream()
+                .<List<?>>map(object -> object instanceof Routine routine ? describeCode(routine) : object.listTrees())
                 .toList();
     }
 

@@ -73,14 +73,18 @@ public final class FunctionRevisions {
             this(revision, affectsCall, Pattern.compile(regex, Pattern.CASE_INSENSITIVE));
         }
 
+        /** As in the migration of release 0.4.0, it follows no view. */
         boolean affectsIndex(Index index, Catalog catalog) {
             return affectsTrees(index.getExpressions(), catalog)
-                    || ReachableRoutines.listForIndex(index, catalog).stream()
-                            .anyMatch(routine -> affectsTrees(routine.listTrees(), catalog)
-                                    || (routine.findStandardBody(catalog) == null
-                                            && affectedText
-                                                    .matcher(routine.body())
-                                                    .find()));
+                    || ReachableRoutines.listCodeOfIndex(index, false, catalog).stream()
+                            .anyMatch(object -> affectsObject(object, catalog));
+        }
+
+        boolean affectsObject(SchemaObject object, Catalog catalog) {
+            return affectsTrees(object.listTrees(), catalog)
+                    || (object instanceof Routine routine
+                            && routine.findStandardBody(catalog) == null
+                            && affectedText.matcher(routine.body()).find());
         }
 
         private boolean affectsTrees(List<StoredTree> trees, Catalog catalog) {
@@ -103,13 +107,28 @@ public final class FunctionRevisions {
         if (index.getExpressions().isEmpty()) {
             return false;
         }
-        // The migration to cluster version 5 has rebuilt the indexes that CHANGES find.
+        List<SchemaObject> code = ReachableRoutines.listCodeOfIndex(index, true, catalog);
+        // A bound tree names its routine by oid. Only a quoted body resolves the name again.
+        List<Routine> quotedRoutines = ReachableRoutines.selectRoutines(code).stream()
+                .filter(routine -> routine.findStandardBody(catalog) == null)
+                .toList();
+        // The migration to cluster version 5 has rebuilt the indexes that CHANGES find outside views.
         return parsesInterval(index, catalog)
-                || mayCallHiddenRoutine(index, catalog)
-                || (ReachableRoutines.listForIndex(index, catalog).stream()
-                                .anyMatch(
-                                        routine -> routine.findStandardBody(catalog) == null && hasChangedCall(routine))
-                        && CHANGES.stream().noneMatch(change -> change.affectsIndex(index, catalog)));
+                || mayCallHiddenRoutine(quotedRoutines, catalog)
+                || (quotedRoutines.stream().anyMatch(FunctionRevisions::hasChangedCall)
+                        && CHANGES.stream().noneMatch(change -> change.affectsIndex(index, catalog)))
+                || hasChangeBehindView(index, code, catalog);
+    }
+
+    /** Returns whether a correction can affect a part of code that index reaches only through a view. */
+    private static boolean hasChangeBehindView(Index index, List<SchemaObject> code, Catalog catalog) {
+        List<SchemaObject> codeOutsideViews = ReachableRoutines.listCodeOfIndex(index, false, catalog);
+        return code.stream()
+                .filter(object -> !codeOutsideViews.contains(object))
+                .anyMatch(object -> CHANGES.stream().anyMatch(change -> change.affectsObject(object, catalog))
+                        || (object instanceof Routine routine
+                                && routine.findStandardBody(catalog) == null
+                                && hasChangedCall(routine)));
     }
 
     /** Returns whether index casts a text of its row to an interval. Its keys may then differ from the values of a session with another IntervalStyle. */
@@ -153,13 +172,11 @@ public final class FunctionRevisions {
     }
 
     /**
-     * Returns whether index may call a routine that a built-in function has hidden since its entries were computed. Release 0.4.0 added
+     * Returns whether quotedRoutines may call a routine that a built-in function has hidden since the entries of their index were computed. Release 0.4.0 added
      * functions without rebuilding such indexes, and let those of extensions hide a routine under some search paths.
      */
-    private static boolean mayCallHiddenRoutine(Index index, Catalog catalog) {
-        // A bound tree names its routine by oid. Only a quoted body resolves the name again.
-        return ReachableRoutines.listForIndex(index, catalog).stream()
-                .filter(routine -> routine.findStandardBody(catalog) == null)
+    private static boolean mayCallHiddenRoutine(List<Routine> quotedRoutines, Catalog catalog) {
+        return quotedRoutines.stream()
                 .anyMatch(routine -> ReachableRoutines.listUnqualifiedWords(routine.body())
                         .anyMatch(word -> HIDING_FUNCTION_NAME.matcher(word).matches()
                                 ? catalog.getObjects(Routine.class).stream()

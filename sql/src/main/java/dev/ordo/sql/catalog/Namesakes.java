@@ -2,13 +2,11 @@ package dev.ordo.sql.catalog;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Multimaps;
-import dev.ordo.sql.bound.Dependency;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a search path makes the code of table use a relation or type that may stand in for the intended one. */
@@ -52,19 +50,7 @@ public final class Namesakes {
 
     /** Returns the relations and types that share a name which the code may use. */
     private Collection<Collection<SchemaObject>> listGroups() {
-        List<Routine> routines = Stream.concat(
-                        Partitions.listPathToRoot(catalog, table).stream().skip(1),
-                        Partitions.listTree(catalog, table).stream())
-                .flatMap(member -> Stream.concat(
-                        member.triggers().stream().map(Trigger::routineOid),
-                        member.listTrees().stream()
-                                .flatMap(tree -> tree.getDependencies().stream())
-                                .map(Dependency::oid)))
-                .distinct()
-                .flatMap(
-                        oid -> catalog.findObject(oid) instanceof Routine routine ? Stream.of(routine) : Stream.empty())
-                .toList();
-        Set<String> names = ReachableRoutines.listFrom(routines, catalog).stream()
+        Set<String> names = ReachableRoutines.listForTable(table, catalog).stream()
                 .flatMap(routine -> ReachableRoutines.listPossibleNames(routine).stream())
                 .collect(Collectors.toSet());
         List<SchemaObject> objects = names.isEmpty()

@@ -1,16 +1,25 @@
 package dev.ordo.sql.catalog;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.TableConstraint.ReferentialAction;
 import dev.ordo.sql.function.ExtensionFunctions;
 import dev.ordo.sql.function.FunctionRegistry;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -25,29 +34,105 @@ public final class ReachableRoutines {
 
     private ReachableRoutines() {}
 
-    /** Returns the routines that the expressions of index can run. */
+    /** Returns the routines that the expressions of index can run. Release 0.4.0 follows no view. */
     public static List<Routine> listForIndex(Index index, Catalog catalog) {
-        return listFrom(listCalledRoutines(index.getExpressions(), catalog), catalog);
+        return selectRoutines(listCodeOfIndex(index, !catalog.hasVersion5Semantics(), catalog));
     }
 
-    /** Returns firstRoutines, and all that they can run. */
-    public static List<Routine> listFrom(List<Routine> firstRoutines, Catalog catalog) {
-        List<Routine> routines = new ArrayList<>(firstRoutines);
-        Set<Integer> visitedOids = routines.stream().map(Routine::oid).collect(Collectors.toCollection(HashSet::new));
-        for (int i = 0; i < routines.size(); i++) {
-            Routine caller = routines.get(i);
-            Set<String> words = WORD.matcher(Ascii.toLowerCase(caller.body()))
-                    .results()
-                    .map(MatchResult::group)
-                    .collect(Collectors.toSet());
-            Stream.concat(
+    /** Returns the routines that the expressions of index can run, and with followsViews the views that they can read. */
+    static List<SchemaObject> listCodeOfIndex(Index index, boolean followsViews, Catalog catalog) {
+        Function<Routine, List<SchemaObject>> namedObjects =
+                createNameSearch(() -> followsViews ? catalog.getObjects(View.class) : List.of(), catalog);
+        return listFrom(
+                listDependencies(index.getExpressions(), catalog),
+                object -> object instanceof Routine || (followsViews && object instanceof View),
+                object -> object instanceof Routine routine ? namedObjects.apply(routine) : List.of(),
+                catalog);
+    }
+
+    /** Returns the routines that a statement on table can run, also through views and through the triggers and expressions of other tables. */
+    static List<Routine> listForTable(Table table, Catalog catalog) {
+        Function<Routine, List<SchemaObject>> namedObjects =
+                createNameSearch(() -> catalog.getObjects(Relation.class), catalog);
+        List<Table> tables = Stream.concat(
+                        Partitions.listPathToRoot(catalog, table).stream().skip(1),
+                        Partitions.listTree(catalog, table).stream())
+                .toList();
+        return selectRoutines(listFrom(
+                tables,
+                _ -> true,
+                object -> switch (object) {
+                    case Routine routine -> namedObjects.apply(routine);
+                    case Table other -> listAffectedObjects(other, catalog);
+                    default -> List.of();
+                },
+                catalog));
+    }
+
+    /**
+     * Returns firstObjects and all objects that they use, directly or not, each once. It ignores those that fail isFollowed.
+     *
+     * @param unboundUses returns the objects that an object uses besides the dependencies of its trees
+     */
+    public static List<SchemaObject> listFrom(
+            List<? extends SchemaObject> firstObjects,
+            Predicate<SchemaObject> isFollowed,
+            Function<SchemaObject, List<SchemaObject>> unboundUses,
+            Catalog catalog) {
+        List<SchemaObject> objects = new ArrayList<>();
+        Set<Integer> visitedOids = new HashSet<>();
+        Queue<SchemaObject> pending = new ArrayDeque<>(firstObjects);
+        for (SchemaObject object; (object = pending.poll()) != null; ) {
+            if (isFollowed.test(object) && visitedOids.add(object.oid())) {
+                objects.add(object);
+                pending.addAll(unboundUses.apply(object));
+                pending.addAll(listDependencies(object.listTrees(), catalog));
+            }
+        }
+        return objects;
+    }
+
+    /** Returns the routines of the triggers of table, and the tables that a write of it can change. */
+    private static List<SchemaObject> listAffectedObjects(Table table, Catalog catalog) {
+        return Stream.<Stream<? extends SchemaObject>>of(
+                        table.triggers().stream()
+                                .map(trigger -> catalog.findObject(trigger.routineOid()))
+                                .filter(Routine.class::isInstance)
+                                .map(Routine.class::cast),
+                        Partitions.listChildren(catalog, table).stream(),
+                        Partitions.listReferencingKeys(catalog, table).stream()
+                                .filter(key -> changesRows(key.onDelete()) || changesRows(key.onUpdate()))
+                                .map(key -> catalog.getTable(key.tableOid())))
+                .<SchemaObject>flatMap(objects -> objects)
+                .toList();
+    }
+
+    private static boolean changesRows(ReferentialAction action) {
+        return action != ReferentialAction.NO_ACTION && action != ReferentialAction.RESTRICT;
+    }
+
+    /** Returns a function that lists the routines, and those of relations, that the quoted body of its argument may name. */
+    private static Function<Routine, List<SchemaObject>> createNameSearch(
+            Supplier<List<? extends Relation>> relations, Catalog catalog) {
+        Supplier<ListMultimap<String, ? extends Relation>> relationsByName =
+                Suppliers.memoize(() -> Multimaps.index(relations.get(), Relation::name));
+        return caller -> {
+            Set<String> words = Set.copyOf(listWords(caller.body()));
+            return Stream.<SchemaObject>concat(
                             catalog.getObjects(Routine.class).stream()
                                     .filter(routine -> words.containsAll(listWords(routine.name()))),
-                            listCalledRoutines(caller.listTrees(), catalog).stream())
-                    .filter(routine -> visitedOids.add(routine.oid()))
-                    .forEach(routines::add);
-        }
-        return routines;
+                            listPossibleNames(caller).stream()
+                                    .sorted()
+                                    .flatMap(name -> relationsByName.get().get(name).stream()))
+                    .toList();
+        };
+    }
+
+    static List<Routine> selectRoutines(List<SchemaObject> objects) {
+        return objects.stream()
+                .filter(Routine.class::isInstance)
+                .map(Routine.class::cast)
+                .toList();
     }
 
     /** Returns all names that the body of routine can have as identifiers. */
@@ -85,11 +170,12 @@ public final class ReachableRoutines {
                 .toList();
     }
 
-    private static List<Routine> listCalledRoutines(List<StoredTree> trees, Catalog catalog) {
+    /** Returns the objects that trees refer to. */
+    public static List<SchemaObject> listDependencies(List<StoredTree> trees, Catalog catalog) {
         return trees.stream()
                 .flatMap(tree -> tree.getDependencies().stream())
-                .flatMap(dependency -> catalog.findObject(dependency.oid()) instanceof Routine routine
-                        ? Stream.of(routine)
+                .flatMap(dependency -> catalog.findObject(dependency.oid()) instanceof SchemaObject object
+                        ? Stream.of(object)
                         : Stream.empty())
                 .toList();
     }

@@ -146,6 +146,48 @@ class CodeAuthorsTest {
         assertThat(database.query("SELECT role FROM shared.refunds")).containsExactly("app");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "PERFORM refund FROM public.terms",
+                "PERFORM refund FROM public.\"Current terms\"",
+                "PERFORM public.read_terms()",
+                "INSERT INTO public.refunds DEFAULT VALUES",
+                "INSERT INTO public.events VALUES (1)",
+                "DELETE FROM public.seats"
+            })
+    void referentialActionFindsANamesakeBehindARelation(String statement) {
+        database.executeScript("""
+                CREATE SCHEMA own AUTHORIZATION app;
+                CREATE TABLE rates (amount int);
+                CREATE FUNCTION get_refund() RETURNS int LANGUAGE plpgsql AS $$
+                  BEGIN PERFORM FROM rates; RAISE 'role=%%', current_user; END $$;
+                CREATE FUNCTION log_refund() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM public.get_refund(); END $$;
+                CREATE VIEW terms AS SELECT get_refund() AS refund;
+                CREATE VIEW "Current terms" AS TABLE terms;
+                CREATE FUNCTION read_terms() RETURNS int RETURN (SELECT refund FROM terms);
+                CREATE TABLE refunds (amount int DEFAULT get_refund());
+                CREATE TABLE events (id int) PARTITION BY LIST (id);
+                CREATE TABLE other_events PARTITION OF events DEFAULT;
+                CREATE TRIGGER log_refund BEFORE INSERT ON other_events FOR EACH ROW EXECUTE FUNCTION log_refund();
+                CREATE TABLE seats (id int PRIMARY KEY);
+                CREATE TABLE holds (seat int REFERENCES seats ON DELETE CASCADE);
+                INSERT INTO seats VALUES (1);
+                INSERT INTO holds VALUES (1);
+                CREATE TRIGGER log_refund BEFORE DELETE ON holds FOR EACH ROW EXECUTE FUNCTION log_refund();
+                GRANT ALL ON terms, "Current terms", refunds, events, seats TO app;
+                CREATE TABLE bookings (trip int REFERENCES trips ON DELETE CASCADE);
+                INSERT INTO bookings VALUES (1);
+                CREATE FUNCTION cancel() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN OLD; END $$;
+                CREATE TRIGGER cancel BEFORE DELETE ON bookings FOR EACH ROW EXECUTE FUNCTION cancel();
+                SET role = app;
+                CREATE TABLE own.rates (amount int)""".formatted(statement));
+        assertThat(getError("DELETE FROM trips")).hasMessage("role=ordo");
+
+        database.execute("SET search_path = own, public");
+        assertThat(getError("DELETE FROM trips")).hasMessage("role=app");
+    }
+
     @Test
     void referentialActionKeepsTheMeaningOfAName() {
         database.executeScript("""
