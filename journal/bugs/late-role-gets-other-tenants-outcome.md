@@ -10,7 +10,7 @@ Cause: [the error was decided](request-result-shows-hidden-row.md) when the tran
 
 Fix: a statement that runs as its login gets the error at its end, before its result, and with the role that it has set by then. From cluster version 6, the id's row also lists the
 relations that the commit had used before it set its role, and has not written (`RoleLookups`). They show a retry none of its effects, so an attempt may read them in any number of statements.
-A transaction that has reset its role before COMMIT counts as that role's if the role has made all of its writes and its result.
+A transaction that has reset its role before COMMIT counts as that role's if the role has made all of its writes, [also if a function resets it](function-resets-role-of-request.md).
 
 Still open: one statement reads the role from a table, a later one sets it, and the committed transaction has written that table or has not read it first. The same holds for a transaction that also
 writes after it has reset its role, and for tenants that differ only in a setting. At that read, the site cannot tell another tenant from a retry that must not see its own effects.

@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
@@ -68,7 +69,14 @@ public final class RequestIdParticipant implements TransactionParticipant {
     /** That of the last update that returns rows, unless it has been rolled back. */
     private @Nullable RequestResult result;
 
+    /** The role that may see {@link #result}. */
     private @Nullable String resultRoleName;
+
+    /** The role with which the transaction has last used a relation. */
+    private @Nullable String lastRelationRoleName;
+
+    /** Whether the id belongs to a former role, and another one has computed the result. */
+    private boolean isResultWithheld;
 
     public RequestIdParticipant(
             LocalDatabase database, OrphanedRequests orphanedRequests, ClientContext client, long beginSeqno) {
@@ -85,6 +93,7 @@ public final class RequestIdParticipant implements TransactionParticipant {
         usedRequestId = requestId;
         String roleName = resolveRoleName(current);
         ownerRoleName = roleName.equals(client.getUserName()) ? null : roleName;
+        isResultWithheld = !roleName.equals(client.getSessionRoleName()) && !roleName.equals(resultRoleName);
         if (database.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS) {
             settingsHash = computeSettingsHash(database.loadCatalog(snapshot, mode), roleName);
             lookupOids = ownerRoleName == null ? List.of() : roleLookups.listLookupOids(current, roleName);
@@ -97,7 +106,7 @@ public final class RequestIdParticipant implements TransactionParticipant {
         }
     }
 
-    /** Returns the session's role. If that is its user again, as after a pool's RESET ROLE, it returns the role that has made all writes and the result. */
+    /** Returns the session's role. If that is its user again, as after a pool's RESET ROLE, it returns the role that has made all writes. */
     private String resolveRoleName(RecordingTransaction current) {
         String roleName = client.getSessionRoleName();
         if (database.getClusterVersion() < ClusterVersion.SECOND_CORRECTIONS) {
@@ -105,13 +114,13 @@ public final class RequestIdParticipant implements TransactionParticipant {
         }
         roleLookups.recordRole(roleName, current);
         String writerName = isRunningAsUser() ? roleLookups.findFormerWriter(current) : null;
-        return writerName != null && (result == null || writerName.equals(resultRoleName)) ? writerName : roleName;
+        return writerName != null ? writerName : roleName;
     }
 
-    /** Notes the result of an update that returns rows. */
+    /** Notes the result of an update that returns rows. If its function has reset the role, and has used no relation since, it is that role's result. */
     public void recordResult(int stepIndex, BufferedResult rows) {
         result = RequestResult.of(stepIndex, rows);
-        resultRoleName = client.getSessionRoleName();
+        resultRoleName = isRunningAsUser() ? lastRelationRoleName : client.getSessionRoleName();
     }
 
     @Override
@@ -124,7 +133,9 @@ public final class RequestIdParticipant implements TransactionParticipant {
     @Override
     public void prepareCommit(CommitBuilder commit) {
         if (usedRequestId != null) {
-            if (result != null && database.getClusterVersion() >= ClusterVersion.TRANSACTION_REQUEST_IDS) {
+            if (result != null
+                    && !isResultWithheld
+                    && database.getClusterVersion() >= ClusterVersion.TRANSACTION_REQUEST_IDS) {
                 commit.setSection(RequestResult.SECTION_TAG, result.encode());
             }
             if (settingsHash != 0) {
@@ -166,10 +177,11 @@ public final class RequestIdParticipant implements TransactionParticipant {
 
     /** Aborts attempt, which is about to use the objects with oids, if one is a relation and a refusal was deferred. */
     public void checkObjectUse(List<Integer> oids, StatementAttempt attempt) {
+        RecordingTransaction current = attempt.getRecording();
+        recordRelationUse(oids, current);
         if (!isRefusalDeferred) {
             return;
         }
-        RecordingTransaction current = attempt.getRecording();
         execution = current;
         if (RoleLookups.listRelationOids(oids, database.loadCatalog(current.getSnapshot(), current.getReadMode()))
                 .isEmpty()) {
@@ -180,6 +192,16 @@ public final class RequestIdParticipant implements TransactionParticipant {
             attempt.setOutputWithheld(true);
         } else {
             throwDeferredRefusal();
+        }
+    }
+
+    private void recordRelationUse(List<Integer> oids, RecordingTransaction current) {
+        String roleName = client.getSessionRoleName();
+        if (!roleName.equals(lastRelationRoleName)) {
+            Catalog catalog = database.loadCatalog(current.getSnapshot(), current.getReadMode());
+            if (oids.stream().anyMatch(oid -> catalog.findObject(oid) instanceof Relation)) {
+                lastRelationRoleName = roleName;
+            }
         }
     }
 

@@ -47,6 +47,10 @@ final class RoleLookups {
         if (!currentRoleName.equals(roleName)) {
             if (earlierWriteCount == 0 && execution.getWriteCount() > 0) {
                 firstWriter = new FormerRole(roleName, earlierOids, execution.getWriteCount());
+            } else if (firstWriter != null
+                    && firstWriter.name().equals(roleName)
+                    && firstWriter.finalWriteCount() == earlierWriteCount) {
+                firstWriter = new FormerRole(roleName, firstWriter.earlierOids(), execution.getWriteCount());
             }
             earlierWriteCount = execution.getWriteCount();
             roleName = currentRoleName;

@@ -6,8 +6,10 @@ import dev.ordo.pgwire.testkit.ServerFixture;
 import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an answer about a request id says holds for the later statements and attempts, and shows no hidden row. */
@@ -210,6 +212,40 @@ class RequestOutcomeTest extends ServerFixture {
         assertThat(client.query(request.formatted("south"))).contains("E:42501");
         assertThat(client.query(request.formatted("north"))).contains("E:OD001");
         assertThat(client.lastReport).containsEntry('D', "result=Ada");
+    }
+
+    /** An empty result stands for none. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '#',
+            quoteCharacter = '"',
+            value = {
+                "SELECT book_as('%s') # result=Ada",
+                "SELECT book_as('%1$s'); SELECT count(*) FROM seats; SELECT book_as('%1$s') # result=Ada",
+                "SET ROLE %s; INSERT INTO bookings (passenger) VALUES ('Ada'); SELECT reset_role() # result=reset",
+                "SELECT book_as('%s'); SELECT read_secret() #",
+                "SELECT book_as('%s') || read_secret() #",
+                "SELECT reset_role(); SET ROLE %s; INSERT INTO bookings (passenger) VALUES ('Ada'); RESET ROLE #"
+            })
+    void functionMayResetTheRole(String statements, @Nullable String expectedDetail) throws IOException {
+        createTenants();
+        client.queryRows("""
+                CREATE TABLE secrets (secret text); INSERT INTO secrets VALUES ('hidden');
+                CREATE FUNCTION read_secret() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT secret FROM secrets); END $$;
+                CREATE FUNCTION reset_role() RETURNS text LANGUAGE plpgsql AS $$
+                  BEGIN PERFORM set_config('role', 'none', true); RETURN 'reset'; END $$;
+                CREATE FUNCTION book_as(role_name text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+                  PERFORM set_config('role', role_name, true);
+                  INSERT INTO bookings (passenger) VALUES ('Ada');
+                  PERFORM reset_role();
+                  RETURN 'Ada';
+                END $$""");
+        String request = "ROLLBACK; BEGIN; " + SET_ID + statements + "; COMMIT";
+        assertThat(client.query(request.formatted("north"))).contains("C:COMMIT");
+        assertThat(client.query(request.formatted("south"))).contains("E:42501");
+        assertThat(client.lastReport).doesNotContainKey('D');
+        assertThat(client.query(request.formatted("north"))).contains("E:OD001");
+        assertThat(client.lastReport.get('D')).isEqualTo(expectedDetail);
     }
 
     @Test
