@@ -150,7 +150,11 @@ final class EngineWiring {
                 submitter,
                 counters,
                 config.initialWindowBytes());
-        intents = new RowIntents(config.siteId(), scheduler, submitter);
+        intents = new RowIntents(
+                config.siteId(),
+                scheduler,
+                submitter,
+                () -> stateMachine.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS);
         schemaChangeQueue = new SchemaChangeQueue(scheduler, submitter, intents);
         sequences = new SequenceBlocks(scheduler, submitter);
         stateMachine.getDeferredSkips().setSkipListener(sequences::dropSkippedValues);

@@ -514,6 +514,7 @@ public final class StateMachine {
                     Message.Barrier _,
                     Message.ReportBuild _,
                     Message.RequestTurn _,
+                    Message.ReleaseTurn _,
                     Message.RequestProgress _,
                     Message.RecallSequenceValues _,
                     Message.Command _ -> {}

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -46,16 +47,18 @@ public final class RowIntents {
     private final int siteId;
     private final Scheduler scheduler;
     private final Submitter submitter;
+    private final BooleanSupplier canReleaseTurns;
     private final ClaimShares shares;
     private final ConcurrentHashMap<ByteBuffer, Intent> intentsByKey = new ConcurrentHashMap<>();
 
     /** The keys whose intents have turns. */
     private final Set<ByteBuffer> turnKeys = ConcurrentHashMap.newKeySet();
 
-    public RowIntents(int siteId, Scheduler scheduler, Submitter submitter) {
+    public RowIntents(int siteId, Scheduler scheduler, Submitter submitter, BooleanSupplier canReleaseTurns) {
         this.siteId = siteId;
         this.scheduler = scheduler;
         this.submitter = submitter;
+        this.canReleaseTurns = canReleaseTurns;
         this.shares = new ClaimShares(siteId, scheduler);
     }
 
@@ -138,6 +141,11 @@ public final class RowIntents {
         return turns != null && turns.hasOwnRequest();
     }
 
+    /** Returns whether the cluster version has {@link Message.ReleaseTurn}. */
+    boolean canReleaseTurns() {
+        return canReleaseTurns.getAsBoolean();
+    }
+
     /** Notes that a local transaction has aborted on the row at key, and asks for a turn if that keeps happening. */
     public void handleLocalAbort(byte[] key) {
         if ((turnKeys.size() < MAX_TURN_QUEUE_COUNT || getIntent(key).turns() != null)
@@ -161,6 +169,11 @@ public final class RowIntents {
         }
         if (message instanceof Message.RequestTurn request) {
             openTurnQueue(request.key()).handleRequest(originSiteId, nowNanos);
+        } else if (message instanceof Message.ReleaseTurn release) {
+            TurnQueue turns = getIntent(release.key()).turns();
+            if (turns != null) {
+                turns.handleRelease(originSiteId, nowNanos);
+            }
         } else if (!turnKeys.isEmpty() && message instanceof Message.Commit commit && outcome.isCommitted()) {
             for (byte[] key : listTurnKeys(commit)) {
                 TurnQueue turns = getIntent(key).turns();
@@ -198,7 +211,9 @@ public final class RowIntents {
     }
 
     private TurnQueue openTurnQueue(byte[] key) {
-        long turnNanos = CatalogKeys.isVersionKey(key) ? TurnQueue.SCHEMA_CHANGE_TURN_NANOS : TurnQueue.ROW_TURN_NANOS;
+        long turnNanos = CatalogKeys.isVersionKey(key) && canReleaseTurns()
+                ? TurnQueue.SCHEMA_CHANGE_TURN_NANOS
+                : TurnQueue.ROW_TURN_NANOS;
         return Objects.requireNonNull(updateIntent(
                         key,
                         intent -> turnKeys.add(ByteBuffer.wrap(key))

@@ -36,6 +36,9 @@ public final class SchemaChangeQueue {
     /** Ends the retries against schema changes that neither queue nor yield. */
     private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    /** A site keeps its turn for this long after an attempt has ended, since the next attempt enters the queue again. */
+    private static final long RELEASE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
     private static final long FIRST_TICKET_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -47,6 +50,8 @@ public final class SchemaChangeQueue {
     private final TreeSet<Ticket> tickets = new TreeSet<>(Comparator.comparingLong(ticket -> ticket.index));
 
     private long ticketCount;
+
+    /** The last request or release of a turn. */
     private CompletableFuture<?> turnRequest = Futures.DONE;
 
     // The current series of calls of recordPassedTurn that have met another site's turn.
@@ -84,6 +89,15 @@ public final class SchemaChangeQueue {
             }
             lastPassedTurnNanos = nowNanos;
             return nowNanos - firstPassedTurnNanos >= STARVATION_NANOS;
+        }
+    }
+
+    /** Only a write ends a turn by itself. A retry that fails or has no effect would leave the other sites waiting for its timeout. */
+    private void releaseUnusedTurn() {
+        synchronized (tickets) {
+            if (tickets.isEmpty() && turnRequest.isDone() && intents.hasRequestedTurn(VERSION_KEY)) {
+                turnRequest = submitter.submit(new Message.ReleaseTurn(VERSION_KEY));
+            }
         }
     }
 
@@ -164,6 +178,10 @@ public final class SchemaChangeQueue {
         public void leaveQueue(boolean isCommitted) {
             CompletableFuture<Void> nextWait = Futures.DONE;
             synchronized (tickets) {
+                if (intents.canReleaseTurns() && (!turnRequest.isDone() || intents.hasRequestedTurn(VERSION_KEY))) {
+                    var _ = turnRequest.thenRun(
+                            () -> scheduler.schedule(SchemaChangeQueue.this::releaseUnusedTurn, RELEASE_DELAY_NANOS));
+                }
                 if (tickets.remove(this) && isCommitted && !tickets.isEmpty()) {
                     long nowNanos = scheduler.getNanoTime();
                     tickets.tailSet(this).forEach(younger -> younger.progressNanos = nowNanos);

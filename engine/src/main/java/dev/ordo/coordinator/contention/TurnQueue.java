@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Left alone, the site nearest to the sequencer wins every round. So a site whose attempts keep failing asks for a
  * turn through the order, and all sites queue these requests alike. While the first in the queue is another site, early
- * abort refuses local attempts, until that site has written the row or its turn has timed out. The answers
+ * abort refuses local attempts, until that site has written the row or released its turn, or the turn has timed out. The answers
  * to early aborts are paced, because each one causes a retry. Thread-safe.
  */
 final class TurnQueue {
@@ -22,7 +22,7 @@ final class TurnQueue {
 
     static final long ROW_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-    /** A site runs one schema change at a time, and the attempt in flight at its request still loses. So this must cover two commit latencies. */
+    /** A site runs one schema change at a time, and the attempt in flight at its request still loses. So this must cover two commit latencies. It applies only where an unused turn is released. */
     static final long SCHEMA_CHANGE_TURN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A row's early aborts are answered this far apart, which still leaves an attempt for every turn. */
@@ -85,6 +85,13 @@ final class TurnQueue {
         if (!waitingSiteIds.contains(originSiteId)) {
             waitingSiteIds.add(originSiteId);
         }
+    }
+
+    synchronized void handleRelease(int originSiteId, long nowNanos) {
+        if (!waitingSiteIds.isEmpty() && waitingSiteIds.element() == originSiteId) {
+            turnStartNanos = nowNanos;
+        }
+        waitingSiteIds.remove(originSiteId);
     }
 
     /** Notes that a published transaction of originSiteId has written the row. */

@@ -140,6 +140,9 @@ public sealed interface Message {
     /** Has no effect on the state. It asks the other sites to let the origin write the contended row at key next. */
     record RequestTurn(byte[] key) implements Message {}
 
+    /** Has no effect on the state. It withdraws the origin's {@link RequestTurn}. From cluster version 6. */
+    record ReleaseTurn(byte[] key) implements Message {}
+
     /** Has no effect on the state. The other sites tell the origin as soon as they have applied it. */
     record RequestProgress() implements Message {}
 

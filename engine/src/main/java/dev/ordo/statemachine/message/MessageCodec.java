@@ -40,6 +40,7 @@ public final class MessageCodec {
     private static final int COMMAND = 14;
     private static final int REQUEST_TURN = 15;
     private static final int REQUEST_PROGRESS = 16;
+    private static final int RELEASE_TURN = 65;
     private static final int ACQUIRE_LOCK = 24;
     private static final int RELEASE_LOCKS = 25;
     private static final int WATCH_TABLE = 32;
@@ -161,6 +162,7 @@ public final class MessageCodec {
             case Message.DiscardChunks discard -> out.writeByte(DISCARD_CHUNKS).writeLong(discard.groupId());
             case Message.Lease lease -> encodeLease(lease, out.writeByte(LEASE));
             case Message.RequestTurn request -> out.writeByte(REQUEST_TURN).writeSizedBytes(request.key());
+            case Message.ReleaseTurn release -> out.writeByte(RELEASE_TURN).writeSizedBytes(release.key());
             case Message.RequestProgress _ -> out.writeByte(REQUEST_PROGRESS);
             case Message.ReserveCatalogIds reserve ->
                 out.writeByte(RESERVE_CATALOG_IDS)
@@ -278,6 +280,7 @@ public final class MessageCodec {
             case DISCARD_CHUNKS -> new Message.DiscardChunks(in.readLong());
             case LEASE -> decodeLease(in);
             case REQUEST_TURN -> new Message.RequestTurn(in.readSizedBytes());
+            case RELEASE_TURN -> new Message.ReleaseTurn(in.readSizedBytes());
             case REQUEST_PROGRESS -> new Message.RequestProgress();
             case RESERVE_CATALOG_IDS ->
                 new Message.ReserveCatalogIds(IdAllocator.Kind.valueOf(in.readString()), in.readVarInt());

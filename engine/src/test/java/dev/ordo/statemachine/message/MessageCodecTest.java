@@ -55,6 +55,7 @@ class MessageCodecTest {
                 new Message.EndReplicaRun(200, 1L << 40),
                 new Message.RequestProgress(),
                 new Message.RequestTurn(KEY),
+                new Message.ReleaseTurn(KEY),
                 new Message.Attach("zoë"),
                 new Message.Detach("zoë", 8),
                 new Message.ResolveRequest(KEY),

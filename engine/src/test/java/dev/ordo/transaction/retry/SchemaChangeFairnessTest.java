@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions that change the schema without a pause. Site 1 is the nearest to the sequencer, and so wins every race. */
@@ -158,6 +159,29 @@ class SchemaChangeFairnessTest {
 
         assertThat(errors).isEmpty();
         assertThat(queryCount - earlierQueryCount).isGreaterThan(1000);
+    }
+
+    /** Each loser requests a turn, and its retry writes nothing. At cluster version 5, no site can release a turn, so a shorter timeout ends it. */
+    @ParameterizedTest
+    @CsvSource({"6, IF NOT EXISTS, 0, 1000", "6, '', 8, 1000", "5, IF NOT EXISTS, 0, 4000"})
+    void unusedTurnsDelayNoLaterStatement(int clusterVersion, String condition, int errorCount, int pauseMillis) {
+        VirtualCluster nineSites = new VirtualCluster(9, clusterVersion);
+        List<CompletableFuture<List<SqlState>>> results = new ArrayList<>();
+        for (int siteId = 1; siteId <= 9; siteId++) {
+            nineSites.getSite(siteId).submitDelayNanos =
+                    Duration.ofMillis(15L * siteId).toNanos();
+            results.add(new VirtualSession(nineSites, siteId, "job-" + siteId)
+                    .startQuery("CREATE TABLE " + condition + " sessions (id int PRIMARY KEY)"));
+        }
+        nineSites.runFor(Duration.ofMillis(pauseMillis));
+        assertThat(results).allMatch(CompletableFuture::isDone);
+        assertThat(results.stream().flatMap(result -> result.resultNow().stream()))
+                .hasSize(errorCount);
+
+        CompletableFuture<List<SqlState>> next =
+                new VirtualSession(nineSites, 1, "next").startQuery("CREATE TABLE other (id int)");
+        nineSites.runFor(Duration.ofMillis(300));
+        assertThat(next).isCompletedWithValue(List.of());
     }
 
     /** These transaction blocks neither queue nor yield, so they win against every attempt of query. */
