@@ -1,8 +1,10 @@
 package dev.ordo.transaction.lock;
 
+import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static dev.ordo.testkit.TestClient.catchError;
 import static dev.ordo.testkit.TestClient.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.TestClient;
@@ -276,6 +278,26 @@ class OwnRowLockTest extends ClusterLockFixture {
         cluster.settle();
         assertThat(restarted.commit()).isPositive();
         assertThat(catchError(() -> waiter.execute(waitingLock)).code()).isEqualTo("40001");
+    }
+
+    @Test
+    void waiterReleasesTheExclusionKeyOfAnEndedHolder() {
+        createClaims(NO_OVERLAP);
+        TestClient first = connect(1, RowLockPolicy.FAIL);
+        TestClient waiter = connect(2, RowLockPolicy.WAIT);
+        first.execute(INSERT_CLAIM.formatted(1, "7, '[1,100)'"));
+        waiter.execute(INSERT_CLAIM.formatted(2, "7, '[1,2)'"));
+        first.execute(LOCK_CLAIM, 1);
+        startLocking(waiter, "SELECT id FROM claims WHERE id = 2 FOR UPDATE");
+        cluster.settle();
+        first.rollback();
+        cluster.settle();
+        TestClient competitor = connect(3, RowLockPolicy.FAIL);
+
+        assertStillFails(
+                "row lock on public.claims",
+                () -> assertThatCode(() -> competitor.run(INSERT_CLAIM.formatted(3, "7, '[50,60)'")))
+                        .doesNotThrowAnyException());
     }
 
     @Test
