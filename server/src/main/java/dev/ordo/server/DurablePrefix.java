@@ -2,6 +2,8 @@ package dev.ordo.server;
 
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
+import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.recovery.files.StoredOrderState;
 import dev.ordo.storage.Store;
 
 /** The part of the order that the local log holds durably. A site applies later entries too, but keeps their effects in memory. */
@@ -25,10 +27,20 @@ final class DurablePrefix {
     }
 
     /**
-     * Returns whether entry must wait for the log: because the store's memory is full, or because applying it writes a record
-     * that the next start compares with the log.
+     * Returns whether entry must wait for the log: because the store's memory is full, or because it changes the configuration
+     * other than by a takeover, which no client may wait for.
      */
     boolean blocksEntry(Entry entry) {
-        return entry.seqno() > seqno && (entry.body() instanceof Configuration || store.getBacklogPressure() >= 1);
+        return entry.seqno() > seqno
+                && ((entry.body() instanceof Configuration next && !isTakeoverStep(next))
+                        || store.getBacklogPressure() >= 1);
+    }
+
+    /** Compares next with the published configuration. The caller publishes all earlier entries before it waits. */
+    private boolean isTakeoverStep(Configuration next) {
+        OrderState state = StoredOrderState.findPublishedState(store);
+        return state != null
+                && state.getConfiguration().getSiteSet() == next.getSiteSet()
+                && (state.getConfiguration().takeover() != null || next.takeover() != null);
     }
 }

@@ -199,7 +199,8 @@ final class Site implements Node, SiteMonitor.Source {
                     disk.recordApplied(
                             entries,
                             engine.getClusterVersion(),
-                            protocolThread.getStatus().participation() == BroadcastStatus.Participation.ACTIVE);
+                            protocolThread.getStatus().participation() == BroadcastStatus.Participation.ACTIVE,
+                            durablePrefix::getSeqno);
                     enableTieBreakers();
                     recovery.recordApplied(entries);
                     cluster.handlePublished(entries);

@@ -200,6 +200,29 @@ class ApplyPipelineTest {
         pipeline.close();
     }
 
+    @Test
+    void appliesTheStepsOfATakeoverBeyondTheLog() {
+        Configuration.Site voter = new Configuration.Site(1, true, "", "north", false);
+        Configuration.Site standby = new Configuration.Site(2, false, "", "north", true);
+        Configuration initial = new Configuration(2, List.of(voter, standby));
+        Configuration begun = initial.beginTakeover(1, 2);
+        Configuration promoted = begun.replaceSite(standby.asVoter());
+        Configuration ended = promoted.endTakeover(voter.asStandby());
+        Configuration begunAgain = ended.beginTakeover(2, 1);
+        long seqno = 2;
+        for (Configuration next : List.of(initial, begun, promoted, ended, begunAgain, begunAgain.removeSite(1))) {
+            pipeline.deliverOptimistic(new Entry(++seqno, 0, 0, next));
+        }
+        pipeline.deliverUniform(8);
+        pipeline.reportDurable(3);
+
+        waitForPublication(7);
+        flushFor(Duration.ofMillis(100));
+        assertThat(store.getPublishedSeqno()).as("before the removal").isEqualTo(7);
+        assertThat(store.getFlushedSeqno()).isEqualTo(3);
+        pipeline.close();
+    }
+
     /** A store that has failed on a full disk stops the log, so only a restart ends this wait. */
     @Test
     void reportsStoreFailureWhileWaitingForTheLog() {

@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -172,8 +173,8 @@ public final class SiteDisk {
         }
     }
 
-    /** Records published entries. {@code isAdmitted} says whether this run has rejoined. */
-    public void recordApplied(List<Entry> entries, int clusterVersion, boolean isAdmitted) {
+    /** Records published entries. {@code isAdmitted} says whether this run has rejoined, and {@code durableSeqno} how far the log is synced. */
+    public void recordApplied(List<Entry> entries, int clusterVersion, boolean isAdmitted, LongSupplier durableSeqno) {
         watermark.recordApplied(entries.getLast());
         // Below that version, a release can run next that would leave these files outdated.
         if (clusterVersion >= ClusterVersion.CORRECTIONS) {
@@ -187,7 +188,7 @@ public final class SiteDisk {
         }
         for (Entry entry : entries) {
             if (entry.body() instanceof Configuration membership) {
-                membershipRecorder.recordMembership(membership);
+                membershipRecorder.recordMembership(membership, () -> durableSeqno.getAsLong() >= entry.seqno());
             }
         }
     }

@@ -1,6 +1,7 @@
 package dev.ordo.recovery.evidence;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.entry.Configuration;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class MembershipRecorderTest {
@@ -31,5 +33,21 @@ class MembershipRecorderTest {
             diskRecovery.countDown();
         }
         assertThat(written).containsExactly(first, second);
+    }
+
+    @Test
+    void writesOnlyWhatTheLogHolds() {
+        Configuration first =
+                new Configuration(1, List.of(new Configuration.Site(1, true, ""), new Configuration.Site(2, true, "")));
+        AtomicBoolean isFirstDurable = new AtomicBoolean();
+        List<Configuration> written = new CopyOnWriteArrayList<>();
+        try (MembershipRecorder recorder = new MembershipRecorder(written::add, Executors.defaultThreadFactory())) {
+            recorder.recordMembership(first, isFirstDurable::get);
+            recorder.recordMembership(first.removeSite(2), () -> false);
+            assertThat(written).isEmpty();
+            isFirstDurable.set(true);
+            await().until(() -> !written.isEmpty());
+        }
+        assertThat(written).containsExactly(first);
     }
 }
