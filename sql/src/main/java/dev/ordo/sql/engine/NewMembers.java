@@ -1,6 +1,7 @@
 package dev.ordo.sql.engine;
 
 import com.google.common.collect.Streams;
+import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CheckConstraint;
@@ -84,13 +85,15 @@ public final class NewMembers {
                                                                     instanceof SchemaObject object
                                                             && !(object instanceof Routine)
                                                             && object.equals(oldCatalog.findObject(object.oid()))))
-                                    && services.compileExpression(
-                                                    newCatalog,
-                                                    selected,
-                                                    expression.decodeExpression(newCatalog, selected))
-                                            .isImmutable();
+                                    && ignoresSettings(services.compileExpression(
+                                            newCatalog, selected, expression.decodeExpression(newCatalog, selected)));
                         });
         return isSupported ? selected : null;
+    }
+
+    /** The changed rows are checked with other settings than those of the statement that added expression. */
+    private static boolean ignoresSettings(DdlSupport.RowExpression expression) {
+        return expression.isImmutable() && !expression.parsesInterval();
     }
 
     /** Returns whether two versions of a table with its partitions store each row under the same keys. */
